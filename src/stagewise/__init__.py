@@ -1,0 +1,1 @@
+"""Pipeline-parallel training on untrusted machines, with every hand-off verified."""

@@ -1,0 +1,1 @@
+"""Tensor encodings for hand-offs, weight gradients and weight replicas."""

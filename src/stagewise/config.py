@@ -1,0 +1,138 @@
+"""The run configuration. Each struct is one section of the run file."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+PositiveInt = Annotated[int, msgspec.Meta(gt=0)]
+NonNegativeInt = Annotated[int, msgspec.Meta(ge=0)]
+PositiveFloat = Annotated[float, msgspec.Meta(gt=0, le=1e30)]
+NonNegativeFloat = Annotated[float, msgspec.Meta(ge=0, le=1e30)]
+Fraction = Annotated[float, msgspec.Meta(ge=0, le=1)]
+
+
+class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Base class of all sections."""
+
+
+class ModelConfig(Section, frozen=True, kw_only=True):
+    """The shape of the model. It cannot change during a run."""
+
+    stage_count: PositiveInt = 16
+    layer_count: PositiveInt = 16
+    hidden_size: PositiveInt = 64
+    intermediate_size: PositiveInt = 176
+    head_count: PositiveInt = 4
+    key_value_head_count: PositiveInt | None = None
+    """Fewer than `head_count` selects grouped-query attention. Default: `head_count`."""
+    vocabulary_size: PositiveInt = 256
+    sequence_length: PositiveInt = 64
+    """Tokens in one microbatch. A microbatch is one sequence."""
+    norm_epsilon: PositiveFloat = 1e-6
+    rotary_base: PositiveFloat = 10_000.0
+    checkpoint: str | None = None
+    """A Hugging Face model directory or name with the initial weights. Default: random."""
+
+
+class TrainingConfig(Section, frozen=True, kw_only=True):
+    """The length of the run and the composition of a step."""
+
+    seed: NonNegativeInt = 0
+    step_count: PositiveInt = 1000
+    """The run stops after this many committed steps."""
+    microbatch_count: PositiveInt = 256
+    min_admitted_fraction: Fraction = 0.5
+    """An attempt that admits a smaller fraction of its microbatches is refused."""
+    max_sample_retries: NonNegativeInt = 3
+    """A sample that is flagged more often than this is recorded as dropped."""
+
+
+class OptimizerConfig(Section, frozen=True, kw_only=True):
+    """AdamW with linear warm-up, cosine decay and global gradient clipping."""
+
+    learning_rate: PositiveFloat = 3e-3
+    warmup_steps: NonNegativeInt = 20
+    decay_steps: PositiveInt = 1000
+    """The step at which the learning rate reaches its final value."""
+    final_learning_rate_fraction: Fraction = 0.1
+    restart_steps: PositiveInt | None = None
+    """If set, the schedule restarts with this period."""
+    beta1: Fraction = 0.8
+    beta2: Fraction = 0.95
+    epsilon: PositiveFloat = 1e-8
+    weight_decay: NonNegativeFloat = 0.01
+    max_gradient_norm: PositiveFloat = 1.0
+
+
+class CompressionConfig(Section, frozen=True, kw_only=True):
+    """The encodings on the links between workers and verifiers."""
+
+    hand_off: Literal["float32", "bfloat16", "int8"] = "int8"
+    weight_gradient: Literal["auto", "float32", "bfloat16", "int8", "int4", "int2", "int1"] = "auto"
+    """`auto` selects, for each worker, the most precise integer code that fits its uplink."""
+    weights: Literal["float32", "int2", "int1"] = "int1"
+    """The encoding of the delta by which a worker's replica follows the master weights."""
+
+
+class DataSource(Section, frozen=True, kw_only=True):
+    """One component of the training mixture."""
+
+    path: str
+    weight: PositiveFloat = 1.0
+
+
+class DataConfig(Section, frozen=True, kw_only=True):
+    """The training data."""
+
+    sources: tuple[DataSource, ...] = ()
+    """Default: the source of the interpreter's standard library, as bytes."""
+    validation_fraction: Fraction = 0.02
+
+
+class SchedulingConfig(Section, frozen=True, kw_only=True):
+    """How a verifier distributes a step over its workers."""
+
+    participation: Fraction = 0.6
+    """At least this fraction of a stage's workers, those with the fastest uplinks, get admitted
+    work. A higher value includes more volunteers and makes a step slower."""
+    task_timeout_seconds: PositiveFloat = 2.0
+    """The time that a task may take beyond its expected duration before it is reassigned. The
+    verifier reassigns sooner if the stage's measured latencies allow. Never gives a strike."""
+    min_workers_per_stage: PositiveInt = 1
+    """The first step waits until each stage has this many workers."""
+
+
+class StorageConfig(Section, frozen=True, kw_only=True):
+    """What the verifiers keep on disk."""
+
+    snapshot_interval_steps: PositiveInt = 32
+    """A stage writes its full state this often, and an update log in between."""
+    checkpoint_interval_steps: PositiveInt = 1000
+    checkpoint_count: NonNegativeInt = 3
+    """The number of earlier steps, `checkpoint_interval_steps` apart, that stay exportable."""
+    route_step_count: PositiveInt = 200
+    """The number of recent steps whose per-microbatch routes are retained."""
+
+
+class ClusterConfig(Section, frozen=True, kw_only=True):
+    """The trusted nodes. Node `verifier-3` listens on `verifiers[3]`, a `host:port` address."""
+
+    coordinators: tuple[str, ...] = ()
+    verifiers: tuple[str, ...] = ()
+    etcd_endpoints: tuple[str, ...] = ()
+    """If set, etcd holds the ledger. Default: SQLite on the coordinator."""
+    failover_seconds: PositiveFloat = 2.0
+    """A trusted node that is silent for this long is replaced."""
+
+
+class RunConfig(Section, frozen=True, kw_only=True):
+    """The complete run file."""
+
+    model: ModelConfig = ModelConfig()
+    training: TrainingConfig = TrainingConfig()
+    optimizer: OptimizerConfig = OptimizerConfig()
+    compression: CompressionConfig = CompressionConfig()
+    data: DataConfig = DataConfig()
+    scheduling: SchedulingConfig = SchedulingConfig()
+    storage: StorageConfig = StorageConfig()
+    cluster: ClusterConfig = ClusterConfig()

@@ -1,0 +1,1 @@
+"""Token files and the deterministic sampler."""

@@ -1,0 +1,1 @@
+"""A Llama-family model, split into stages. Knows no network."""

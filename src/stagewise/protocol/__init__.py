@@ -1,0 +1,1 @@
+"""Message types and their framing. No I/O and no tensor library."""

@@ -1,0 +1,176 @@
+"""The records of the ledger.
+
+Steps are numbered from 0: step `s` turns the weights of version `s` into version `s + 1`.
+"""
+
+import msgspec
+
+from stagewise.config import ModelConfig
+
+BlobId = str
+"""`EXPIRY-HASH`: an attempt number and the BLAKE3 hash of the content.
+
+Only the record that ends attempt `EXPIRY`, or an earlier one, may introduce a reference to the
+blob. After that attempt has ended, an unreferenced blob is therefore safe to delete.
+"""
+
+
+class AttemptId(msgspec.Struct, frozen=True, order=True, array_like=True):
+    """Identifies one attempt at a step. Later attempts compare greater."""
+
+    epoch: int
+    number: int
+    """The count of commits and refusals in the ledger when the attempt opened."""
+    step: int
+
+
+class Evidence(msgspec.Struct, frozen=True):
+    """Why a worker was evicted, in a form that the operator and the worker can read."""
+
+    check: str
+    first_step: int
+    last_step: int
+    score: float
+    threshold: float
+    detail: str
+
+
+class Conviction(msgspec.Struct, frozen=True):
+    """A decision to evict a worker. It takes effect in an `Eviction` record."""
+
+    worker_id: int
+    evidence: Evidence
+
+
+class WorkerIdentity(msgspec.Struct, frozen=True):
+    """A worker, as enrolled."""
+
+    worker_id: int
+    stage_index: int
+    public_key: bytes
+    invitation_id: str
+    name: str
+    """Chosen by the volunteer; untrusted text."""
+
+
+class Placement(msgspec.Struct, frozen=True):
+    """The verifier that runs a stage, and the one that keeps the second copy of its state."""
+
+    owner: str
+    backup: str | None
+    """None only in a run that is configured with a single verifier."""
+
+
+class StageCommit(msgspec.Struct, frozen=True):
+    """The state of one stage after a committed step."""
+
+    weights_hash: str
+    replica_hash: str
+    snapshot: BlobId
+    snapshot_version: int
+    update: BlobId | None
+    """The update of this step. None if `snapshot` already includes the step."""
+    detector: BlobId
+    holders: tuple[str, ...]
+    contributors: tuple[int, ...]
+
+
+class Record(msgspec.Struct, tag=True, frozen=True):
+    """Base class of all records."""
+
+
+class Genesis(Record, frozen=True):
+    """The first record of a run."""
+
+    run_id: str
+    model: ModelConfig
+
+
+class Epoch(Record, frozen=True):
+    """A coordinator took the lead. Ends any open attempt."""
+
+    epoch: int
+    coordinator: str
+
+
+class Enrolment(Record, frozen=True):
+    """Workers traded their invitations for identities."""
+
+    workers: tuple[WorkerIdentity, ...]
+
+
+class Eviction(Record, frozen=True):
+    """Workers, their keys and their invitations are banned for the rest of the run."""
+
+    convictions: tuple[Conviction, ...]
+
+
+class Assignment(Record, frozen=True):
+    """The placement of every stage, by stage index."""
+
+    placements: tuple[Placement, ...]
+
+
+class Pause(Record, frozen=True):
+    """The operator paused or resumed the run."""
+
+    is_paused: bool
+
+
+class Commit(Record, frozen=True):
+    """An attempt ended, and its step is applied at every stage."""
+
+    attempt: AttemptId
+    stages: tuple[StageCommit, ...]
+    routes: BlobId
+    """An encoded `StepRoutes`, on the holders of the last stage."""
+    planned_count: int
+    """The attempt ran `LedgerState.plan_samples(planned_count)`. Each of these samples is in
+    `requeued`, is in `dropped`, or is committed."""
+    requeued: dict[int, int]
+    """The number of retries used so far, by sample ID."""
+    dropped: tuple[int, ...]
+    loss: float
+    gradient_norm: float
+    unix_time: float
+    phase_seconds: dict[str, float]
+
+    @property
+    def admitted_count(self) -> int:
+        return self.planned_count - len(self.requeued) - len(self.dropped)
+
+
+class Refusal(Record, frozen=True):
+    """An attempt ended without a change to the weights."""
+
+    attempt: AttemptId
+    cause: str
+    stage_index: int | None
+    detectors: tuple[BlobId | None, ...]
+    """The detector state by stage index. None keeps the previous state of that stage."""
+    unix_time: float
+
+
+AnyRecord = Genesis | Epoch | Enrolment | Eviction | Assignment | Pause | Commit | Refusal
+
+
+class Hop(msgspec.Struct, frozen=True, array_like=True):
+    """What one stage did with one microbatch that passed there in both directions."""
+
+    workers: tuple[int, ...]
+    """Every worker whose bytes were used."""
+    input_digest: bytes
+    output_digest: bytes
+    output_gradient_digest: bytes
+    input_gradient_digest: bytes
+
+
+class StepRoutes(msgspec.Struct, frozen=True):
+    """The route of every microbatch of a committed step."""
+
+    format_version: int
+    attempt: AttemptId
+    replica_hashes: tuple[str, ...]
+    """By stage index, the weights that the workers used."""
+    hops: dict[int, tuple[Hop, ...]]
+    """By sample ID, one hop for each stage."""

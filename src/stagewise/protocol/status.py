@@ -1,0 +1,88 @@
+"""The status of a run, and the requests that an operator sends to the leading coordinator."""
+
+from typing import Literal
+
+import msgspec
+
+from stagewise.protocol.base import Message
+from stagewise.protocol.records import Evidence
+
+WorkerState = Literal["active", "shadow", "downloading", "offline", "evicted"]
+RunState = Literal["starting", "training", "stalled", "paused", "finished", "stopped"]
+
+
+class Stall(msgspec.Struct, frozen=True):
+    """Why no step commits."""
+
+    stage_index: int | None
+    cause: str
+
+
+class WorkerStatus(msgspec.Struct, frozen=True):
+    """One enrolled worker."""
+
+    worker_id: int
+    name: str
+    stage_index: int
+    state: WorkerState
+    committed_step_count: int
+    uplink_bits_per_second: float | None
+    evicted_step: int | None
+    evidence: Evidence | None
+
+
+class StageStatus(msgspec.Struct, frozen=True):
+    """One stage."""
+
+    stage_index: int
+    owner: str | None
+    backup: str | None
+    weights_hash: str | None
+    live_worker_count: int
+    active_worker_count: int
+    stall_cause: str | None
+
+
+class StepSummary(msgspec.Struct, frozen=True):
+    """One committed step."""
+
+    step: int
+    loss: float
+    admitted_count: int
+    unix_time: float
+    phase_seconds: dict[str, float]
+
+
+class RunStatus(Message, frozen=True):
+    """The reply to `GetStatus`."""
+
+    run_id: str
+    state: RunState
+    leader: str | None
+    epoch: int
+    committed_step_count: int
+    target_step_count: int
+    refused_attempt_count: int
+    goodput: float | None
+    """Committed microbatches per second over `recent_steps`."""
+    stalls: tuple[Stall, ...]
+    stages: tuple[StageStatus, ...]
+    workers: tuple[WorkerStatus, ...]
+    recent_steps: tuple[StepSummary, ...]
+
+
+class GetStatus(Message, frozen=True):
+    """Operator to coordinator. A standby replies with the failure `not_leader`."""
+
+
+class SetPaused(Message, frozen=True):
+    """Operator to coordinator: pause after the current attempt, or resume."""
+
+    is_paused: bool
+
+
+class EvictWorker(Message, frozen=True):
+    """Operator to coordinator. The reply follows the durable `Eviction` record."""
+
+    worker_id: int
+    reason: str

@@ -1,0 +1,1 @@
+"""The ledger, the blob store and their replication."""

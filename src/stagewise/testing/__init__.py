@@ -1,0 +1,1 @@
+"""Adversaries, the closed-loop harness, the simulator and the history checker."""

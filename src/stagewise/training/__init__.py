@@ -1,0 +1,1 @@
+"""The optimizer and the durable state of one stage."""

@@ -1,0 +1,1 @@
+"""TLS connections, identities and link emulation."""

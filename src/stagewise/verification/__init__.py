@@ -1,0 +1,1 @@
+"""The detector: gate, strikes, checksum and bounded influence. No I/O."""

@@ -1,0 +1,1 @@
+"""The trusted node that routes, checks and optimizes one or more stages."""
