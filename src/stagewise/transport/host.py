@@ -1,0 +1,77 @@
+"""The seam between a node and its machine.
+
+A node reaches sockets, files, threads, randomness and the wall clock only through a `Host`.
+Monotonic time is the event loop's. Production uses `transport.system`; the simulator runs the
+same node code on fakes of these protocols.
+"""
+
+import random
+from collections.abc import Callable, Iterable, Mapping
+from typing import Protocol, TypeVar, TypeVarTuple
+
+from stagewise.transport.connection import Connection
+
+Result = TypeVar("Result")
+Arguments = TypeVarTuple("Arguments")
+
+
+class Listener(Protocol):
+    """A listening socket."""
+
+    @property
+    def address(self) -> str:
+        """The bound `host:port`. It differs from the requested address if that had port 0."""
+
+    def close(self) -> None:
+        """Stop accepting, and close every connection that was accepted."""
+
+
+class Network(Protocol):
+    """Authenticated connections between the nodes of one run."""
+
+    async def listen(self, address: str, accept: Callable[[Connection], None]) -> Listener:
+        """Listen on `host:port`. `accept` must set the handler; no message is delivered before."""
+
+    async def connect(self, address: str, peer_name: str) -> Connection:
+        """Connect to the trusted node `peer_name`, or raise `ConnectionError` in bounded time."""
+
+
+class Disk(Protocol):
+    """The files under a node's directory. Names are relative and use `/` as the separator."""
+
+    async def write_files(self, files: Mapping[str, bytes]) -> None:
+        """Replace each file atomically, and return once all are durable.
+
+        After a crash or an `OSError` (such as a full disk), any subset may have been written.
+        """
+
+    async def read_file(self, name: str, offset: int = 0, size: int | None = None) -> bytes | None:
+        """Return up to `size` bytes from `offset` (default: all), or None if there is no file."""
+
+    async def list_files(self, directory: str) -> list[str]:
+        """Return the sorted base names of the files in `directory`, which need not exist."""
+
+    async def delete_files(self, names: Iterable[str]) -> None:
+        """Delete the files that exist. A deleted file may reappear after a power loss."""
+
+
+class Host(Protocol):
+    """Everything that a node uses of its machine."""
+
+    @property
+    def network(self) -> Network: ...
+
+    @property
+    def disk(self) -> Disk: ...
+
+    @property
+    def random(self) -> random.Random:
+        """Unpredictable in production, and seeded in the simulator."""
+
+    def get_unix_time(self) -> float:
+        """Return the wall clock. It may be wrong or jump, so use it for display only."""
+
+    async def run_blocking(
+        self, function: Callable[[*Arguments], Result], *args: *Arguments
+    ) -> Result:
+        """Run CPU-bound work outside the event loop."""
