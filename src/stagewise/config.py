@@ -125,6 +125,34 @@ class ClusterConfig(Section, frozen=True, kw_only=True):
     """A trusted node that is silent for this long is replaced."""
 
 
+class LocalConfig(Section, frozen=True, kw_only=True):
+    """The cluster that `stagewise local` starts. Other commands ignore this section."""
+
+    workers_per_stage: PositiveInt = 30
+    bfloat16_worker_fraction: Fraction = 0.0
+    """The fraction of each stage's workers that compute in bfloat16, as a GPU does."""
+    verifier_count: PositiveInt | None = None
+    """Verifiers that run stages at the start. Default: one for each stage, and at least 2."""
+    standby_verifier_count: NonNegativeInt = 0
+    standby_coordinator_count: NonNegativeInt = 0
+    emulate_links: bool = False
+    """Limit the rate and add the delay of each node's link, as drawn from `training.seed`."""
+    uplink_median_mbit: PositiveFloat = 50.0
+    """Workers' uplinks are lognormal with this median, in Mbit/s."""
+    uplink_sigma: NonNegativeFloat = 0.9
+    downlink_median_mbit: PositiveFloat = 300.0
+    downlink_sigma: NonNegativeFloat = 0.6
+    min_round_trip_ms: NonNegativeFloat = 20.0
+    """Workers' round-trip times are uniform between this value and `max_round_trip_ms`."""
+    max_round_trip_ms: NonNegativeFloat = 150.0
+    verifier_mbit: PositiveFloat = 10_000.0
+    """The rate of a verifier's link in each direction, in Mbit/s."""
+    rate_scale: PositiveFloat = 1.0
+    """Multiplies every rate. For a scale model of a larger run."""
+    delay_scale: NonNegativeFloat = 1.0
+    """Multiplies every round-trip time."""
+
+
 class RunConfig(Section, frozen=True, kw_only=True):
     """The complete run file."""
 
@@ -136,3 +164,4 @@ class RunConfig(Section, frozen=True, kw_only=True):
     scheduling: SchedulingConfig = SchedulingConfig()
     storage: StorageConfig = StorageConfig()
     cluster: ClusterConfig = ClusterConfig()
+    local: LocalConfig = LocalConfig()

@@ -1,0 +1,60 @@
+"""The `stagewise` command.
+
+Each subcommand is the attribute `command` of the module `stagewise.cli.NAME`. Only the module of
+the invoked subcommand is imported, so `--help` loads none of the numerical libraries.
+"""
+
+import importlib
+from typing import Any
+
+import click
+
+from stagewise.deployment.errors import DeploymentError
+
+COMMAND_SUMMARIES = {
+    "local": "Train on this machine, with one process for each node.",
+    "prepare-data": "Tokenize a corpus into a token file.",
+    "init": "Write the run file, certificates and node bundles of a new run.",
+    "invite": "Create single-use invitations for volunteers.",
+    "coordinator": "Run a coordinator.",
+    "verifier": "Run a verifier.",
+    "worker": "Join a run as a volunteer.",
+    "status": "Show the progress of a run, and why it is stalled.",
+    "pause": "Pause a run after the current attempt.",
+    "resume": "Resume a paused run.",
+    "evict": "Evict a worker permanently.",
+    "audit": "Check the ledger and the stored weights.",
+    "contributions": "List the committed steps that a worker contributed to.",
+    "evaluate": "Compute the validation loss of a committed step.",
+    "export": "Write a committed step as a Hugging Face model.",
+}
+
+
+class LazyGroup(click.Group):
+    """Imports a subcommand when it is invoked."""
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(COMMAND_SUMMARIES)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in COMMAND_SUMMARIES:
+            return None
+        return importlib.import_module(f"stagewise.cli.{cmd_name.replace('-', '_')}").command
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        with formatter.section("Commands"):
+            formatter.write_dl(list(COMMAND_SUMMARIES.items()))
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except BrokenPipeError:
+            raise
+        except (DeploymentError, OSError) as error:
+            raise click.ClickException(str(error)) from error
+
+
+@click.group(cls=LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})
+@click.version_option(package_name="stagewise")
+def main() -> None:
+    """Pipeline-parallel training on volunteers' machines, with every hand-off verified."""

@@ -1,0 +1,34 @@
+"""Parameters that several commands share."""
+
+import functools
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import click
+
+from stagewise.deployment.run_directory import RunDirectory
+
+EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
+
+
+def pass_run_directory(function: Callable[..., None]) -> Callable[..., None]:
+    """Pass `run_directory`, from the argument `DIR`, from `--run-dir`, or the working directory."""
+
+    @click.argument("directory_argument", metavar="[DIR]", required=False, type=EXISTING_DIRECTORY)
+    @click.option(
+        "--run-dir",
+        "directory_option",
+        type=EXISTING_DIRECTORY,
+        envvar="STAGEWISE_RUN_DIR",
+        show_envvar=True,
+        help="The run directory, as an alternative to DIR. Default: the working directory.",
+    )
+    @functools.wraps(function)
+    def invoke_command(
+        directory_argument: Path | None, directory_option: Path | None, **parameters: Any
+    ) -> None:
+        path = directory_argument or directory_option or Path.cwd()
+        function(run_directory=RunDirectory(path), **parameters)
+
+    return invoke_command

@@ -1,0 +1,70 @@
+"""The layout of a run directory.
+
+    run.toml            the complete run file
+    credentials/NAME/   keys and certificates of `operator`, `coordinator-I` and `verifier-I`
+    nodes/NAME/         the data directory of one node: its ledger or mirror, and its blobs
+    bundles/NAME/       `init` only: a run directory for the machine of one trusted node
+    logs/NAME.log       `local` only, as are `nodes.json`, `summary.json` and `launcher/`
+
+Credentials are outside `nodes/`, so a node whose data directory is lost can restart and catch up.
+"""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from stagewise.config import RunConfig
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.run_file import convert_settings, read_settings
+
+OPERATOR_NAME = "operator"
+
+
+@dataclass(frozen=True)
+class RunDirectory:
+    """The paths of a run, or of the part of it that is on this machine."""
+
+    path: Path
+
+    @property
+    def run_file(self) -> Path:
+        return self.path / "run.toml"
+
+    @property
+    def nodes_file(self) -> Path:
+        return self.path / "nodes.json"
+
+    @property
+    def summary_file(self) -> Path:
+        return self.path / "summary.json"
+
+    @property
+    def launcher_directory(self) -> Path:
+        return self.path / "launcher"
+
+    def get_credentials_directory(self, name: str) -> Path:
+        return self.path / "credentials" / name
+
+    def get_node_directory(self, name: str) -> Path:
+        return self.path / "nodes" / name
+
+    def get_log_file(self, name: str) -> Path:
+        return self.path / "logs" / f"{name}.log"
+
+    def get_bundle(self, name: str) -> "RunDirectory":
+        return RunDirectory(self.path / "bundles" / name)
+
+    def list_node_directories(self, role: str) -> list[Path]:
+        """Return the existing data directories of `coordinator` or `verifier` nodes, by index."""
+        directories = self.path.glob(f"nodes/{role}-*")
+        return sorted(directories, key=lambda directory: (len(directory.name), directory.name))
+
+    def list_credential_names(self) -> list[str]:
+        return sorted(directory.name for directory in self.path.glob("credentials/*"))
+
+    def read_config(self) -> RunConfig:
+        if not self.run_file.is_file():
+            raise DeploymentError(
+                f"{self.path} is not a run directory: it has no {self.run_file.name}. "
+                "Create one with `stagewise local` or `stagewise init`."
+            )
+        return convert_settings(read_settings(self.run_file))
