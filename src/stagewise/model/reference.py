@@ -1,0 +1,121 @@
+"""The model in plain PyTorch, for autograd: the specification that the executor is tested against.
+
+It also serves single-process training and validation. Every function takes the parameters as a
+mapping from Hugging Face names to tensors, and runs on their device and in their dtype.
+"""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from stagewise.config import ModelConfig
+from stagewise.model.layout import (
+    EMBEDDING_NAME,
+    FINAL_NORM_NAME,
+    HEAD_NAME,
+    StageLayout,
+    create_layout,
+)
+
+VALIDATION_BATCH_TOKENS = 2048
+
+
+def compute_rotary_angles(layout: StageLayout, token_count: int) -> Tensor:
+    """Return the rotation angle of each position and channel pair: [tokens, head_size / 2]."""
+    exponents = torch.arange(0, layout.head_size, 2, dtype=torch.float32) / layout.head_size
+    positions = torch.arange(token_count, dtype=torch.float32)
+    return torch.outer(positions, 1.0 / layout.model.rotary_base**exponents)
+
+
+def run_stage(
+    layout: StageLayout, parameters: Mapping[str, Tensor], inputs: Tensor, labels: Tensor | None
+) -> Tensor:
+    """Return the stage's activations [batch, tokens, hidden], or losses [batch, tokens] if last."""
+    hidden = functional.embedding(inputs, parameters[EMBEDDING_NAME]) if layout.is_first else inputs
+    angles = compute_rotary_angles(layout, hidden.shape[1]).repeat(1, 2)
+    cosines, sines = angles.cos().to(hidden), angles.sin().to(hidden)
+    for layer_index in layout.layer_indices:
+        prefix = f"model.layers.{layer_index}."
+        hidden = hidden + _run_attention(layout, parameters, prefix, hidden, cosines, sines)
+        hidden = hidden + _run_mlp(layout, parameters, prefix, hidden)
+    if not layout.is_last:
+        return hidden
+    if labels is None:
+        raise ValueError("labels are required at the last stage")
+    normalized = _normalize_hidden(layout, hidden, parameters[FINAL_NORM_NAME])
+    logits = functional.linear(normalized, parameters[HEAD_NAME])
+    losses = functional.cross_entropy(logits.flatten(0, 1), labels.flatten(), reduction="none")
+    return losses.view(labels.shape)
+
+
+def compute_token_losses(
+    model: ModelConfig, stage_weights: Sequence[Tensor], samples: Tensor
+) -> Tensor:
+    """Return losses [batch, tokens] of `samples` [batch, tokens + 1] under flat stage weights."""
+    if len(stage_weights) != model.stage_count:
+        raise ValueError(
+            f"stage_weights has {len(stage_weights)} entries, expected {model.stage_count}"
+        )
+    hidden = samples[:, :-1]
+    for stage_index, weights in enumerate(stage_weights):
+        layout = create_layout(model, stage_index)
+        hidden = run_stage(layout, layout.split(weights), hidden, samples[:, 1:])
+    return hidden
+
+
+@torch.no_grad()
+def compute_validation_loss(
+    model: ModelConfig, stage_weights: Sequence[Tensor], samples: np.ndarray
+) -> float:
+    """Return the mean token loss of `samples` [count, tokens + 1], in nats."""
+    tokens = torch.tensor(samples, dtype=torch.int64, device=stage_weights[0].device)
+    batches = tokens.split(max(1, VALIDATION_BATCH_TOKENS // tokens.shape[1]))
+    losses = [compute_token_losses(model, stage_weights, batch).mean(1) for batch in batches]
+    return torch.cat(losses).mean().item()
+
+
+def _normalize_hidden(layout: StageLayout, hidden: Tensor, gain: Tensor) -> Tensor:
+    return functional.rms_norm(hidden, gain.shape, gain, layout.model.norm_epsilon)
+
+
+def _run_attention(
+    layout: StageLayout,
+    parameters: Mapping[str, Tensor],
+    prefix: str,
+    hidden: Tensor,
+    cosines: Tensor,
+    sines: Tensor,
+) -> Tensor:
+    normalized = _normalize_hidden(layout, hidden, parameters[f"{prefix}input_layernorm.weight"])
+
+    def project_heads(name: str) -> Tensor:  # [batch, heads, tokens, head_size]
+        projected = functional.linear(normalized, parameters[f"{prefix}self_attn.{name}.weight"])
+        return projected.unflatten(-1, (-1, layout.head_size)).transpose(1, 2)
+
+    def rotate_heads(heads: Tensor) -> Tensor:
+        first_half, second_half = heads.chunk(2, -1)
+        return heads * cosines + torch.cat((-second_half, first_half), -1) * sines
+
+    attended = functional.scaled_dot_product_attention(
+        rotate_heads(project_heads("q_proj")),
+        rotate_heads(project_heads("k_proj")),
+        project_heads("v_proj"),
+        is_causal=True,
+        enable_gqa=True,
+    )
+    output_weight = parameters[f"{prefix}self_attn.o_proj.weight"]
+    return functional.linear(attended.transpose(1, 2).flatten(2), output_weight)
+
+
+def _run_mlp(
+    layout: StageLayout, parameters: Mapping[str, Tensor], prefix: str, hidden: Tensor
+) -> Tensor:
+    gain = parameters[f"{prefix}post_attention_layernorm.weight"]
+    normalized = _normalize_hidden(layout, hidden, gain)
+    gate = functional.linear(normalized, parameters[f"{prefix}mlp.gate_proj.weight"])
+    up = functional.linear(normalized, parameters[f"{prefix}mlp.up_proj.weight"])
+    down_weight = parameters[f"{prefix}mlp.down_proj.weight"]
+    return functional.linear(functional.silu(gate) * up, down_weight)
