@@ -1,0 +1,156 @@
+"""The messages of a step between trusted nodes, in the order in which a step uses them.
+
+    coordinator -> stage    Plan     -> FlowReport      HandOff and Seal pass between the stages
+    coordinator -> stage    Reduce   -> ReduceReport    repeated while the admitted set shrinks
+    coordinator -> stage    Prepare  -> Prepared        followed by a Commit record
+    coordinator -> stage    Abort    -> Aborted         followed by a Refusal record
+
+Microbatches are identified by their index in the attempt.
+"""
+
+import enum
+
+import msgspec
+
+from stagewise.protocol.base import Message
+from stagewise.protocol.records import AttemptId, BlobId, Conviction, Hop, StageCommit
+from stagewise.protocol.status import WorkerState
+
+
+class Direction(enum.IntEnum):
+    """The direction of a pass. The value is the offset of the next stage."""
+
+    FORWARD = 1
+    BACKWARD = -1
+
+
+class StageMessage(Message, frozen=True):
+    """Base class of the messages that address one stage in one attempt."""
+
+    attempt: AttemptId
+    stage_index: int
+
+
+class Plan(StageMessage, frozen=True):
+    """Open an attempt, once the verifier has the first `ledger_length` records."""
+
+    ledger_length: int
+    sample_ids: list[int]
+    tokens: list[bytes]
+    """Input token IDs by microbatch. Empty except at the first stage."""
+    labels: list[bytes]
+    """Target token IDs by microbatch. Empty except at the last stage."""
+
+
+class HandOff(StageMessage, frozen=True):
+    """Tensors that passed the gate of the neighbouring stage."""
+
+    direction: Direction
+    microbatches: list[int]
+    payloads: list[bytes]
+
+
+class Seal(StageMessage, frozen=True):
+    """Follows the last `HandOff` of a direction. Each microbatch not in `passed` is tainted."""
+
+    direction: Direction
+    passed: list[int]
+
+
+class FlowReport(Message, frozen=True):
+    """The final verdicts of one stage on its hand-offs."""
+
+    hops: dict[int, Hop]
+    """The microbatches that were untainted and passed here in both directions."""
+    flags: dict[int, int]
+    """For each microbatch whose first flag was raised here, the responsible worker."""
+    convictions: list[Conviction]
+
+
+class Reduce(StageMessage, frozen=True):
+    """Collect, check and sum the weight gradients of exactly `admitted`."""
+
+    admitted: list[int]
+
+
+class ReduceReport(Message, frozen=True):
+    """The result of one round. The sums are valid only if `rejected` is empty."""
+
+    rejected: list[int]
+    """Microbatches whose upload failed a check, or whose redone results were disputed."""
+    added_workers: dict[int, list[int]]
+    """By microbatch, the workers that redid it since the `FlowReport`."""
+    squared_norm: float
+    """Of the sum of the weight gradients."""
+    loss_sum: float
+    convictions: list[Conviction]
+
+
+class Prepare(StageMessage, frozen=True):
+    """Compute the next state from the last `Reduce`, and store it on two machines."""
+
+    gradient_norm: float
+    """The norm of the mean gradient of the whole model."""
+    attachments: dict[BlobId, bytes]
+    """Blobs of the coordinator, to be stored with the stage's own."""
+
+
+class Prepared(Message, frozen=True):
+    """The reply to `Prepare`."""
+
+    stage: StageCommit
+
+
+class Abort(StageMessage, frozen=True):
+    """End the attempt without a step, and store the detector state on two machines."""
+
+    clean: list[int]
+    """The microbatches that passed everywhere. Only they may enter a baseline."""
+
+
+class Aborted(Message, frozen=True):
+    """The reply to `Abort`."""
+
+    detector: BlobId | None
+    convictions: list[Conviction]
+
+
+class Poll(Message, frozen=True):
+    """The coordinator's periodic health check."""
+
+    activity: str
+    """Why the run does not advance, for the volunteers. Empty while it trains."""
+
+
+class Application(msgspec.Struct, frozen=True):
+    """A worker with a valid invitation that waits for its identity."""
+
+    public_key: bytes
+    invitation_id: str
+    stage_index: int | None
+    name: str
+
+
+class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
+    """One connected worker."""
+
+    worker_id: int
+    state: WorkerState
+    uplink_bits_per_second: float | None
+
+
+class StageReport(msgspec.Struct, frozen=True):
+    """One hosted stage."""
+
+    stall_cause: str | None
+    """None if the stage can run an attempt."""
+    workers: list[WorkerReport]
+
+
+class VerifierReport(Message, frozen=True):
+    """The reply to `Poll`."""
+
+    ledger_length: int
+    disk_error: str | None
+    stages: dict[int, StageReport]
+    applications: list[Application]

@@ -1,0 +1,142 @@
+"""The messages between a worker and its verifier.
+
+The worker dials and joins: `Hello`, `Join`, `Ready`. From then on the verifier sends requests,
+and the worker answers them strictly in order. A task can therefore follow the weight delta that
+it depends on without a round trip in between.
+"""
+
+from stagewise.config import CompressionConfig, ModelConfig
+from stagewise.protocol.base import Message
+from stagewise.protocol.records import AttemptId, Evidence
+
+PROTOCOL_VERSION = 1
+MAX_NAME_LENGTH = 64
+
+
+def create_join_statement(verifier: str, nonce: bytes) -> bytes:
+    """Return the bytes that a worker signs to prove its key on one connection to `verifier`."""
+    return b"stagewise join\0" + verifier.encode() + b"\0" + nonce
+
+
+class Hello(Message, frozen=True):
+    """The first request. Its fields never change, so that any two versions can compare."""
+
+    protocol_version: int
+
+
+class Challenge(Message, frozen=True):
+    """The reply to `Hello`."""
+
+    nonce: bytes
+
+
+class Join(Message, frozen=True):
+    """Prove a key. The first `Join` of a key trades `ticket` for an identity."""
+
+    public_key: bytes
+    signature: bytes
+    ticket: bytes
+    name: str
+
+
+class Admission(Message, frozen=True):
+    """The reply to `Join`. Unless `owner` is the replying verifier, the worker dials `owner`."""
+
+    worker_id: int
+    stage_index: int
+    owner: str
+    verifiers: dict[str, str]
+    """The address of every verifier, by name."""
+    model: ModelConfig
+    compression: CompressionConfig
+    eviction: Evidence | None
+    """If set, the worker is evicted and no verifier serves it."""
+
+
+class Ready(Message, frozen=True):
+    """The worker accepts requests. It declares the weights that it already has."""
+
+    replica_hash: str | None
+    download_hash: str | None
+    """The replica of an interrupted download, of which the worker has `download_size` bytes."""
+    download_size: int
+
+
+class Drain(Message, frozen=True):
+    """The worker asks for no new work. The verifier disconnects it after the current attempt."""
+
+
+class Progress(Message, frozen=True):
+    """A notification that tells the volunteer what happens, and shows the verifier alive."""
+
+    step: int
+    accepted_count: int
+    """Committed microbatches of this worker since the previous `Progress`."""
+    activity: str
+
+
+class MeasureLink(Message, frozen=True):
+    """Request a `LinkSample` of `size` bytes, from which the verifier estimates the uplink."""
+
+    size: int
+
+
+class LinkSample(Message, frozen=True):
+    """The reply to `MeasureLink`."""
+
+    padding: bytes
+
+
+class WeightsChunk(Message, frozen=True):
+    """Part of a full replica. The last chunk installs the replica."""
+
+    replica_hash: str
+    offset: int
+    content: bytes
+
+
+class WeightsDelta(Message, frozen=True):
+    """Advance the replica by one step. The result must have the hash `replica_hash`."""
+
+    replica_hash: str
+    delta: bytes
+
+
+class Forward(Message, frozen=True):
+    """Run the forward pass. Each input is a hand-off, or token IDs at the first stage."""
+
+    attempt: AttemptId
+    replica_hash: str
+    microbatches: list[int]
+    inputs: list[bytes]
+    labels: list[bytes]
+    """Empty except at the last stage."""
+
+
+class Backward(Message, frozen=True):
+    """Compute the input gradients of microbatches that this worker ran forward."""
+
+    attempt: AttemptId
+    microbatches: list[int]
+    output_gradients: list[bytes]
+
+
+class Tensors(Message, frozen=True):
+    """The reply to `Forward` and `Backward`: one payload for each microbatch."""
+
+    payloads: list[bytes]
+
+
+class Upload(Message, frozen=True):
+    """Compute the weight gradient of exactly `microbatches`."""
+
+    attempt: AttemptId
+    microbatches: list[int]
+    codec: str
+    seed: int
+
+
+class WeightGradient(Message, frozen=True):
+    """The reply to `Upload`."""
+
+    payload: bytes
