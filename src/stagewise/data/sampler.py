@@ -1,0 +1,138 @@
+"""Maps sample IDs to token sequences, as a pure function of the configuration and the ID.
+
+The ledger's data cursor is therefore one integer, and a requeued sample, a standby coordinator and
+a single-process reference run all read the same tokens.
+
+A sample is a window of `sequence_length + 1` tokens: the inputs and, shifted by one, the labels.
+Consecutive windows share one token, so each token is a label once in a pass. The last
+`validation_fraction` of every shard is held out, and no training window touches it.
+"""
+
+from collections.abc import Sequence
+from fractions import Fraction
+
+import numpy as np
+
+from stagewise.config import RunConfig
+from stagewise.data.errors import DataError
+from stagewise.data.permutation import permute_indices
+from stagewise.data.sources import Shard, load_default_corpus, open_source
+
+STARTUP_CHECK_TOKEN_COUNT = 1 << 16
+"""Checked in each shard on construction. This detects a wrong tokenizer without a full scan."""
+
+
+class Sampler:
+    """The training and held-out samples of a run. Raises `DataError` for unusable data."""
+
+    def __init__(self, config: RunConfig) -> None:
+        self._config = config
+        sources = {
+            index: (source.path, open_source(source.path))
+            for index, source in enumerate(config.data.sources)
+        } or {0: ("the default corpus", [load_default_corpus()])}
+        self._weights = [Fraction(source.weight) for source in config.data.sources] or [Fraction(1)]
+        self._training: list[_Split] = []
+        self._validation: list[_Split] = []
+        for index, (name, shards) in sources.items():
+            self._add_source(index, name, shards)
+
+    def get_samples(self, sample_ids: Sequence[int]) -> np.ndarray:
+        """Returns int64 tokens of shape `[len(sample_ids), sequence_length + 1]`."""
+        return self._read_mixture(self._training, sample_ids)
+
+    def get_validation_samples(self, count: int) -> np.ndarray:
+        """Returns `count` held-out samples, independent of `training.seed`.
+
+        Samples of a source repeat only after all its held-out windows have been returned.
+        """
+        if self._config.data.validation_fraction == 0:
+            raise DataError("there is no held-out data, because data.validation_fraction = 0")
+        return self._read_mixture(self._validation, range(count))
+
+    def _add_source(self, index: int, name: str, shards: list[Shard]) -> None:
+        model, fraction = self._config.model, self._config.data.validation_fraction
+        window_length = model.sequence_length + 1
+        training, validation = [], []
+        for shard in shards:
+            _check_token_range(
+                shard.tokens[:STARTUP_CHECK_TOKEN_COUNT], shard.name, model.vocabulary_size
+            )
+            held_out_count = round(len(shard.tokens) * fraction)
+            if fraction > 0 and len(shard.tokens) >= 2 * window_length:
+                held_out_count = max(held_out_count, window_length)
+            boundary = len(shard.tokens) - held_out_count
+            training.append(Shard(shard.name, shard.tokens[:boundary]))
+            validation.append(Shard(shard.name, shard.tokens[boundary:]))
+        seed = self._config.training.seed
+        self._training.append(_Split(training, self._config, f"training/{seed}/{index}"))
+        self._validation.append(_Split(validation, self._config, f"validation/{index}"))
+        if not self._training[-1].window_count or (
+            fraction > 0 and not self._validation[-1].window_count
+        ):
+            raise DataError(
+                f"{name} is too short: its {sum(len(shard.tokens) for shard in shards)} tokens "
+                f"must give at least one training and one held-out sample of {window_length} "
+                f"tokens at data.validation_fraction = {fraction}. Add data, or reduce "
+                "model.sequence_length or data.validation_fraction."
+            )
+
+    def _read_mixture(self, splits: list["_Split"], sample_ids: Sequence[int]) -> np.ndarray:
+        """Interleaves the sources in exact proportion to their weights.
+
+        A source with the fraction `share` of the remaining weight takes position `n` if
+        `floor(n * share)` increments there, and that value is the position within the source. The
+        other positions are renumbered and passed to the next source.
+        """
+        samples = np.empty((len(sample_ids), self._config.model.sequence_length + 1), np.int64)
+        rows = np.arange(len(sample_ids))
+        # Python integers, because the exact products exceed 64 bits.
+        positions = np.array([int(sample_id) for sample_id in sample_ids], dtype=object)
+        for index, split in enumerate(splits):
+            numerator, denominator = (
+                self._weights[index] / sum(self._weights[index:])
+            ).as_integer_ratio()
+            taken_counts = positions * numerator // denominator
+            is_taken = (positions + 1) * numerator // denominator > taken_counts
+            samples[rows[is_taken]] = split.read_windows(taken_counts[is_taken].astype(np.int64))
+            rows, positions = rows[~is_taken], (positions - taken_counts)[~is_taken]
+        return samples
+
+
+class _Split:
+    """The windows of one source's training or held-out tokens, reshuffled for every pass."""
+
+    def __init__(self, shards: list[Shard], config: RunConfig, shuffle_key: str) -> None:
+        self._shards = shards
+        self._stride = config.model.sequence_length
+        self._vocabulary_size = config.model.vocabulary_size
+        self._shuffle_key = shuffle_key
+        counts = [max(0, len(shard.tokens) - 1) // self._stride for shard in shards]
+        self._first_windows = np.cumsum([0, *counts])
+        self.window_count = sum(counts)
+
+    def read_windows(self, positions: np.ndarray) -> np.ndarray:
+        pass_indices, windows = np.divmod(positions, self.window_count)
+        for pass_index in set(pass_indices.tolist()):
+            is_selected = pass_indices == pass_index
+            key = f"{self._shuffle_key}/{pass_index}"
+            windows[is_selected] = permute_indices(windows[is_selected], self.window_count, key)
+        shard_indices = np.searchsorted(self._first_windows, windows, side="right") - 1
+        offsets = (windows - self._first_windows[shard_indices]) * self._stride
+        samples = np.empty((len(positions), self._stride + 1), np.int64)
+        for shard_index in set(shard_indices.tolist()):
+            shard, is_selected = self._shards[shard_index], shard_indices == shard_index
+            tokens = shard.tokens[offsets[is_selected, None] + np.arange(self._stride + 1)]
+            _check_token_range(tokens, shard.name, self._vocabulary_size)
+            samples[is_selected] = tokens
+        return samples
+
+
+def _check_token_range(tokens: np.ndarray, shard_name: str, vocabulary_size: int) -> None:
+    for token_id in (int(tokens.max(initial=0)), int(tokens.min(initial=0))):
+        if not 0 <= token_id < vocabulary_size:
+            raise DataError(
+                f"{shard_name} contains token ID {token_id}, but model.vocabulary_size = "
+                f"{vocabulary_size}. Prepare the data with the model's tokenizer, or correct "
+                "model.vocabulary_size."
+            )
