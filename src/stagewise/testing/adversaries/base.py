@@ -1,0 +1,137 @@
+"""The context that hooks receive, and the base classes of the built-in adversaries."""
+
+import abc
+import dataclasses
+from collections.abc import Callable
+from typing import ClassVar
+
+import msgspec
+import torch
+from torch import Tensor
+
+from stagewise.model.layout import StageLayout
+
+
+class WithheldResultError(Exception):
+    """Raised by a hook to send no result. The worker reports a task error."""
+
+
+@dataclasses.dataclass(frozen=True, kw_only=True)
+class AttackContext:
+    """What a worker knows when a hook runs.
+
+    Tensors have one row for each microbatch of the hook's batch (for a weight gradient, each
+    microbatch of the sum), and are None where the stage has none or has not received it yet.
+    """
+
+    step: int
+    stage_index: int
+    stage_count: int
+    stage_input: Tensor | None
+    """[batch, tokens, hidden]; token IDs [batch, tokens] at the first stage."""
+    output_gradient: Tensor | None
+    stage_output: Tensor | None
+    """The result of the forward pass, before `corrupt_activation` or `corrupt_loss`."""
+    labels: Tensor | None
+    elapsed_step_count: int
+    """The number of steps since `start_step`."""
+    layout: StageLayout
+    weights: Tensor
+    """The stage's flat weights, as the verifier sent them. Read-only."""
+    is_victim: Tensor
+    """bool [batch]. In the harness, an oracle that marks the work of one honest worker of the
+    previous stage. In a cluster, all True."""
+    sleep: Callable[[float], None]
+    """Delays the result by this many seconds."""
+
+
+@dataclasses.dataclass(kw_only=True)
+class Adversary:
+    """Base class of the built-ins. Its fields are the keys of the specification."""
+
+    seed: int = 0
+
+    def __post_init__(self) -> None:
+        for field in dataclasses.fields(self):
+            try:
+                msgspec.convert(getattr(self, field.name), field.type)
+            except msgspec.ValidationError as error:
+                raise ValueError(f"{field.name}: {error}") from error
+        self.generator = torch.Generator().manual_seed(self.seed % 2**63)
+
+    def draw_normal(self, template: Tensor) -> Tensor:
+        return torch.randn(template.shape, generator=self.generator)
+
+    def draw_mask(self, shape: tuple[int, ...], probability: float) -> Tensor:
+        return torch.rand(shape, generator=self.generator) < probability
+
+
+@dataclasses.dataclass(kw_only=True)
+class TensorAdversary(Adversary, abc.ABC):
+    """Applies one transformation to whichever target the specification selects."""
+
+    is_single_target: ClassVar[bool] = True
+
+    probability: float = 1.0
+    """The fraction of hand-offs, or of weight gradients, that is corrupted."""
+    period: int = 1
+    """Only every `period`-th step is attacked."""
+    ramp_steps: int = 0
+    """The deviation from the honest tensor grows linearly to full size over this many steps."""
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if self.period < 1 or not 0 <= self.probability <= 1:
+            raise ValueError(
+                "expected period >= 1 and 0 <= probability <= 1, "
+                f"got period={self.period}, probability={self.probability}"
+            )
+
+    @abc.abstractmethod
+    def transform_rows(self, rows: Tensor, name: str, context: AttackContext) -> Tensor:
+        """Corrupt a batch. `name` is the target, or a parameter name with a batch of one."""
+
+    def corrupt_activation(self, output: Tensor, context: AttackContext) -> Tensor:
+        return self._corrupt_batch(output, "activation", context)
+
+    def corrupt_input_gradient(self, gradient: Tensor, context: AttackContext) -> Tensor:
+        return self._corrupt_batch(gradient, "input_gradient", context)
+
+    def corrupt_loss(self, loss: Tensor, context: AttackContext) -> Tensor:
+        return self._corrupt_batch(loss, "loss", context)
+
+    def corrupt_weight_gradient(
+        self, gradients: dict[str, Tensor], context: AttackContext
+    ) -> dict[str, Tensor]:
+        if not self._select_rows(1, context):
+            return gradients
+        return {
+            name: self._apply_ramp(gradient[None], name, context)[0]
+            for name, gradient in gradients.items()
+        }
+
+    def _select_rows(self, row_count: int, context: AttackContext) -> Tensor:
+        is_active = context.elapsed_step_count % self.period == 0
+        return self.draw_mask((row_count,), self.probability * is_active)
+
+    def _corrupt_batch(self, rows: Tensor, name: str, context: AttackContext) -> Tensor:
+        selected = self._select_rows(len(rows), context)
+        rows[selected] = self._apply_ramp(rows, name, context)[selected]
+        return rows
+
+    def _apply_ramp(self, rows: Tensor, name: str, context: AttackContext) -> Tensor:
+        corrupted = self.transform_rows(rows, name, context)
+        if context.elapsed_step_count + 1 >= self.ramp_steps:
+            return corrupted
+        return rows.lerp(corrupted, (context.elapsed_step_count + 1) / self.ramp_steps)
+
+
+def compute_row_rms(rows: Tensor) -> Tensor:
+    """Return the root mean square of each row, in a shape that broadcasts to `rows`."""
+    return rows.square().mean(dim=tuple(range(1, rows.ndim)), keepdim=True).sqrt()
+
+
+def create_direction(size: int, seed: int) -> Tensor:
+    """Return a random vector with root mean square 1 that depends only on the arguments."""
+    direction = torch.randn(size, generator=torch.Generator().manual_seed(seed % 2**63))
+    return direction / direction.square().mean().sqrt()
