@@ -132,9 +132,9 @@ class LocalConfig(Section, frozen=True, kw_only=True):
     bfloat16_worker_fraction: Fraction = 0.0
     """The fraction of each stage's workers that compute in bfloat16, as a GPU does."""
     verifier_count: PositiveInt | None = None
-    """Verifiers that run stages at the start. Default: one for each stage, and at least 2."""
-    standby_verifier_count: NonNegativeInt = 0
-    standby_coordinator_count: NonNegativeInt = 0
+    """Verifiers beyond `model.stage_count` are standbys. Default: one a stage, and at least 2."""
+    coordinator_count: PositiveInt = 1
+    """All but one are standbys."""
     emulate_links: bool = False
     """Limit the rate and add the delay of each node's link, as drawn from `training.seed`."""
     uplink_median_mbit: PositiveFloat = 50.0

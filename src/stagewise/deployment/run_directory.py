@@ -14,7 +14,8 @@ from pathlib import Path
 
 from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.run_file import convert_settings, read_settings
+from stagewise.deployment.run_file import read_settings
+from stagewise.deployment.settings import convert_settings
 
 OPERATOR_NAME = "operator"
 

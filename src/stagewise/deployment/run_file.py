@@ -1,19 +1,126 @@
-"""Reads run files."""
+"""Builds a `RunConfig` from layers of settings.
 
+From lowest to highest precedence: the defaults or an existing run, a preset, the shape of
+`model.checkpoint`, the run file, and `section.key=value` overrides. A relative path is relative to
+the file that contains it, or to the working directory in an override.
+"""
+
+import re
 import tomllib
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from stagewise.config import RunConfig
+from stagewise.config import ModelConfig, RunConfig
+from stagewise.deployment.constraints import check_relations
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.settings import SettingError, Settings, convert_settings, format_value
 
-Settings = dict[str, Any]
+PRESET_DIRECTORY = Path(__file__).with_name("presets")
+MAX_RUN_FILE_BYTES = 1 << 20
+
+
+def load_config(
+    path: Path | None = None,
+    preset: str | None = None,
+    overrides: Sequence[str] = (),
+    base: RunConfig | None = None,
+) -> RunConfig:
+    """Return the checked configuration, with absolute paths and the complete model shape."""
+    explicit = read_settings(path) if path else {}
+    for override in overrides:
+        explicit = _merge(explicit, _resolve_paths(parse_override(override), Path.cwd()))
+    settings = msgspec.to_builtins(base) if base else {}
+    if preset:
+        settings = _merge(settings, read_settings(PRESET_DIRECTORY / f"{preset}.toml"))
+    config = convert_settings(_merge(settings, explicit))
+    if config.model.checkpoint:
+        model = _apply_checkpoint_shape(config.model, set(explicit.get("model", ())))
+        config = msgspec.structs.replace(config, model=model)
+    check_relations(config)
+    return config
 
 
 def read_settings(path: Path) -> Settings:
-    return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    if path.stat().st_size > MAX_RUN_FILE_BYTES:
+        raise DeploymentError(f"{path} exceeds {MAX_RUN_FILE_BYTES} bytes, so it is no run file.")
+    try:
+        text = path.read_text(encoding="utf-8-sig")
+        return _resolve_paths(tomllib.loads(text), path.parent)
+    except UnicodeDecodeError as error:
+        raise DeploymentError(f"{path} is not UTF-8 ({error}). Save it as UTF-8.") from None
+    except RecursionError:
+        raise DeploymentError(f"{path} nests arrays or tables too deeply.") from None
+    except tomllib.TOMLDecodeError as error:
+        position = re.search(r"at line (\d+)", str(error))
+        line = text.split("\n")[int(position[1]) - 1 if position else -1]
+        raise DeploymentError(
+            f"{path} is not valid TOML: {error}: {line.strip()!r}. Write each key once, as "
+            '`key = value`, with a value such as 1000, 0.5, true, "text" or \'C:\\data\'.'
+        ) from None
 
 
-def convert_settings(settings: Settings) -> RunConfig:
-    return msgspec.convert(settings, RunConfig)
+def parse_override(text: str) -> Settings:
+    """Parse `section.key=value`. A value that is not valid TOML is a string."""
+    key, separator, value_text = (part.strip() for part in text.partition("="))
+    section, _, name = key.partition(".")
+    if not (separator and section and name):
+        raise DeploymentError(f"--set {text}: use section.key=value, such as training.seed=1.")
+    try:
+        value = tomllib.loads(f"value = {value_text}")["value"]
+    except (tomllib.TOMLDecodeError, RecursionError):
+        value = value_text
+    return {section: {name: value}}
+
+
+def _merge(lower: Settings, upper: Settings) -> Settings:
+    merged = dict(lower)
+    for key, value in upper.items():
+        are_tables = isinstance(value, dict) and isinstance(lower.get(key), dict)
+        merged[key] = _merge(lower[key], value) if are_tables else value
+    return merged
+
+
+def _resolve_paths(settings: Settings, base_directory: Path) -> Settings:
+    """Make paths absolute. A value of the wrong type is left for `convert_settings` to refuse."""
+
+    def resolve_path(path: str) -> Path:
+        return (base_directory / Path(path).expanduser()).resolve()
+
+    def resolve_source(source: Any) -> Any:
+        match source:
+            case str():
+                return {"path": str(resolve_path(source))}
+            case {"path": str(path)}:
+                return {**source, "path": str(resolve_path(path))}
+        return source
+
+    match settings:
+        case {"data": {"sources": list(sources)}}:
+            settings["data"]["sources"] = [resolve_source(source) for source in sources]
+        case {"data": {"sources": str(source)}}:
+            settings["data"]["sources"] = [resolve_source(source)]
+    match settings:
+        case {"model": {"checkpoint": str(checkpoint)}} if resolve_path(checkpoint).is_dir():
+            settings["model"]["checkpoint"] = str(resolve_path(checkpoint))
+    return settings
+
+
+def _apply_checkpoint_shape(model: ModelConfig, explicit_keys: set[str]) -> ModelConfig:
+    from stagewise.model.huggingface import read_model_config
+
+    try:
+        resolved = read_model_config(model)
+    except (ValueError, OSError) as error:
+        raise SettingError("model.checkpoint", model.checkpoint, str(error)) from error
+    for key in sorted(explicit_keys):
+        if getattr(model, key) != getattr(resolved, key):
+            raise SettingError(
+                f"model.{key}",
+                getattr(model, key),
+                f"model.checkpoint has {format_value(getattr(resolved, key))}. Remove the shape "
+                "keys from [model], so that the checkpoint supplies them.",
+            )
+    return resolved

@@ -1,0 +1,89 @@
+"""Checks the relations between settings, and the changes that an existing run allows."""
+
+from stagewise.config import ClusterConfig, ModelConfig, RunConfig
+from stagewise.deployment.settings import SettingError, flatten_config, format_value
+
+IMMUTABLE_KEY_PREFIXES = ("model.", "data.", "training.seed", "compression.weights")
+"""The stored weights, their replicas and the sample IDs in the ledger depend on these keys."""
+
+
+def check_relations(config: RunConfig) -> None:
+    _check_model(config.model)
+    _check_cluster(config.cluster)
+    for name in ("beta1", "beta2"):
+        if getattr(config.optimizer, name) == 1:
+            raise SettingError(f"optimizer.{name}", 1.0, "use a number less than 1.")
+    if config.optimizer.warmup_steps > config.optimizer.decay_steps:
+        raise SettingError(
+            "optimizer.warmup_steps",
+            config.optimizer.warmup_steps,
+            f"use at most optimizer.decay_steps = {config.optimizer.decay_steps}.",
+        )
+    if config.data.validation_fraction == 1:
+        raise SettingError(
+            "data.validation_fraction", 1.0, "use a number less than 1, to leave training data."
+        )
+    if config.local.min_round_trip_ms > config.local.max_round_trip_ms:
+        raise SettingError(
+            "local.min_round_trip_ms",
+            config.local.min_round_trip_ms,
+            f"use at most local.max_round_trip_ms = {config.local.max_round_trip_ms}.",
+        )
+
+
+def check_continuation(existing: RunConfig, requested: RunConfig) -> None:
+    """Refuse a configuration that cannot continue a run that started with `existing`."""
+    existing_values = flatten_config(existing)
+    for key, value in flatten_config(requested).items():
+        if key.startswith(IMMUTABLE_KEY_PREFIXES) and value != existing_values[key]:
+            raise SettingError(
+                key,
+                value,
+                f"this run was created with {format_value(existing_values[key])}, and the key "
+                "cannot change during a run. Restore the value, or use a new run directory.",
+            )
+
+
+def _check_model(model: ModelConfig) -> None:
+    if model.layer_count < model.stage_count:
+        raise SettingError(
+            "model.layer_count",
+            model.layer_count,
+            f"each stage needs a layer. Use at least model.stage_count = {model.stage_count}, "
+            "or lower model.stage_count.",
+        )
+    if model.hidden_size % (2 * model.head_count):
+        raise SettingError(
+            "model.hidden_size",
+            model.hidden_size,
+            f"each of model.head_count = {model.head_count} heads needs an even size. "
+            f"Use a multiple of {2 * model.head_count}.",
+        )
+    if model.head_count % (model.key_value_head_count or 1):
+        raise SettingError(
+            "model.key_value_head_count",
+            model.key_value_head_count,
+            f"use a divisor of model.head_count = {model.head_count}.",
+        )
+
+
+def _check_cluster(cluster: ClusterConfig) -> None:
+    keys_by_address: dict[str, str] = {}
+    for role in ("coordinators", "verifiers"):
+        for index, address in enumerate(getattr(cluster, role)):
+            key = f"cluster.{role}[{index}]"
+            host, _, port = address.rpartition(":")
+            if not host or "/" in host or not port.isdecimal() or not 0 < int(port) < 65536:
+                raise SettingError(key, address, 'use HOST:PORT, such as "192.0.2.10:7400".')
+            if address in keys_by_address:
+                raise SettingError(
+                    key, address, f"{keys_by_address[address]} has this address. Use another port."
+                )
+            keys_by_address[address] = key
+    for index, endpoint in enumerate(cluster.etcd_endpoints):
+        if not endpoint.startswith(("http://", "https://")):
+            raise SettingError(
+                f"cluster.etcd_endpoints[{index}]",
+                endpoint,
+                'use a URL, such as "https://192.0.2.10:2379".',
+            )
