@@ -1,6 +1,6 @@
 """Attack specifications: parsing, resolution to a class, and placement on workers.
 
-A specification is `NAME[,key=value]...`, for example `scale,count=3,target=input_gradient,factor=4`.
+A specification is `NAME[,key=value]...`, for example `scale,count=3,target=loss,factor=4`.
 Importing this module and parsing do not import PyTorch; `attack_executor` applies the hooks.
 """
 
