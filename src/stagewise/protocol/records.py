@@ -5,7 +5,7 @@ Steps are numbered from 0: step `s` turns the weights of version `s` into versio
 
 import msgspec
 
-from stagewise.config import ModelConfig
+from stagewise.config import ModelConfig, StorageConfig
 
 BlobId = str
 """`EXPIRY-HASH`: an attempt number and the BLAKE3 hash of the content.
@@ -91,6 +91,8 @@ class Epoch(Record, frozen=True):
 
     epoch: int
     coordinator: str
+    storage: StorageConfig = StorageConfig()
+    """The retention settings from this record on."""
 
 
 class Enrolment(Record, frozen=True):

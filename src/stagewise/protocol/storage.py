@@ -1,0 +1,95 @@
+"""The messages that replicate the ledger and the blobs between trusted nodes."""
+
+from stagewise.protocol.base import Message
+from stagewise.protocol.records import BlobId
+
+
+class GetMirrorStatus(Message, frozen=True):
+    """Coordinator to mirror. Changes nothing. The reply is `MirrorStatus`."""
+
+
+class RequestPromise(Message, frozen=True):
+    """Coordinator to mirror: durably reject all lower epochs. The reply is `MirrorStatus`."""
+
+    epoch: int
+    coordinator: str
+
+
+class MirrorStatus(Message, frozen=True):
+    """The log and the promise of one mirror."""
+
+    incarnation: int
+    """A random number that changes when the mirror restarts or discards its log."""
+    promised_epoch: int
+    live_leader: str | None
+    """The coordinator that the mirror heard within `failover_seconds`."""
+    is_voter: bool
+    """The log on this disk has caught up with a leader at some time."""
+    is_current: bool
+    """This incarnation has caught up with a leader, so its disk is not an old copy."""
+    last_epoch: int
+    length: int
+    confirmed_length: int
+    confirmed_hash: str
+
+
+class AppendEntries(Message, frozen=True):
+    """Leader to mirror: entries, a confirmation or a heartbeat. The reply is `AppendResult`."""
+
+    epoch: int
+    coordinator: str
+    start: int
+    previous_hash: str
+    """The hash of the leader's entry at index `start - 1`."""
+    entries: tuple[bytes, ...]
+    confirmed_length: int
+    leader_length: int
+    accepted_incarnation: int | None
+    """This incarnation becomes current when it holds `leader_length` entries."""
+
+
+class AppendResult(Message, frozen=True):
+    """The mirror durably holds the leader's first `matched_length` entries."""
+
+    matched_length: int
+    incarnation: int
+    is_voter: bool
+    is_current: bool
+
+
+class ReadEntries(Message, frozen=True):
+    """Coordinator to mirror: one batch of entries from index `start`. The reply is `Entries`."""
+
+    start: int
+
+
+class Entries(Message, frozen=True):
+    """Consecutive encoded ledger entries."""
+
+    entries: tuple[bytes, ...]
+
+
+class StoreBlobs(Message, frozen=True):
+    """Owner to backup. The reply follows when `inline` and `required` are all durable."""
+
+    source: str
+    """The verifier that the backup asks first for a required blob that it lacks."""
+    inline: dict[BlobId, bytes]
+    required: tuple[BlobId, ...]
+
+
+class ReadBlobChunk(Message, frozen=True):
+    """Verifier to verifier. The reply is `BlobChunk`, or the failure `blob_missing`."""
+
+    blob_id: BlobId
+    offset: int
+
+
+class BlobChunk(Message, frozen=True):
+    """A part of a blob. A chunk shorter than the chunk size is the last one."""
+
+    data: bytes
+
+
+MIRROR_REQUESTS = (GetMirrorStatus, RequestPromise, AppendEntries, ReadEntries)
+BLOB_REQUESTS = (StoreBlobs, ReadBlobChunk)

@@ -1,0 +1,29 @@
+"""The exceptions of the storage package. An unreachable or full store raises `OSError`."""
+
+
+class StorageError(Exception):
+    """Base class. The message is written for the operator."""
+
+
+class RecordError(StorageError):
+    """A record is not valid after the records that precede it."""
+
+
+class LogDamagedError(StorageError):
+    """A stored log cannot be read, or fails a hash check."""
+
+
+class FormatVersionError(StorageError):
+    """Intact data has a format version that this release cannot read."""
+
+
+class LedgerConflictError(StorageError):
+    """Two logs disagree on a confirmed record."""
+
+
+class LeadershipLostError(StorageError):
+    """This coordinator no longer leads. An append in progress may still take effect."""
+
+
+class BlobUnavailableError(StorageError):
+    """No reachable verifier has an intact copy of a blob."""

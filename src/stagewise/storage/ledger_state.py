@@ -1,0 +1,350 @@
+"""The state of a run as a pure fold over its ledger records.
+
+Every rule that a record must satisfy is checked here, once: the leader checks a record before it
+appends it, every mirror checks it again, and the audit replays the same fold. The state's size
+depends on the number of workers and on the retention settings, never on the number of steps.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+from itertools import chain, islice
+
+import msgspec
+
+from stagewise.config import ModelConfig, StorageConfig
+from stagewise.protocol.records import (
+    Assignment,
+    AttemptId,
+    BlobId,
+    Commit,
+    Enrolment,
+    Epoch,
+    Eviction,
+    Evidence,
+    Genesis,
+    Pause,
+    Placement,
+    Record,
+    Refusal,
+    StageCommit,
+    WorkerIdentity,
+)
+from stagewise.protocol.status import StepSummary
+from stagewise.storage.errors import RecordError
+
+RECENT_STEP_COUNT = 200
+
+
+class EvictedWorker(msgspec.Struct, frozen=True):
+    """An eviction, with the step and the attempt that were next when it was recorded."""
+
+    evidence: Evidence
+    step: int
+    attempt_number: int
+
+
+class StoredStage(msgspec.Struct, frozen=True):
+    """The blobs that rebuild one version of one stage."""
+
+    version: int
+    weights_hash: str
+    replica_hash: str
+    snapshot: BlobId
+    snapshot_version: int
+    updates: tuple[BlobId, ...]
+    """The updates from `snapshot_version` to `version`, in order."""
+
+
+def get_blob_expiry(blob_id: BlobId) -> int:
+    """Return the attempt number in `blob_id`. Raises `ValueError` if there is none."""
+    return int(blob_id.partition("-")[0])
+
+
+class LedgerState(msgspec.Struct):
+    """The result of applying a prefix of the ledger. `LedgerState()` is the empty prefix."""
+
+    run_id: str = ""
+    model: ModelConfig = ModelConfig()
+    storage: StorageConfig = StorageConfig()
+    """The retention settings of the latest `Epoch`, so that all nodes retain the same blobs."""
+    length: int = 0
+    head_hash: str = ""
+    epoch: int = 0
+    leader: str | None = None
+    committed_step_count: int = 0
+    attempt_count: int = 0
+    is_paused: bool = False
+    placements: tuple[Placement, ...] = ()
+    workers: dict[int, WorkerIdentity] = {}
+    workers_by_key: dict[bytes, WorkerIdentity] = {}
+    used_invitation_ids: set[str] = set()
+    eligible_worker_ids: list[set[int]] = []
+    """By stage index, the workers that are enrolled and not evicted."""
+    evictions: dict[int, EvictedWorker] = {}
+    committed_step_counts: dict[int, int] = {}
+    """By worker ID, for every enrolled worker."""
+    stages: list[StoredStage | None] = []
+    detectors: list[BlobId | None] = []
+    holders: list[tuple[str, ...]] = []
+    """By stage index, the verifiers that stored the last committed step."""
+    checkpoints: dict[int, list[StoredStage]] = {}
+    routes: dict[int, BlobId] = {}
+    """The retained routes, by step."""
+    recent_steps: list[StepSummary] = []
+    retry_counts: dict[int, int] = {}
+    """The queue of requeued samples, oldest first: the retries used so far, by sample ID."""
+    next_sample_id: int = 0
+
+    def plan_samples(self, count: int) -> list[int]:
+        """Return the sample IDs of the next attempt: requeued samples first, then fresh ones."""
+        retried, fresh = self._split_plan(count)
+        return [*retried, *fresh]
+
+    def get_current_blobs(self, stage_index: int) -> list[BlobId]:
+        """Return the blobs without which the stage cannot continue."""
+        stage, detector = self.stages[stage_index], self.detectors[stage_index]
+        blob_ids = [stage.snapshot, *stage.updates] if stage else []
+        return [*blob_ids, detector] if detector else blob_ids
+
+    def get_stage_blobs(self, stage_index: int) -> list[BlobId]:
+        """Return all live blobs of the stage: current state, checkpoints and retained routes."""
+        blob_ids = self.get_current_blobs(stage_index)
+        for stages in self.checkpoints.values():
+            blob_ids += (stages[stage_index].snapshot, *stages[stage_index].updates)
+        if stage_index == len(self.stages) - 1:
+            blob_ids += self.routes.values()
+        return list(dict.fromkeys(blob_ids))
+
+    def validate(self, record: Record) -> None:
+        """Raise `RecordError` unless `record` may be the next record."""
+        if isinstance(record, Genesis) != (self.length == 0):
+            raise RecordError("Genesis must be the first record, and only the first")
+        match record:
+            case Commit():
+                self._validate_commit(record)
+            case Refusal():
+                self._validate_refusal(record)
+            case Epoch() if record.epoch <= self.epoch:
+                raise RecordError(f"epoch {record.epoch} is stale: the ledger is at {self.epoch}")
+            case Enrolment():
+                self._validate_enrolment(record)
+            case Eviction():
+                for conviction in record.convictions:
+                    if conviction.worker_id not in self.workers:
+                        raise RecordError(f"worker {conviction.worker_id} is not enrolled")
+            case Assignment():
+                self._validate_stage_count("placements", len(record.placements))
+                if any(placement.owner == placement.backup for placement in record.placements):
+                    raise RecordError("the owner and the backup of a stage must differ")
+
+    def apply(self, record: Record, entry_hash: str = "") -> None:
+        """Validate and apply `record`. After a `RecordError` the state is unchanged."""
+        self.validate(record)
+        match record:
+            case Commit():
+                self._apply_commit(record)
+            case Refusal():
+                for stage_index, detector in enumerate(record.detectors):
+                    self.detectors[stage_index] = detector or self.detectors[stage_index]
+                self.attempt_count += 1
+            case Genesis():
+                self._apply_genesis(record)
+            case Epoch():
+                self.epoch, self.leader = record.epoch, record.coordinator
+                self.storage = record.storage
+            case Enrolment():
+                self._apply_enrolment(record)
+            case Eviction():
+                self._apply_eviction(record)
+            case Assignment():
+                self.placements = record.placements
+            case Pause():
+                self.is_paused = record.is_paused
+        self.length += 1
+        self.head_hash = entry_hash
+
+    def _split_plan(self, count: int) -> tuple[list[int], range]:
+        retried = list(islice(self.retry_counts, count))
+        return retried, range(self.next_sample_id, self.next_sample_id + count - len(retried))
+
+    def _validate_stage_count(self, field_name: str, count: int) -> None:
+        if count != len(self.stages):
+            raise RecordError(f"{field_name} has {count} items for {len(self.stages)} stages")
+
+    def _validate_attempt(self, attempt: AttemptId) -> None:
+        expected = AttemptId(self.epoch, self.attempt_count, self.committed_step_count)
+        if attempt != expected:
+            raise RecordError(f"{attempt} is stale or out of order: expected {expected}")
+
+    def _validate_new_blob(self, blob_id: BlobId) -> None:
+        try:
+            expiry = get_blob_expiry(blob_id)
+        except ValueError:
+            raise RecordError(f"{blob_id!r} is not a blob ID") from None
+        if expiry < self.attempt_count:
+            raise RecordError(f"blob {blob_id} expired before attempt {self.attempt_count}")
+
+    def _validate_enrolment(self, record: Enrolment) -> None:
+        for worker in record.workers:
+            if worker.worker_id in self.workers:
+                raise RecordError(f"worker ID {worker.worker_id} is already in use")
+            if worker.public_key in self.workers_by_key:
+                raise RecordError(f"the key of worker {worker.worker_id} is already enrolled")
+            if worker.invitation_id in self.used_invitation_ids:
+                raise RecordError(f"invitation {worker.invitation_id} is already used")
+            if not 0 <= worker.stage_index < len(self.stages):
+                raise RecordError(f"stage_index {worker.stage_index} does not exist")
+        for field_name in ("worker_id", "public_key", "invitation_id"):
+            if _has_duplicates([getattr(worker, field_name) for worker in record.workers]):
+                raise RecordError(f"two workers of one enrolment have the same {field_name}")
+
+    def _validate_refusal(self, record: Refusal) -> None:
+        self._validate_attempt(record.attempt)
+        self._validate_stage_count("detectors", len(record.detectors))
+        for detector, previous in zip(record.detectors, self.detectors, strict=True):
+            if detector is not None and detector != previous:
+                self._validate_new_blob(detector)
+
+    def _validate_commit(self, record: Commit) -> None:
+        self._validate_attempt(record.attempt)
+        self._validate_stage_count("stages", len(record.stages))
+        self._validate_stage_count("placements", len(self.placements))
+        self._validate_new_blob(record.routes)
+        self._validate_samples(record)
+        for stage_index, stage in enumerate(record.stages):
+            try:
+                self._validate_participants(stage_index, stage)
+                self._validate_stage_blobs(stage_index, stage)
+            except RecordError as error:
+                location = f"step {record.attempt.step}, stage {stage_index}"
+                raise RecordError(f"{location}: {error}") from None
+
+    def _validate_samples(self, record: Commit) -> None:
+        if record.admitted_count < 1:
+            raise RecordError(f"step {record.attempt.step} admits no microbatch")
+        retried, fresh = self._split_plan(record.planned_count)
+        excluded = [*record.requeued, *record.dropped]
+        if _has_duplicates(excluded):
+            raise RecordError(f"step {record.attempt.step} requeues or drops a sample twice")
+        for sample_id in set(excluded).difference(retried):
+            if sample_id not in fresh:
+                raise RecordError(f"sample {sample_id} was not planned for {record.attempt}")
+
+    def _validate_participants(self, stage_index: int, stage: StageCommit) -> None:
+        owner, backup = self.placements[stage_index].owner, self.placements[stage_index].backup
+        if stage.holders not in ([(owner, backup), (backup, owner)] if backup else [(owner,)]):
+            raise RecordError(f"holders {stage.holders} are not {self.placements[stage_index]}")
+        eligible = self.eligible_worker_ids[stage_index]
+        if 0 < len(stage.contributors) == len(eligible.intersection(stage.contributors)):
+            return
+        for worker_id in stage.contributors:
+            if worker_id in self.evictions:
+                step = self.evictions[worker_id].step
+                raise RecordError(f"contributor {worker_id} was evicted at step {step}")
+            if worker_id not in eligible:
+                raise RecordError(f"contributor {worker_id} is not enrolled in this stage")
+        raise RecordError(f"contributors {stage.contributors} is empty or has duplicates")
+
+    def _validate_stage_blobs(self, stage_index: int, stage: StageCommit) -> None:
+        previous, version = self.stages[stage_index], self.committed_step_count + 1
+        if previous is None or stage.snapshot != previous.snapshot:
+            self._validate_new_blob(stage.snapshot)
+        elif stage.snapshot_version != previous.snapshot_version:
+            raise RecordError(f"snapshot {stage.snapshot} has version {previous.snapshot_version}")
+        if stage.detector != self.detectors[stage_index]:
+            self._validate_new_blob(stage.detector)
+        if stage.update is None:
+            oldest_version = version
+        else:
+            self._validate_new_blob(stage.update)
+            oldest_version = previous.snapshot_version if previous else 0
+        if not oldest_version <= stage.snapshot_version <= version:
+            raise RecordError(
+                f"no updates lead from snapshot_version {stage.snapshot_version} to {version}"
+            )
+
+    def _apply_genesis(self, record: Genesis) -> None:
+        self.run_id, self.model = record.run_id, record.model
+        stage_count = record.model.stage_count
+        self.stages = [None] * stage_count
+        self.detectors = [None] * stage_count
+        self.holders = [()] * stage_count
+        self.eligible_worker_ids = [set() for _ in range(stage_count)]
+
+    def _apply_enrolment(self, record: Enrolment) -> None:
+        for worker in record.workers:
+            self.workers[worker.worker_id] = self.workers_by_key[worker.public_key] = worker
+            self.used_invitation_ids.add(worker.invitation_id)
+            self.eligible_worker_ids[worker.stage_index].add(worker.worker_id)
+            self.committed_step_counts[worker.worker_id] = 0
+
+    def _apply_eviction(self, record: Eviction) -> None:
+        for conviction in record.convictions:
+            worker = self.workers[conviction.worker_id]
+            self.eligible_worker_ids[worker.stage_index].discard(worker.worker_id)
+            self.evictions.setdefault(
+                worker.worker_id,
+                EvictedWorker(conviction.evidence, self.committed_step_count, self.attempt_count),
+            )
+
+    def _apply_commit(self, record: Commit) -> None:
+        step, version = record.attempt.step, record.attempt.step + 1
+        stages = [
+            _advance_stage(previous, stage, version)
+            for previous, stage in zip(self.stages, record.stages, strict=True)
+        ]
+        self.stages = [*stages]
+        self.detectors = [stage.detector for stage in record.stages]
+        self.holders = [stage.holders for stage in record.stages]
+        self._count_contributions(stage.contributors for stage in record.stages)
+        self._consume_samples(record)
+        if version % self.storage.checkpoint_interval_steps == 0:
+            self.checkpoints[version] = stages
+        self.routes[step] = record.routes
+        _remove_oldest_items(self.checkpoints, self.storage.checkpoint_count)
+        _remove_oldest_items(self.routes, self.storage.route_step_count)
+        self.recent_steps.append(
+            StepSummary(
+                step, record.loss, record.admitted_count, record.unix_time, record.phase_seconds
+            )
+        )
+        del self.recent_steps[:-RECENT_STEP_COUNT]
+        self.committed_step_count = version
+        self.attempt_count += 1
+
+    def _count_contributions(self, contributors: Iterable[tuple[int, ...]]) -> None:
+        # Counter increments in C, which halves the time of a replay with 480 workers.
+        if not isinstance(self.committed_step_counts, Counter):
+            self.committed_step_counts = Counter(self.committed_step_counts)
+        self.committed_step_counts.update(chain.from_iterable(contributors))
+
+    def _consume_samples(self, record: Commit) -> None:
+        retried, fresh = self._split_plan(record.planned_count)
+        for sample_id in retried:
+            del self.retry_counts[sample_id]
+        self.retry_counts.update(sorted(record.requeued.items()))
+        self.next_sample_id = fresh.stop
+
+
+def _advance_stage(previous: StoredStage | None, stage: StageCommit, version: int) -> StoredStage:
+    updates: tuple[BlobId, ...] = ()
+    if stage.update is not None and stage.snapshot_version < version:
+        updates = (*previous.updates, stage.update) if previous else (stage.update,)
+        updates = updates[stage.snapshot_version - version :]
+    return StoredStage(
+        version,
+        stage.weights_hash,
+        stage.replica_hash,
+        stage.snapshot,
+        stage.snapshot_version,
+        updates,
+    )
+
+
+def _has_duplicates(values: list) -> bool:
+    return len(set(values)) < len(values)
+
+
+def _remove_oldest_items(items: dict, max_count: int) -> None:
+    while len(items) > max_count:
+        del items[next(iter(items))]
