@@ -1,0 +1,5 @@
+"""The error type of Hugging Face import and export."""
+
+
+class CheckpointError(ValueError):
+    """A checkpoint is missing, damaged, or holds a model that stagewise cannot represent."""

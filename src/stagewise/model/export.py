@@ -1,0 +1,108 @@
+"""Writes stage weights as a directory that `transformers` loads as `LlamaForCausalLM`.
+
+Each stage becomes one safetensors shard, so only one stage is in memory at a time. The directory is
+built beside its destination and renamed, so an interrupted export leaves no partial model.
+"""
+
+import json
+import shutil
+import tempfile
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Any
+
+import safetensors.torch
+import torch
+from torch import Tensor
+
+from stagewise.config import ModelConfig
+from stagewise.model.errors import CheckpointError
+from stagewise.model.huggingface import CONFIG_KEYS, INDEX_FILE_NAME, get_checkpoint_fields
+from stagewise.model.layout import create_layout
+from stagewise.model.repository import read_model_json
+
+INHERITED_CONFIG_KEYS = ("max_position_embeddings", "bos_token_id", "eos_token_id", "pad_token_id")
+
+
+def export_model(
+    model: ModelConfig,
+    stage_weights: Iterable[Tensor],
+    output_directory: Path,
+    *,
+    dtype: torch.dtype = torch.float32,
+    config_overrides: Mapping[str, Any] | None = None,
+    extra_files: Mapping[str, bytes] | None = None,
+) -> None:
+    """Creates `output_directory`, which must be absent or empty."""
+    output_directory = output_directory.resolve()
+    check_output_directory(output_directory)
+    output_directory.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix=".export-", dir=output_directory.parent) as temporary:
+        directory = Path(temporary, "model")
+        directory.mkdir()
+        _write_json(directory / "config.json", _create_config(model, dtype, config_overrides or {}))
+        _write_shards(model, stage_weights, directory, dtype)
+        for name, content in (extra_files or {}).items():
+            (directory / name).write_bytes(content)
+        if output_directory.exists():
+            output_directory.rmdir()
+        directory.rename(output_directory)
+
+
+def check_output_directory(path: Path) -> None:
+    """Raises `CheckpointError` if an export to `path` would overwrite anything."""
+    if path.exists() and not (path.is_dir() and not any(path.iterdir())):
+        raise CheckpointError(f"{path} exists and is not an empty directory. Choose another path.")
+
+
+def read_inherited_config(model: ModelConfig) -> dict[str, Any]:
+    """Returns the settings of the initial checkpoint that training does not change."""
+    stored = (model.checkpoint and read_model_json(model.checkpoint, "config.json")) or {}
+    inherited = {key: stored[key] for key in INHERITED_CONFIG_KEYS if key in stored}
+    # The export has full attention, which equals the original only within its sliding window.
+    context_length = stored.get("sliding_window") or stored.get("max_position_embeddings") or 0
+    return inherited | {"max_position_embeddings": max(context_length, model.sequence_length)}
+
+
+def _create_config(
+    model: ModelConfig, dtype: torch.dtype, overrides: Mapping[str, Any]
+) -> dict[str, Any]:
+    """Uses the key names of transformers 4, which version 5 and other loaders also accept."""
+    return {
+        "architectures": ["LlamaForCausalLM"],
+        "model_type": "llama",
+        "hidden_act": "silu",
+        "tie_word_embeddings": False,
+        "torch_dtype": str(dtype).removeprefix("torch."),
+        "max_position_embeddings": model.sequence_length,
+        "bos_token_id": None,
+        "eos_token_id": None,
+        **{CONFIG_KEYS[field]: value for field, value in get_checkpoint_fields(model).items()},
+        **overrides,
+    }
+
+
+def _write_shards(
+    model: ModelConfig, stage_weights: Iterable[Tensor], directory: Path, dtype: torch.dtype
+) -> None:
+    file_names: dict[str, str] = {}
+    parameter_count = 0
+    iterator = iter(stage_weights)
+    for stage_index in range(model.stage_count):
+        layout = create_layout(model, stage_index)
+        path = directory / f"model-{stage_index + 1:05}-of-{model.stage_count:05}.safetensors"
+        safetensors.torch.save_file(
+            {name: view.to(dtype) for name, view in layout.split(next(iterator)).items()},
+            path,
+            metadata={"format": "pt"},
+        )
+        # safetensors creates files that only their owner can read, regardless of the umask.
+        shutil.copymode(directory / "config.json", path)
+        file_names |= dict.fromkeys(layout.shapes, path.name)
+        parameter_count += layout.parameter_count
+    metadata = {"total_size": parameter_count * dtype.itemsize}
+    _write_json(directory / INDEX_FILE_NAME, {"metadata": metadata, "weight_map": file_names})
+
+
+def _write_json(path: Path, content: Mapping[str, Any]) -> None:
+    path.write_text(json.dumps(content, indent=2) + "\n", encoding="utf-8")

@@ -1,0 +1,172 @@
+"""Imports a Hugging Face checkpoint of the Llama family.
+
+Anything that would change the logits and that the stage model lacks is refused, both in
+`config.json` and in the list of tensors. Only safetensors are read, because `pytorch_model.bin` is
+a pickle. Reading the configuration does not import torch.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import re
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+import safetensors
+
+from stagewise.config import ModelConfig
+from stagewise.model.errors import CheckpointError
+from stagewise.model.layout import EMBEDDING_NAME, HEAD_NAME, StageLayout, create_layout
+from stagewise.model.repository import find_model_file, read_model_json
+
+if TYPE_CHECKING:
+    from torch import Tensor
+
+CONFIG_KEYS = {
+    "layer_count": "num_hidden_layers",
+    "hidden_size": "hidden_size",
+    "intermediate_size": "intermediate_size",
+    "head_count": "num_attention_heads",
+    "key_value_head_count": "num_key_value_heads",
+    "vocabulary_size": "vocab_size",
+    "norm_epsilon": "rms_norm_eps",
+    "rotary_base": "rope_theta",
+}
+"""The key in `config.json` for each field of `ModelConfig` that a checkpoint determines."""
+
+SUPPORTED_VALUES: dict[str, tuple[Any, ...]] = {
+    "model_type": ("llama", "mistral"),
+    "hidden_act": (None, "silu", "swish"),
+    "attention_bias": (None, False),
+    "mlp_bias": (None, False),
+    "rope_type": (None, "default"),
+    "rope_interleaved": (None, False),
+    "partial_rotary_factor": (None, 1.0),
+    "quantization_config": (None,),
+}
+WEIGHTS_FILE_NAME = "model.safetensors"
+INDEX_FILE_NAME = "model.safetensors.index.json"
+IGNORED_TENSOR_PATTERN = re.compile(r".*\.rotary_emb\.inv_freq")
+"""Older checkpoints store this buffer, which is a function of `rope_theta`."""
+
+
+def read_model_config(checkpoint: str) -> dict[str, Any]:
+    """Returns the `ModelConfig` fields that the checkpoint determines."""
+    settings = _read_settings(checkpoint)
+    return {field: settings[key] for field, key in CONFIG_KEYS.items()}
+
+
+def check_checkpoint(model: ModelConfig) -> None:
+    """Raises `CheckpointError` unless `model` describes the model in `model.checkpoint`."""
+    checkpoint = str(model.checkpoint)
+    settings = _read_settings(checkpoint)
+    for field, configured in get_checkpoint_fields(model).items():
+        if configured != settings[CONFIG_KEYS[field]]:
+            raise CheckpointError(
+                f"model.{field} = {configured}, but {checkpoint} has {CONFIG_KEYS[field]} = "
+                f"{settings[CONFIG_KEYS[field]]}. Remove model.{field} from the run file."
+            )
+    window = settings.get("sliding_window")
+    if window is not None and model.sequence_length > window:
+        raise CheckpointError(
+            f"{checkpoint} has sliding_window = {window}, and stagewise has only full attention. "
+            f"Reduce model.sequence_length from {model.sequence_length} to at most {window}."
+        )
+
+
+def get_checkpoint_fields(model: ModelConfig) -> dict[str, Any]:
+    """Returns the values of `model` for the fields in `CONFIG_KEYS`, with defaults resolved."""
+    fields = {field: getattr(model, field) for field in CONFIG_KEYS}
+    return fields | {"key_value_head_count": model.key_value_head_count or model.head_count}
+
+
+def load_checkpoint_weights(layout: StageLayout) -> Tensor:
+    """Returns the stage's flat float32 weights from `layout.model.checkpoint`."""
+    import torch
+
+    check_checkpoint(layout.model)
+    checkpoint = str(layout.model.checkpoint)
+    file_names = _read_tensor_file_names(checkpoint)
+    is_tied = bool(_read_settings(checkpoint).get("tie_word_embeddings"))
+    _check_tensor_names(layout.model, set(file_names) | ({HEAD_NAME} if is_tied else set()))
+    flat = torch.empty(layout.parameter_count, dtype=torch.float32)
+    for name, view in layout.split(flat).items():
+        stored_name = name if name in file_names else EMBEDDING_NAME
+        with _open_weights_file(checkpoint, file_names[stored_name]) as file:
+            tensor = file.get_tensor(stored_name)
+        if tensor.shape != view.shape or not tensor.is_floating_point():
+            raise CheckpointError(
+                f"{checkpoint}: {stored_name} is {tensor.dtype} of shape {tuple(tensor.shape)}, "
+                f"expected floating point of shape {tuple(view.shape)}"
+            )
+        if not view.copy_(tensor).isfinite().all():
+            raise CheckpointError(f"{checkpoint}: {stored_name} contains NaN or infinity")
+    return flat
+
+
+def _read_settings(checkpoint: str) -> dict[str, Any]:
+    """Returns `config.json` with the defaults of `transformers` and the rotary keys flattened."""
+    stored = read_model_json(checkpoint, "config.json")
+    if stored is None:
+        raise CheckpointError(f"{checkpoint} has no config.json")
+    rotary = stored.get("rope_scaling") or stored.get("rope_parameters") or {}
+    settings = {"rms_norm_eps": 1e-6, "rope_theta": 10_000.0, **stored}
+    settings |= {"rope_type": rotary.get("type"), **rotary}
+    for key, supported_values in SUPPORTED_VALUES.items():
+        if settings.get(key) not in supported_values:
+            expected = " or ".join(repr(value) for value in supported_values if value is not None)
+            raise CheckpointError(
+                f"{checkpoint} has {key} = {settings.get(key)!r}, which stagewise cannot "
+                f"represent. Choose a checkpoint in which it is {expected or 'absent'}."
+            )
+    if settings.get("num_key_value_heads") is None:
+        settings["num_key_value_heads"] = settings.get("num_attention_heads")
+    try:
+        fields = {field: settings[key] for field, key in CONFIG_KEYS.items()}
+        model = msgspec.convert(fields, ModelConfig)
+    except (KeyError, msgspec.ValidationError) as error:
+        raise CheckpointError(f"{checkpoint}: missing or invalid in config.json: {error}") from None
+    if settings.get("head_dim") not in (None, model.hidden_size // model.head_count):
+        raise CheckpointError(
+            f"{checkpoint} has head_dim = {settings['head_dim']}, but stagewise supports only "
+            f"hidden_size / num_attention_heads = {model.hidden_size // model.head_count}"
+        )
+    return settings | {key: getattr(model, field) for field, key in CONFIG_KEYS.items()}
+
+
+def _read_tensor_file_names(checkpoint: str) -> dict[str, str]:
+    """Returns the name of the file that holds each tensor."""
+    index = read_model_json(checkpoint, INDEX_FILE_NAME)
+    if index is not None:
+        return index.get("weight_map", {})
+    with _open_weights_file(checkpoint, WEIGHTS_FILE_NAME) as file:
+        return dict.fromkeys(file.keys(), WEIGHTS_FILE_NAME)
+
+
+def _check_tensor_names(model: ModelConfig, stored_names: set[str]) -> None:
+    expected_names = {
+        name for index in range(model.stage_count) for name in create_layout(model, index).shapes
+    }
+    if missing_names := expected_names - stored_names:
+        raise CheckpointError(f"{model.checkpoint} lacks the tensor {min(missing_names)}")
+    for name in sorted(stored_names - expected_names):
+        if not IGNORED_TENSOR_PATTERN.fullmatch(name):
+            raise CheckpointError(
+                f"{model.checkpoint} has the tensor {name}, which stagewise cannot represent"
+            )
+
+
+@contextlib.contextmanager
+def _open_weights_file(checkpoint: str, file_name: str) -> Iterator[Any]:
+    path = find_model_file(checkpoint, file_name)
+    if path is None:
+        raise CheckpointError(
+            f"{checkpoint} has no {file_name}. Only safetensors weights are read: convert other "
+            "formats with save_pretrained() of transformers."
+        )
+    try:
+        with safetensors.safe_open(path, framework="pt") as file:
+            yield file
+    except safetensors.SafetensorError as error:
+        raise CheckpointError(f"{path} is damaged or truncated: {error}") from error
