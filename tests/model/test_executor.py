@@ -1,0 +1,172 @@
+"""The hand-derived executor against autograd."""
+
+from dataclasses import dataclass
+
+import pytest
+import torch
+from torch import Tensor
+
+from stagewise.config import ModelConfig
+from stagewise.model.executor import StageExecutor
+from stagewise.model.initialization import create_initial_weights
+from stagewise.model.layout import StageLayout, create_layout
+from stagewise.model.reference import run_stage
+
+BATCH_SIZE = 5
+SHAPE = {"hidden_size": 32, "intermediate_size": 40, "vocabulary_size": 50, "sequence_length": 12}
+GROUPED_MODEL = ModelConfig(stage_count=3, layer_count=5, key_value_head_count=2, **SHAPE)
+LAYOUTS = {
+    "first": create_layout(GROUPED_MODEL, 0),
+    "middle": create_layout(GROUPED_MODEL, 1),
+    "last": create_layout(GROUPED_MODEL, 2),
+    "only": create_layout(ModelConfig(stage_count=1, layer_count=2, **SHAPE), 0),
+}
+DEVICES = [
+    "cpu",
+    *(["cuda"] if torch.cuda.is_available() else []),
+    *(["mps"] if torch.backends.mps.is_available() else []),
+]
+
+
+@dataclass
+class Case:
+    """Random arguments for one stage. The key of a microbatch is its batch index."""
+
+    layout: StageLayout
+    weights: Tensor
+    inputs: Tensor
+    labels: Tensor
+    output_gradients: Tensor
+
+    def create_executor(self, device="cpu", dtype=torch.float32):
+        executor = StageExecutor(self.layout, device, dtype)
+        executor.load_weights(self.weights)
+        return executor
+
+    def run_forward(self, executor, keys):
+        labels = self.labels[keys] if self.layout.is_last else None
+        return executor.run_forward(keys, self.inputs[keys], labels)
+
+    def run_backward(self, executor, keys):
+        gradients = None if self.layout.is_last else self.output_gradients[keys]
+        return executor.run_backward(keys, gradients)
+
+    def run_autograd(self, keys):
+        weights = self.weights.clone().requires_grad_()
+        inputs = self.inputs[keys].requires_grad_(not self.layout.is_first)
+        outputs = run_stage(self.layout, self.layout.split(weights), inputs, self.labels[keys])
+        if self.layout.is_last:
+            outputs.mean(1).sum().backward()
+        else:
+            outputs.backward(self.output_gradients[keys])
+        return outputs.detach(), inputs.grad, weights.grad
+
+
+@pytest.fixture(params=LAYOUTS)
+def case(request):
+    layout = LAYOUTS[request.param]
+    generator = torch.Generator().manual_seed(0)
+    weights = create_initial_weights(layout, 0)
+    weights += 0.15 * torch.randn(weights.shape, generator=generator)
+    token_ids, labels = torch.randint(50, (2, BATCH_SIZE, 12), generator=generator)
+    hidden, gradients = torch.randn(2, BATCH_SIZE, 12, 32, generator=generator)
+    return Case(layout, weights, token_ids if layout.is_first else hidden, labels, gradients)
+
+
+def assert_close(actual, expected, tolerance=1e-5):
+    if expected is None:
+        assert actual is None
+        return
+    assert (actual.dtype, actual.device.type) == (torch.float32, "cpu")
+    assert actual.shape == expected.shape
+    assert (actual - expected).norm() <= tolerance * expected.norm()
+
+
+@pytest.mark.parametrize("device", DEVICES)
+@pytest.mark.parametrize(("dtype", "tolerance"), [(torch.float32, 1e-5), (torch.bfloat16, 0.04)])
+def test_all_passes_match_autograd(case, device, dtype, tolerance):
+    keys = list(range(BATCH_SIZE))
+    executor = case.create_executor(device, dtype)
+    outputs, input_gradients, weight_gradient = case.run_autograd(keys)
+    assert_close(case.run_forward(executor, keys), outputs, tolerance)
+    assert_close(case.run_backward(executor, keys), input_gradients, tolerance)
+    actual = case.layout.split(executor.compute_weight_gradient(keys))
+    for name, expected in case.layout.split(weight_gradient).items():
+        assert_close(actual[name], expected, tolerance)
+
+
+def test_accelerator_attention_path_matches_autograd_on_the_cpu(case):
+    executor = case.create_executor()
+    executor._attention._is_cpu = False
+    case.run_forward(executor, [0, 1, 2])
+    _, input_gradients, weight_gradient = case.run_autograd([2, 0])
+    assert_close(case.run_backward(executor, [2, 0]), input_gradients)
+    assert_close(executor.compute_weight_gradient([2, 0]), weight_gradient)
+
+
+def test_each_pass_can_batch_keys_differently(case):
+    executor = case.create_executor()
+    for keys in ([0, 1, 2], [4, 3]):
+        case.run_forward(executor, keys)
+    for keys in ([3, 0], [1, 2], [4], [2, 1, 4]):
+        assert_close(case.run_backward(executor, keys), case.run_autograd(keys)[1])
+    for keys in ([0], [4, 0, 2], [0, 1, 2, 3, 4], [4, 0, 2]):
+        assert_close(executor.compute_weight_gradient(keys), case.run_autograd(keys)[2])
+
+
+def test_non_finite_microbatch_does_not_affect_other_keys(case):
+    expected = case.run_autograd([0, 2])[2]
+    case.output_gradients[1] = torch.nan
+    if not case.layout.is_first:
+        case.inputs[1] = torch.nan
+    executor = case.create_executor()
+    case.run_forward(executor, [0, 1, 2])
+    case.run_backward(executor, [0, 1, 2])
+    assert_close(executor.compute_weight_gradient([0, 2]), expected)
+
+
+def test_repeated_forward_replaces_the_key_and_invalidates_its_backward(case):
+    executor = case.create_executor()
+    case.run_forward(executor, [0, 1])
+    case.run_backward(executor, [0, 1])
+    case.inputs[0] = case.inputs[3]
+    case.run_forward(executor, [0])
+    with pytest.raises(KeyError, match="key 0 has no backward pass"):
+        executor.compute_weight_gradient([0, 1])
+    case.run_backward(executor, [0])
+    assert_close(executor.compute_weight_gradient([0, 1]), case.run_autograd([0, 1])[2])
+
+
+def test_arguments_are_not_modified_and_results_are_not_retained(case):
+    executor = case.create_executor()
+    arguments = [case.inputs, case.labels, case.output_gradients, case.weights]
+    copies = [argument.clone() for argument in arguments]
+    keys = list(range(BATCH_SIZE))
+    executor.run_forward(keys, case.inputs, case.labels).zero_()
+    input_gradients = executor.run_backward(keys, case.output_gradients)
+    if input_gradients is not None:
+        input_gradients.zero_()
+    executor.compute_weight_gradient(keys).zero_()
+    assert all(map(torch.equal, arguments, copies))
+    assert_close(executor.compute_weight_gradient(keys), case.run_autograd(keys)[2])
+
+
+def test_begin_attempt_releases_saved_tensors(case):
+    executor = case.create_executor()
+    case.run_forward(executor, [0])
+    executor.begin_attempt(step=3, attempt_number=7)
+    assert (executor.step, executor.attempt_number) == (3, 7)
+    with pytest.raises(KeyError, match="key 0 has no forward pass"):
+        case.run_backward(executor, [0])
+    assert not executor.compute_weight_gradient([]).any()
+
+
+def test_invalid_arguments_are_rejected(case):
+    with pytest.raises(ValueError, match="dtype"):
+        StageExecutor(case.layout, dtype=torch.float16)
+    with pytest.raises(RuntimeError, match="load_weights"):
+        case.run_forward(StageExecutor(case.layout), [0])
+    with pytest.raises(ValueError, match="inputs must have shape"):
+        case.create_executor().run_forward([0], case.inputs, case.labels)
+    with pytest.raises(ValueError, match="parameters"):
+        case.create_executor().load_weights(case.weights[1:])
