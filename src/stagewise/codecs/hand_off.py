@@ -1,0 +1,101 @@
+"""The encoding of activations and activation gradients, one payload for each microbatch.
+
+`int8` stores the largest 1/256 of a microbatch's values exactly, with their indices, and rounds
+the others to the nearest of 255 levels, with a bfloat16 scale for each block of up to 64 channels.
+Pretrained models have a few activations that are thousands of times the median. Inside a block,
+one of them would round all its neighbours to zero. See journal/hand-off-codec.md.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from stagewise.codecs.blocks import select_block_size
+from stagewise.codecs.errors import check_payload_size
+from stagewise.codecs.floats import FLOAT_RELATIVE_ERRORS, FLOAT_TYPES, decode_floats, encode_floats
+
+MAX_BLOCK_SIZE = 64
+ELEMENTS_PER_OUTLIER = 256
+MAX_LEVEL = 127
+INT8_RELATIVE_ERROR = 0.006
+
+
+class HandOffCodec:
+    """Encodes [batch, token_count, hidden_size] tensors. Instances are immutable and thread-safe.
+
+    `relative_error` is the RMS of the noise divided by the RMS of a Gaussian signal.
+    """
+
+    def __init__(self, name: str, token_count: int, hidden_size: int) -> None:
+        self.name = name
+        self._shape = (token_count, hidden_size)
+        self._element_count = token_count * hidden_size
+        if name in FLOAT_TYPES:
+            self.relative_error = FLOAT_RELATIVE_ERRORS[name]
+            self.payload_size = self._element_count * FLOAT_TYPES[name].itemsize
+            return
+        if name != "int8":
+            raise ValueError(f"unknown hand-off codec {name!r}")
+        block_size = select_block_size(hidden_size, MAX_BLOCK_SIZE)
+        block_count = self._element_count // block_size
+        self._block_shape = (block_count, block_size)
+        self._outlier_count = max(self._element_count // ELEMENTS_PER_OUTLIER, 1)
+        self._record_type = np.dtype(
+            [
+                ("outlier_indices", "<u4", (self._outlier_count,)),
+                ("outlier_values", "<f4", (self._outlier_count,)),
+                ("scales", "<u2", (block_count,)),
+                ("levels", "i1", self._block_shape),
+            ]
+        )
+        self.relative_error = INT8_RELATIVE_ERROR
+        self.payload_size = self._record_type.itemsize
+
+    def encode(self, tensors: Tensor) -> list[bytes]:
+        """Return one payload of `payload_size` bytes for each microbatch in `tensors`."""
+        if tensors.shape[1:] != self._shape:
+            raise ValueError(f"tensors have shape {tuple(tensors.shape)}, expected {self._shape}")
+        if self.name in FLOAT_TYPES:
+            return [encode_floats(tensor, self.name) for tensor in tensors]
+        rows = tensors.detach().float().reshape(-1, self._element_count).numpy()
+        with np.errstate(all="ignore"):
+            return [self._encode_int8(row) for row in rows]
+
+    def decode(self, payloads: Sequence[bytes]) -> Tensor:
+        """Decode any payloads of `payload_size` bytes. The result can be non-finite."""
+        for payload in payloads:
+            check_payload_size(f"the {self.name} hand-off", len(payload), self.payload_size)
+        if not payloads:
+            return torch.empty(0, *self._shape)
+        data = b"".join(payloads)
+        if self.name in FLOAT_TYPES:
+            return decode_floats(data, self.name).view(-1, *self._shape)
+        records = np.frombuffer(data, self._record_type)
+        scales = (records["scales"].astype(np.uint32) << 16).view(np.float32)
+        values = records["levels"].astype(np.float32)
+        output = torch.from_numpy(values).mul_(torch.from_numpy(scales[:, :, None]))
+        row_indices = np.arange(len(records))[:, None]
+        outlier_indices = records["outlier_indices"] % self._element_count
+        values.reshape(len(records), -1)[row_indices, outlier_indices] = records["outlier_values"]
+        return output.view(-1, *self._shape)
+
+    def _encode_int8(self, values: np.ndarray) -> bytes:
+        # The bit patterns of non-negative floats order as integers, with NaN above infinity.
+        magnitudes = np.abs(values).view(np.int32)
+        indices = np.argpartition(magnitudes, -self._outlier_count)[-self._outlier_count :]
+        magnitudes[indices] = 0
+        maxima = magnitudes.reshape(self._block_shape).max(axis=1).view(np.float32)
+        # Rounding a scale up to bfloat16 keeps every level within [-MAX_LEVEL, MAX_LEVEL].
+        scale_codes = ((maxima / MAX_LEVEL).view(np.uint32) + 0xFFFF) >> 16
+        scales = (np.maximum(scale_codes, 1) << 16).view(np.float32)
+        levels = values.reshape(self._block_shape) / scales[:, None]
+        levels.reshape(-1)[indices] = 0
+        fields = (
+            indices.astype("<u4"),
+            values[indices],
+            scale_codes.astype("<u2"),
+            np.rint(levels, out=levels).astype(np.int8),
+        )
+        return b"".join(field.data for field in fields)

@@ -1,0 +1,65 @@
+"""The encodings of the tensors that enter and leave one stage.
+
+The end stages differ from the others only here. The first stage reads token IDs and returns no
+input gradient. The last stage reads labels, outputs per-token losses and has no output gradient.
+A tensor that does not exist travels as an empty payload.
+"""
+
+from collections.abc import Sequence
+
+import torch
+from torch import Tensor
+
+from stagewise.codecs.gradient import GradientCodec
+from stagewise.codecs.hand_off import HandOffCodec
+from stagewise.codecs.replica import ReplicaCodec
+from stagewise.config import CompressionConfig
+from stagewise.model.layout import StageLayout
+from stagewise.protocol.tokens import decode_tokens
+
+
+class StageCodecs:
+    """Converts between payloads, one for each microbatch, and batched float32 tensors."""
+
+    def __init__(self, layout: StageLayout, compression: CompressionConfig) -> None:
+        token_count = layout.model.sequence_length
+        self._layout = layout
+        self._hand_off = HandOffCodec(compression.hand_off, token_count, layout.model.hidden_size)
+        self._loss = HandOffCodec("float32", token_count, 1)
+        self._gradient_codecs: dict[str, GradientCodec] = {}
+        self.replica = ReplicaCodec(layout, compression.weights)
+        self.hand_off_size = self._hand_off.payload_size
+        self.output_size = self._loss.payload_size if layout.is_last else self.hand_off_size
+        self.input_gradient_size = 0 if layout.is_first else self.hand_off_size
+
+    def get_gradient_codec(self, name: str) -> GradientCodec:
+        if name not in self._gradient_codecs:
+            self._gradient_codecs[name] = GradientCodec(self._layout, name)
+        return self._gradient_codecs[name]
+
+    def decode_inputs(self, payloads: Sequence[bytes]) -> Tensor:
+        if self._layout.is_first:
+            return torch.from_numpy(decode_tokens(payloads))
+        return self._hand_off.decode(payloads)
+
+    def decode_labels(self, payloads: Sequence[bytes]) -> Tensor | None:
+        return torch.from_numpy(decode_tokens(payloads)) if self._layout.is_last else None
+
+    def encode_outputs(self, outputs: Tensor) -> list[bytes]:
+        if self._layout.is_last:
+            return self._loss.encode(outputs.unsqueeze(-1))
+        return self._hand_off.encode(outputs)
+
+    def decode_outputs(self, payloads: Sequence[bytes]) -> Tensor:
+        if self._layout.is_last:
+            return self._loss.decode(payloads).squeeze(-1)
+        return self._hand_off.decode(payloads)
+
+    def decode_output_gradients(self, payloads: Sequence[bytes]) -> Tensor | None:
+        return None if self._layout.is_last else self._hand_off.decode(payloads)
+
+    def encode_input_gradients(self, gradients: Tensor | None, row_count: int) -> list[bytes]:
+        return [b""] * row_count if gradients is None else self._hand_off.encode(gradients)
+
+    def decode_input_gradients(self, payloads: Sequence[bytes]) -> Tensor | None:
+        return None if self._layout.is_first else self._hand_off.decode(payloads)
