@@ -1,5 +1,321 @@
-"""Requests, replies and notifications over one ordered byte stream."""
+"""Requests, replies and notifications over one ordered byte stream.
+
+Both ends may send requests. Messages are dispatched from the read callback, so a message costs a
+task only if its handler is a coroutine. Every resource that the peer can consume has a limit, and
+a peer that exceeds one is told the reason and disconnected.
+
+An accepted peer without a client certificate is *anonymous*. The node ends that state by raising
+`max_frame_bytes` once the peer has proved its identity.
+"""
+
+import asyncio
+import functools
+from collections.abc import Awaitable, Callable
+from typing import Any, NamedTuple, Protocol, TypeVar
+
+from stagewise.protocol.base import Done, Failure, Message, RequestError
+from stagewise.protocol.framing import (
+    MAX_CALL_ID,
+    MAX_FRAME_BYTES,
+    FrameError,
+    FrameKind,
+    FrameParser,
+    decode_message,
+    encode_control_frame,
+    encode_frame,
+)
+
+Reply = TypeVar("Reply", bound=Message)
+Handler = Callable[[Message], Message | Awaitable[Message | None] | None]
+
+ANONYMOUS_MAX_FRAME_BYTES = 4096
+MAX_REASON_LENGTH = 1000
+MAX_PENDING_CALLS = 65536
+# The send queue holds one step's hand-offs, at the peer's frame limit.
+MAX_QUEUED_FRAMES = 512
+MAX_QUEUED_BYTES = 2**32
+
+# Timeouts count ticks, not seconds, so a pause of this process does not expire its connections.
+TICK_SECONDS = 5.0
+MAX_IDLE_TICKS = 6
+MAX_ANONYMOUS_TICKS = 12
+MIN_BYTES_PER_TICK = 256
+
+
+class Limits(NamedTuple):
+    """What one class of peers may consume."""
+
+    pending_handler_count: int
+    frames_per_tick: float
+    linger_seconds: float
+    """How long a closed connection may take to deliver its queue and the reason."""
+
+
+ANONYMOUS_LIMITS = Limits(pending_handler_count=4, frames_per_tick=100, linger_seconds=1.0)
+WORKER_LIMITS = Limits(pending_handler_count=64, frames_per_tick=100_000, linger_seconds=10.0)
+TRUSTED_LIMITS = Limits(MAX_PENDING_CALLS, frames_per_tick=float("inf"), linger_seconds=10.0)
+
+_DONE = Done()
+
+
+class Stream(Protocol):
+    """The part of an asyncio transport that a connection uses."""
+
+    def write(self, data: bytes | bytearray | memoryview, /) -> None: ...
+
+    def get_write_buffer_size(self) -> int: ...
+
+    def abort(self) -> None: ...
+
+
+def refuse_message(message: Message) -> None:
+    """The handler of a connection that expects only replies."""
+    raise RequestError("unexpected_message", f"{type(message).__name__} is not expected here")
 
 
 class Connection:
-    """One end of a connection."""
+    """One end of a connection. The network calls `receive_bytes` and `handle_stream_end`."""
+
+    def __init__(self, stream: Stream, peer_name: str | None, clock: Callable[[], float]) -> None:
+        self.peer_name = peer_name
+        """The name in the peer's certificate. None for a worker."""
+        self.handler: Handler = refuse_message
+        """Called in arrival order, possibly before the caller of an earlier reply has resumed.
+
+        None means `Done`, and `RequestError` means `Failure`. A notification has no reply, so
+        refusing a worker's notification closes the connection.
+        """
+        self.close_reason: str | None = None
+        self.sent_byte_count = 0
+        self.received_byte_count = 0
+        self._stream = stream
+        self._clock = clock
+        self._loop = asyncio.get_running_loop()
+        self._closed: asyncio.Future[str] = self._loop.create_future()
+        self._parser = FrameParser(MAX_FRAME_BYTES)
+        self._limits = TRUSTED_LIMITS
+        if peer_name is None:
+            self.max_frame_bytes = ANONYMOUS_MAX_FRAME_BYTES
+        self._pending_calls: dict[int, tuple[asyncio.Future[Any], type[Message]]] = {}
+        self._pending_handlers: set[asyncio.Future[Message | None]] = set()
+        self._last_call_id = 0
+        self._last_peer_call_id = 0
+        self._tick_count = 0
+        self._tick_frame_count = 0
+        self._last_receive_tick = 0
+        self._last_drain_tick = 0
+        self._bytes_at_tick = (0, 0, 0)
+        self._timer = self._loop.call_later(TICK_SECONDS, self._handle_tick)
+
+    @property
+    def max_frame_bytes(self) -> int:
+        """The size of the largest frame that the peer may send."""
+        return self._parser.max_frame_bytes
+
+    @max_frame_bytes.setter
+    def max_frame_bytes(self, size: int) -> None:
+        self._parser.max_frame_bytes = size
+        if self.peer_name is None:
+            self._limits = WORKER_LIMITS if size > ANONYMOUS_MAX_FRAME_BYTES else ANONYMOUS_LIMITS
+
+    @property
+    def is_anonymous(self) -> bool:
+        return self._limits is ANONYMOUS_LIMITS
+
+    @property
+    def is_closed(self) -> bool:
+        return self.close_reason is not None
+
+    @property
+    def closed(self) -> asyncio.Future[str]:
+        """Resolves to the reason. It is shared, so a cancellable task awaits `wait_closed`."""
+        if self._closed.cancelled():
+            self._closed = self._loop.create_future()
+        if self.close_reason is not None and not self._closed.done():
+            self._closed.set_result(self.close_reason)
+        return self._closed
+
+    @property
+    def receive_bytes_per_second(self) -> float | None:
+        """A recent estimate of the peer's uplink. None until it has sent a large frame."""
+        return self._parser.estimate_bytes_per_second()
+
+    @property
+    def queued_byte_count(self) -> int:
+        """The bytes that were sent but have not yet reached the operating system."""
+        return 0 if self.is_closed else self._stream.get_write_buffer_size()
+
+    async def wait_closed(self) -> str:
+        """Wait until the connection is closed, and return the reason."""
+        return await asyncio.shield(self.closed)
+
+    def call(self, request: Message, reply_type: type[Reply]) -> asyncio.Future[Reply]:
+        """Enqueue `request`. The future fails with `RequestError` or `ConnectionError`."""
+        future: asyncio.Future[Reply] = self._loop.create_future()
+        if len(self._pending_calls) >= MAX_PENDING_CALLS:
+            self.close(f"more than {MAX_PENDING_CALLS} requests are unanswered")
+        if self.close_reason is not None:
+            _fail_future(future, ConnectionError(self.close_reason))
+            return future
+        call_id = self._last_call_id % MAX_CALL_ID + 1
+        frame = encode_frame(FrameKind.REQUEST, call_id, request)
+        self._last_call_id = call_id
+        self._pending_calls[call_id] = (future, reply_type)
+        self._write_frame(frame)
+        return future
+
+    def notify(self, message: Message) -> None:
+        """Enqueue a message that has no reply. Does nothing on a closed connection."""
+        self._write_frame(encode_frame(FrameKind.NOTIFICATION, 0, message))
+
+    def close(self, reason: str) -> None:
+        """Deliver what is queued, then `reason`. Running handlers are not cancelled."""
+        if self.close_reason is not None:
+            return
+        reason = reason[:MAX_REASON_LENGTH]
+        self._stream.write(encode_control_frame(FrameKind.CLOSE, reason))
+        self._set_closed(reason)
+        # The peer closes the socket. Closing it here with unread input would send a reset, which
+        # can overtake the reason.
+        self._timer = self._loop.call_later(self._limits.linger_seconds, self._stream.abort)
+
+    def receive_bytes(self, chunk: bytes | memoryview) -> None:
+        """Dispatch every message that `chunk` completes."""
+        if self.close_reason is not None:
+            return
+        self.received_byte_count += len(chunk)
+        try:
+            for kind, call_id, body in self._parser.parse_chunk(chunk, self._clock()):
+                self._dispatch_frame(kind, call_id, body)
+                if self.close_reason is not None:
+                    return
+        except FrameError as error:
+            self.close(str(error))
+
+    def handle_stream_end(self, reason: str) -> None:
+        """Release the connection after its stream has ended."""
+        self._timer.cancel()
+        if self.close_reason is None:
+            self._set_closed(reason)
+
+    def _set_closed(self, reason: str) -> None:
+        self.close_reason = reason
+        self._timer.cancel()
+        self._parser = FrameParser(self.max_frame_bytes)
+        self.handler = refuse_message
+        if not self._closed.done():
+            self._closed.set_result(reason)
+        for future, _ in self._pending_calls.values():
+            _fail_future(future, ConnectionError(reason))
+        self._pending_calls.clear()
+
+    def _write_frame(self, frame: bytes | bytearray) -> None:
+        if self.close_reason is not None:
+            return
+        limit = min(MAX_QUEUED_FRAMES * self._parser.max_frame_bytes, MAX_QUEUED_BYTES)
+        if self._stream.get_write_buffer_size() > limit:
+            self.close(f"more than {limit} bytes are queued for a peer that reads too slowly")
+            return
+        self.sent_byte_count += len(frame)
+        self._stream.write(frame)
+
+    def _dispatch_frame(self, kind: int, call_id: int, body: memoryview) -> None:
+        self._tick_frame_count += 1
+        if self._tick_frame_count > self._limits.frames_per_tick:
+            raise FrameError(f"more than {self._limits.frames_per_tick} frames in {TICK_SECONDS} s")
+        if kind == FrameKind.REPLY:
+            self._dispatch_reply(call_id, decode_message(body))
+        elif kind == FrameKind.REQUEST:
+            if call_id != self._last_peer_call_id % MAX_CALL_ID + 1:
+                raise FrameError(f"request ID {call_id} is a duplicate or out of sequence")
+            self._last_peer_call_id = call_id
+            self._run_handler(call_id, decode_message(body))
+        elif kind == FrameKind.NOTIFICATION:
+            self._run_handler(None, decode_message(body))
+        elif kind == FrameKind.CLOSE:
+            text = str(body[: 4 * MAX_REASON_LENGTH], "utf-8", "replace")[:MAX_REASON_LENGTH]
+            self._set_closed("".join(char if char.isprintable() else " " for char in text))
+            self._stream.abort()
+
+    def _dispatch_reply(self, call_id: int, reply: Message) -> None:
+        pending = self._pending_calls.get(call_id)
+        if pending is None:
+            raise FrameError(f"reply ID {call_id} is a duplicate or matches no request")
+        future, reply_type = pending
+        if isinstance(reply, Failure):
+            _fail_future(future, RequestError(reply.code, reply.detail))
+        elif not isinstance(reply, reply_type):
+            expected = getattr(reply_type, "__name__", reply_type)
+            raise FrameError(f"reply has type {type(reply).__name__}, expected {expected}")
+        elif not future.done():
+            future.set_result(reply)
+        del self._pending_calls[call_id]
+
+    def _run_handler(self, call_id: int | None, message: Message) -> None:
+        if len(self._pending_handlers) >= self._limits.pending_handler_count:
+            raise FrameError(f"more than {len(self._pending_handlers)} requests are in progress")
+        try:
+            result = self.handler(message)
+        except Exception as error:
+            result = self._convert_error(error)
+        if result is None or isinstance(result, Message):
+            self._send_reply(call_id, result)
+        else:
+            future = asyncio.ensure_future(result)
+            self._pending_handlers.add(future)
+            future.add_done_callback(functools.partial(self._finish_handler, call_id))
+
+    def _finish_handler(self, call_id: int | None, future: asyncio.Future[Message | None]) -> None:
+        self._pending_handlers.discard(future)
+        if future.cancelled():
+            self._send_reply(call_id, Failure("cancelled", "the request was cancelled"))
+        elif (error := future.exception()) is not None:
+            self._send_reply(call_id, self._convert_error(error))
+        else:
+            self._send_reply(call_id, future.result())
+
+    def _send_reply(self, call_id: int | None, reply: Message | None) -> None:
+        if call_id is not None:
+            self._write_frame(
+                encode_frame(FrameKind.REPLY, call_id, _DONE if reply is None else reply)
+            )
+        elif self.peer_name is None and isinstance(reply, Failure):
+            self.close(reply.detail)
+
+    def _convert_error(self, error: BaseException) -> Failure:
+        if isinstance(error, RequestError):
+            return Failure(error.code, error.detail)
+        if isinstance(error, ConnectionError | TimeoutError):
+            return Failure("unavailable", f"another node is unreachable: {error!r}")
+        self._loop.call_exception_handler({"message": "A handler failed", "exception": error})
+        return Failure("internal_error", f"the handler raised {type(error).__name__}")
+
+    def _handle_tick(self) -> None:
+        self._timer = self._loop.call_later(TICK_SECONDS, self._handle_tick)
+        self._tick_count += 1
+        sent, drained, received = self._bytes_at_tick
+        if self._tick_frame_count or self.received_byte_count - received >= MIN_BYTES_PER_TICK:
+            self._last_receive_tick = self._tick_count
+        self._tick_frame_count = 0
+        queued = self._stream.get_write_buffer_size()
+        if not queued or self.sent_byte_count - queued - drained >= MIN_BYTES_PER_TICK:
+            self._last_drain_tick = self._tick_count
+        drained = self.sent_byte_count - queued
+        self._bytes_at_tick = (self.sent_byte_count, drained, self.received_byte_count)
+
+        idle_seconds = MAX_IDLE_TICKS * TICK_SECONDS
+        if self._tick_count - self._last_receive_tick >= MAX_IDLE_TICKS:
+            self.close(f"the peer was silent or trickled a frame for {idle_seconds:g} s")
+        elif self._tick_count - self._last_drain_tick >= 4 * MAX_IDLE_TICKS:
+            # Socket buffers free their space in large steps, so this timeout is longer.
+            self.close(f"the peer did not read for {4 * idle_seconds:g} s")
+        elif self.is_anonymous and self._tick_count >= MAX_ANONYMOUS_TICKS:
+            self.close(f"the peer did not authenticate in {self._tick_count * TICK_SECONDS:g} s")
+        elif self.sent_byte_count == sent:
+            self._write_frame(encode_control_frame(FrameKind.KEEPALIVE))
+
+
+def _fail_future(future: asyncio.Future[Any], error: Exception) -> None:
+    if not future.done():
+        future.set_exception(error)
+        future.exception()  # A caller may abandon a call, so asyncio must not log the error.

@@ -1,0 +1,166 @@
+"""The wire format: a 9-byte header, then a body. No I/O.
+
+The header holds the body size, the frame kind and a call ID, little-endian. The body of a request,
+reply or notification is one MessagePack-encoded `Message`, of any type that this package defines.
+"""
+
+import enum
+import functools
+import importlib
+import operator
+import pkgutil
+import struct
+from collections import deque
+from collections.abc import Iterator
+
+import msgspec
+
+import stagewise.protocol
+from stagewise.protocol.base import Message
+
+HEADER = struct.Struct("<IBI")
+MAX_FRAME_BYTES = 2**31
+MAX_CALL_ID = 2**32 - 1
+
+# Smaller frames arrive in too few packets to show a rate.
+MIN_TIMED_FRAME_BYTES = 4096
+MAX_BYTES_PER_SECOND = 1e10
+_RATE_SAMPLE_COUNT = 16
+_TLS_RECORD_BYTES = 16384
+
+_encoder = msgspec.msgpack.Encoder()
+
+
+class FrameKind(enum.IntEnum):
+    """What the body of a frame is."""
+
+    REQUEST = 1
+    REPLY = 2
+    NOTIFICATION = 3
+    KEEPALIVE = 4
+    """The body is empty."""
+    CLOSE = 5
+    """The body is the reason, in UTF-8."""
+
+
+class FrameError(Exception):
+    """The peer violated the protocol. The message is sent to it as the reason for closing."""
+
+
+def _find_subclasses(base: type[Message]) -> Iterator[type[Message]]:
+    for subclass in base.__subclasses__():
+        if subclass.__module__.startswith(stagewise.protocol.__name__):
+            yield subclass
+            yield from _find_subclasses(subclass)
+
+
+def get_message_types() -> list[type[Message]]:
+    """Return every message type that the modules of this package define."""
+    package = stagewise.protocol
+    for module in pkgutil.iter_modules(package.__path__, f"{package.__name__}."):
+        importlib.import_module(module.name)
+    return list(_find_subclasses(Message))
+
+
+@functools.cache
+def _get_decoder() -> "msgspec.msgpack.Decoder[Message]":
+    return msgspec.msgpack.Decoder(functools.reduce(operator.or_, get_message_types()))  # type: ignore[arg-type]
+
+
+def encode_frame(kind: FrameKind, call_id: int, message: Message) -> bytearray:
+    """Encode a request, reply or notification. Payloads are copied once."""
+    frame = bytearray(HEADER.size)
+    _encoder.encode_into(message, frame, HEADER.size)
+    HEADER.pack_into(frame, 0, len(frame) - HEADER.size, kind, call_id)
+    return frame
+
+
+def encode_control_frame(kind: FrameKind, text: str = "") -> bytes:
+    """Encode a keepalive or close frame."""
+    body = text.encode(errors="replace")
+    return HEADER.pack(len(body), kind, 0) + body
+
+
+def decode_message(body: bytes | memoryview) -> Message:
+    """Decode the body of a frame, or raise `FrameError`."""
+    try:
+        return _get_decoder().decode(body)
+    except RecursionError:
+        raise FrameError("malformed message: nested too deeply") from None
+    except (msgspec.DecodeError, ValueError, OverflowError) as error:
+        raise FrameError(f"malformed message: {error}") from None
+
+
+class FrameParser:
+    """Splits a byte stream into frames, and times their arrival.
+
+    Memory grows with the bytes that have arrived, not with the size that a header declares.
+    `max_frame_bytes` may change between two frames of one chunk.
+    """
+
+    def __init__(self, max_frame_bytes: int) -> None:
+        self.max_frame_bytes = max_frame_bytes
+        self._partial = bytearray()
+        self._missing_bytes = 0
+        self._first_chunk_time = 0.0
+        self._first_chunk_bytes = 0
+        self._rate_samples: deque[tuple[int, float]] = deque(maxlen=_RATE_SAMPLE_COUNT)
+
+    def parse_chunk(
+        self, chunk: bytes | memoryview, now: float
+    ) -> Iterator[tuple[int, int, memoryview]]:
+        """Yield the kind, call ID and body of each frame that `chunk` completes."""
+        view = memoryview(chunk)
+        while self._partial and view:
+            taken = view[: self._missing_bytes]
+            view = view[len(taken) :]
+            self._partial += taken
+            self._missing_bytes -= len(taken)
+            if self._missing_bytes:
+                return
+            size, kind, call_id = self._parse_header(self._partial)
+            self._missing_bytes = HEADER.size + size - len(self._partial)
+            if not self._missing_bytes:
+                frame, self._partial = self._partial, bytearray()
+                if size >= MIN_TIMED_FRAME_BYTES:
+                    timed_bytes = len(frame) - min(self._first_chunk_bytes, _TLS_RECORD_BYTES)
+                    self._rate_samples.append((timed_bytes, now - self._first_chunk_time))
+                yield kind, call_id, memoryview(frame)[HEADER.size :]
+        while view:
+            end = HEADER.size
+            if len(view) >= end:
+                size, kind, call_id = self._parse_header(view)
+                end += size
+            if len(view) < end:
+                self._partial += view
+                self._missing_bytes = end - len(view)
+                self._first_chunk_time = now
+                self._first_chunk_bytes = len(view)
+                return
+            if size >= MIN_TIMED_FRAME_BYTES:
+                self._rate_samples.append((size, 0.0))
+            yield kind, call_id, view[HEADER.size : end]
+            view = view[end:]
+
+    def estimate_bytes_per_second(self) -> float | None:
+        """Estimate the sender's rate from the first-to-last-byte times of recent large frames.
+
+        A busy receiver shortens some samples, down to zero, and lengthens others by as much. A
+        ratio of sums cancels these errors, and trimming both tails removes process pauses.
+        """
+        if not self._rate_samples:
+            return None
+        samples = sorted(self._rate_samples, key=lambda sample: sample[1] / sample[0])
+        trimmed_count = (len(samples) + 5) // 8
+        samples = samples[trimmed_count : len(samples) - trimmed_count]
+        byte_count = sum(size for size, _ in samples)
+        seconds = sum(duration for _, duration in samples)
+        return byte_count / max(seconds, byte_count / MAX_BYTES_PER_SECOND)
+
+    def _parse_header(self, data: bytearray | memoryview) -> tuple[int, int, int]:
+        size, kind, call_id = HEADER.unpack_from(data)
+        if not FrameKind.REQUEST <= kind <= FrameKind.CLOSE:
+            raise FrameError(f"unknown frame kind {kind}")
+        if size > self.max_frame_bytes:
+            raise FrameError(f"frame of {size} bytes exceeds the limit of {self.max_frame_bytes}")
+        return size, kind, call_id

@@ -1,0 +1,109 @@
+"""Invitations: all that a volunteer needs to join a run, as one line of text.
+
+The ticket inside is authenticated with the run's secret, so creating an invitation needs no
+running node. The ledger records its ID at enrolment, which makes it single-use.
+"""
+
+import base64
+import hmac
+import secrets
+import zlib
+from typing import Annotated
+
+import msgspec
+from cryptography import x509
+
+from stagewise.config import ClusterConfig
+from stagewise.transport.identity import Credentials, derive_secret
+from stagewise.transport.peers import get_node_addresses, parse_address
+
+INVITATION_PREFIX = "stagewise1-"
+MAX_INVITATION_LENGTH = 65536
+
+_CHECKSUM_BYTES = 4
+_TAG_BYTES = 16
+
+
+class InvitationError(ValueError):
+    """The text is not a complete invitation."""
+
+
+class Ticket(msgspec.Struct, frozen=True, array_like=True):
+    """The right to enrol one worker."""
+
+    invitation_id: str
+    stage_index: int | None
+    """None lets the coordinator draw the stage."""
+
+
+class Invitation(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """Where a run is, how to authenticate it, and a ticket for it."""
+
+    run_id: str
+    authority_certificate: bytes
+    entry_points: Annotated[dict[str, str], msgspec.Meta(min_length=1)]
+    """The address of each verifier, by name."""
+    ticket: bytes
+
+
+def create_invitation(
+    credentials: Credentials,
+    cluster: ClusterConfig,
+    stage_index: int | None = None,
+    invitation_id: str | None = None,
+) -> Invitation:
+    """Create an invitation. `invitation_id` is random by default."""
+    body = msgspec.msgpack.encode(Ticket(invitation_id or secrets.token_hex(12), stage_index))
+    return Invitation(
+        run_id=credentials.run_id,
+        authority_certificate=credentials.authority_certificate,
+        entry_points=get_node_addresses(ClusterConfig(verifiers=cluster.verifiers)),
+        ticket=_compute_tag(credentials.run_secret, body) + body,
+    )
+
+
+def open_ticket(run_secret: bytes, ticket: bytes) -> Ticket | None:
+    """Return the content of `ticket`, or None if this run did not issue it."""
+    tag, body = ticket[:_TAG_BYTES], ticket[_TAG_BYTES:]
+    if not hmac.compare_digest(tag, _compute_tag(run_secret, body)):
+        return None
+    return msgspec.msgpack.decode(body, type=Ticket)
+
+
+def format_invitation(invitation: Invitation) -> str:
+    """Return the text form, which needs no quoting in a shell or URL."""
+    body = msgspec.msgpack.encode(invitation)
+    encoded = base64.urlsafe_b64encode(body + _compute_checksum(body))
+    return INVITATION_PREFIX + encoded.decode().rstrip("=")
+
+
+def parse_invitation(text: str) -> Invitation:
+    """Parse the text form, ignoring white space and a byte-order mark."""
+    if len(text) > MAX_INVITATION_LENGTH:
+        raise InvitationError(f"the invitation exceeds {MAX_INVITATION_LENGTH} characters")
+    text = "".join(text.lstrip("\ufeff").split())
+    if not text.startswith(INVITATION_PREFIX):
+        raise InvitationError(f"an invitation starts with {INVITATION_PREFIX!r}")
+    try:
+        data = base64.urlsafe_b64decode(text.removeprefix(INVITATION_PREFIX) + "==")
+    except ValueError:
+        data = b""
+    body, checksum = data[:-_CHECKSUM_BYTES], data[-_CHECKSUM_BYTES:]
+    if checksum != _compute_checksum(body):
+        raise InvitationError("the invitation is incomplete or altered; copy all of it again")
+    try:
+        invitation = msgspec.msgpack.decode(body, type=Invitation)
+        x509.load_der_x509_certificate(invitation.authority_certificate)
+        for address in invitation.entry_points.values():
+            parse_address(address)
+    except (msgspec.DecodeError, ValueError, x509.InvalidVersion) as error:
+        raise InvitationError(f"the invitation is malformed: {error}") from None
+    return invitation
+
+
+def _compute_tag(run_secret: bytes, body: bytes) -> bytes:
+    return hmac.digest(derive_secret(run_secret, "ticket 1"), body, "sha256")[:_TAG_BYTES]
+
+
+def _compute_checksum(body: bytes) -> bytes:
+    return zlib.crc32(body).to_bytes(_CHECKSUM_BYTES)

@@ -1,0 +1,106 @@
+"""Connections to the trusted nodes of a run, by name."""
+
+import asyncio
+import functools
+
+from stagewise.config import ClusterConfig
+from stagewise.protocol.base import Message
+from stagewise.transport.connection import Connection, Reply
+from stagewise.transport.host import Host
+
+_Waiters = list[asyncio.Future[Connection]]
+
+
+def get_node_addresses(cluster: ClusterConfig) -> dict[str, str]:
+    """Return the `host:port` address of every coordinator and verifier, by name."""
+    roles = {"coordinator": cluster.coordinators, "verifier": cluster.verifiers}
+    return {
+        f"{role}-{index}": address
+        for role, addresses in roles.items()
+        for index, address in enumerate(addresses)
+    }
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    """Split `host:port` or `[IPv6]:port`, or raise `ValueError`."""
+    host, _, port = address.rpartition(":")
+    if not (host and port.isascii() and port.isdigit() and int(port) < 65536):
+        raise ValueError(f"address {address!r} does not have the form host:port")
+    return host.strip("[]"), int(port)
+
+
+class Peers:
+    """Dials on first use, and again after a connection closes.
+
+    Each (name, channel) pair has its own connection, so a bulk transfer on one channel does not
+    delay the messages of another. Calls that overlap a dial may be sent in any order.
+    """
+
+    def __init__(self, host: Host, cluster: ClusterConfig) -> None:
+        self._network = host.network
+        self._addresses = get_node_addresses(cluster)
+        self._connections: dict[tuple[str, str], Connection] = {}
+        self._dials: dict[tuple[str, str], tuple[asyncio.Task[Connection], _Waiters]] = {}
+        self._is_closed = False
+
+    async def call(
+        self, name: str, request: Message, reply_type: type[Reply], channel: str = "control"
+    ) -> Reply:
+        """Send `request` to the node `name`. Raises `RequestError` or `ConnectionError`."""
+        connection = await self.get_connection(name, channel)
+        return await connection.call(request, reply_type)
+
+    async def get_connection(self, name: str, channel: str = "control") -> Connection:
+        """Return an open connection, or raise `ConnectionError`."""
+        key = (name, channel)
+        connection = self._connections.get(key)
+        if connection is not None and not connection.is_closed:
+            return connection
+        if self._is_closed:
+            raise ConnectionError("this node is shutting down")
+        if name not in self._addresses:
+            raise ConnectionError(f"the cluster configuration has no node {name!r}")
+        if key not in self._dials:
+            task = asyncio.create_task(self._network.connect(self._addresses[name], name))
+            task.add_done_callback(functools.partial(self._finish_dial, key))
+            self._dials[key] = (task, [])
+        waiter: asyncio.Future[Connection] = asyncio.get_running_loop().create_future()
+        self._dials[key][1].append(waiter)
+        return await waiter
+
+    def disconnect(self, name: str) -> None:
+        """Close all channels to `name`. Their calls fail, and the next call dials again."""
+        reason = f"the connection to {name} was dropped"
+        for key in [key for key in self._connections if key[0] == name]:
+            self._connections.pop(key).close(reason)
+        for key in [key for key in self._dials if key[0] == name]:
+            task, waiters = self._dials.pop(key)
+            task.cancel()
+            _fail_waiters(waiters, reason)
+
+    def close(self) -> None:
+        """Close all connections, and refuse further calls."""
+        self._is_closed = True
+        for name in self._addresses:
+            self.disconnect(name)
+
+    def _finish_dial(self, key: tuple[str, str], task: asyncio.Task[Connection]) -> None:
+        error = ConnectionError("the dial was cancelled") if task.cancelled() else task.exception()
+        if key not in self._dials or self._dials[key][0] is not task:
+            if error is None:
+                task.result().close("the dial was cancelled")
+            return
+        _, waiters = self._dials.pop(key)
+        if error is not None:
+            _fail_waiters(waiters, str(error))
+            return
+        self._connections[key] = task.result()
+        for waiter in waiters:
+            if not waiter.done():
+                waiter.set_result(task.result())
+
+
+def _fail_waiters(waiters: _Waiters, reason: str) -> None:
+    for waiter in waiters:
+        if not waiter.done():
+            waiter.set_exception(ConnectionError(reason))

@@ -1,0 +1,50 @@
+"""The `Host` of a real machine."""
+
+import asyncio
+import random
+import sys
+import time
+from collections.abc import Callable, Coroutine
+from pathlib import Path
+from typing import Any
+
+from stagewise.transport.disk import SystemDisk
+from stagewise.transport.host import Arguments, Result
+from stagewise.transport.identity import Credentials
+from stagewise.transport.link import Link, LinkProfile
+from stagewise.transport.tls import TlsNetwork
+
+
+class SystemHost:
+    """Real sockets, files, threads and randomness."""
+
+    def __init__(self, directory: Path, identity: Credentials | bytes, link: Link | None) -> None:
+        self.link = link
+        """`link.set_profile` changes the rates and the delay while the node runs."""
+        self.network = TlsNetwork(identity, link)
+        self.disk = SystemDisk(directory)
+        self.random = random.SystemRandom()
+
+    def get_unix_time(self) -> float:
+        return time.time()
+
+    async def run_blocking(
+        self, function: Callable[[*Arguments], Result], *args: *Arguments
+    ) -> Result:
+        return await asyncio.get_running_loop().run_in_executor(None, function, *args)
+
+
+def create_host(
+    directory: Path, identity: Credentials | bytes, link: LinkProfile | None = None
+) -> SystemHost:
+    """Create a host. `identity` is a trusted node's credentials or the authority's certificate."""
+    return SystemHost(directory, identity, None if link is None else Link(link, time.perf_counter))
+
+
+def run_event_loop(coroutine: Coroutine[Any, Any, Result]) -> Result:
+    """Like `asyncio.run`, on uvloop where it exists."""
+    if sys.platform == "win32":
+        return asyncio.run(coroutine)
+    import uvloop
+
+    return uvloop.run(coroutine)

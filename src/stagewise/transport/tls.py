@@ -1,0 +1,259 @@
+"""The `Network` of a real node: TLS 1.3 under the run's own certificate authority.
+
+Trusted nodes and workers use the same port. A client certificate is optional, and names a trusted
+node. A connection without one is anonymous until its node authenticates it, and a listener keeps a
+bounded number of those.
+"""
+
+import asyncio
+import functools
+import logging
+import socket
+import ssl
+import sys
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+from typing import cast
+
+from stagewise.transport.connection import Connection
+from stagewise.transport.identity import Credentials
+from stagewise.transport.link import Link, ShapedStream
+from stagewise.transport.peers import parse_address
+
+CONNECT_TIMEOUT_SECONDS = 20.0
+MAX_ANONYMOUS_CONNECTIONS = 4096
+
+_PROTOCOL_NAME = "stagewise/1"
+_X509_V_FLAG_NO_CHECK_TIME = 0x200000
+_ACCEPT_RETRY_SECONDS = 0.1
+
+logger = logging.getLogger(__name__)
+
+
+def create_tls_context(identity: Credentials | bytes, is_server: bool) -> ssl.SSLContext:
+    """Create a context from a node's credentials, or from the authority's certificate alone."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.verify_flags |= _X509_V_FLAG_NO_CHECK_TIME
+    context.set_alpn_protocols([_PROTOCOL_NAME])
+    if is_server:
+        context.verify_mode = ssl.CERT_OPTIONAL
+        context.num_tickets = 0
+    if isinstance(identity, Credentials):
+        context.load_verify_locations(cadata=identity.authority_certificate)
+        with tempfile.TemporaryDirectory() as directory:  # `ssl` loads keys only from files.
+            path = Path(directory, "node.pem")
+            path.write_bytes(identity.encode_certificate_and_key())
+            context.load_cert_chain(path)
+    else:
+        context.load_verify_locations(cadata=identity)
+    return context
+
+
+class _Channel(asyncio.Protocol):
+    """Joins a TLS transport to a `Connection`, through the node's link if it has one."""
+
+    def __init__(
+        self,
+        link: Link | None,
+        accept: Callable[[Connection], None] | None = None,
+        release: Callable[["_Channel"], None] | None = None,
+    ) -> None:
+        self.connection: Connection | None = None
+        self._link = link
+        self._accept = accept
+        self._release = release
+        self._shaped_stream: ShapedStream | None = None
+        self._end_reason = "the peer closed the connection"
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        certificate = transport.get_extra_info("peercert")
+        peer_name = certificate["subjectAltName"][0][1] if certificate else None
+        if self._link is not None:
+            self._shaped_stream = ShapedStream(
+                self._link, self._transport, self._deliver_bytes, self._deliver_end
+            )
+        # The event loop's clock may have a resolution of 1 ms, too coarse for a rate estimate.
+        self.connection = Connection(self._shaped_stream or self, peer_name, time.perf_counter)
+        if transport.get_extra_info("ssl_object").selected_alpn_protocol() != _PROTOCOL_NAME:
+            self.connection.close(f"incompatible versions: one side requires {_PROTOCOL_NAME}")
+        elif self._accept is not None:
+            self._accept(self.connection)
+
+    def data_received(self, data: bytes) -> None:
+        if self._shaped_stream is None:
+            self._deliver_bytes(data)
+        else:
+            self._shaped_stream.enqueue_incoming(data)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        if error is not None:
+            self._end_reason = f"the connection was lost: {error}"
+        if self._release is not None:
+            self._release(self)
+        if self._shaped_stream is None:
+            self._deliver_end()
+        else:
+            self._shaped_stream.enqueue_end()
+
+    def write(self, data: bytes | bytearray | memoryview) -> None:
+        if not self._transport.is_closing():
+            self._transport.write(data)
+
+    def get_write_buffer_size(self) -> int:
+        return 0 if self._transport.is_closing() else self._transport.get_write_buffer_size()
+
+    def abort(self) -> None:
+        self._transport.abort()
+
+    def _deliver_bytes(self, data: bytes | memoryview) -> None:
+        assert self.connection is not None
+        self.connection.receive_bytes(data)
+
+    def _deliver_end(self) -> None:
+        if self.connection is not None:
+            self.connection.handle_stream_end(self._end_reason)
+
+
+class TlsListener:
+    """Accepts connections, and bounds those that are anonymous or still in their handshake.
+
+    At the limit it drops the oldest such connection of the source address that has the most, so
+    that one address cannot lock out another, and idle sockets cannot lock out new ones.
+    """
+
+    def __init__(
+        self,
+        address: str,
+        context: ssl.SSLContext,
+        link: Link | None,
+        accept: Callable[[Connection], None],
+    ) -> None:
+        host, port = parse_address(address)
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        self._socket = socket.create_server((host, port), family=family, backlog=4096)
+        self._socket.setblocking(False)
+        self.address = f"{address.rpartition(':')[0]}:{self._socket.getsockname()[1]}"
+        self.max_anonymous_count = min(MAX_ANONYMOUS_CONNECTIONS, _raise_open_file_limit() // 2)
+        self._context = context
+        self._link = link
+        self._accept = accept
+        self._loop = asyncio.get_running_loop()
+        self._handshakes: dict[_Channel, asyncio.Task[object]] = {}
+        self._anonymous_sources: dict[_Channel, str] = {}
+        self._task = asyncio.create_task(self._accept_sockets())
+        self._task.add_done_callback(lambda _: self._socket.close())
+
+    def close(self) -> None:
+        self._task.cancel()
+        for channel in list(self._handshakes):
+            self._drop_channel(channel, "the node is shutting down")
+
+    async def _accept_sockets(self) -> None:
+        while True:
+            try:
+                accepted, (source, *_) = await self._loop.sock_accept(self._socket)
+            except OSError as error:
+                logger.warning("Cannot accept a connection on %s: %s", self.address, error)
+                await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
+                continue
+            if len(self._anonymous_sources) >= self.max_anonymous_count:
+                self._enforce_anonymous_limit()
+            self._start_handshake(accepted, source)
+            await asyncio.sleep(0)  # `sock_accept` does not yield while the backlog is not empty.
+
+    def _start_handshake(self, accepted: socket.socket, source: str) -> None:
+        channel = _Channel(self._link, self._accept, self._release_channel)
+        handshake = self._loop.connect_accepted_socket(
+            lambda: channel,
+            accepted,
+            ssl=self._context,
+            ssl_handshake_timeout=CONNECT_TIMEOUT_SECONDS,
+        )
+        self._anonymous_sources[channel] = source
+        self._handshakes[channel] = task = asyncio.create_task(handshake)
+        task.add_done_callback(functools.partial(self._finish_handshake, channel))
+
+    def _finish_handshake(self, channel: _Channel, task: asyncio.Task[object]) -> None:
+        if task.cancelled() or task.exception() is not None:
+            self._release_channel(channel)
+
+    def _release_channel(self, channel: _Channel) -> None:
+        self._handshakes.pop(channel, None)
+        self._anonymous_sources.pop(channel, None)
+
+    def _drop_channel(self, channel: _Channel, reason: str) -> None:
+        if channel.connection is None:
+            self._handshakes[channel].cancel()
+        else:
+            channel.connection.close(reason)
+        self._anonymous_sources.pop(channel, None)
+
+    def _enforce_anonymous_limit(self) -> None:
+        """Drop a batch of connections, which amortizes the scan."""
+        self._anonymous_sources = {
+            channel: source
+            for channel, source in self._anonymous_sources.items()
+            if channel.connection is None or channel.connection.is_anonymous
+        }
+        excess_count = len(self._anonymous_sources) - self.max_anonymous_count * 15 // 16
+        # The rank of a connection is the number of newer ones from its source.
+        source_counts = Counter(self._anonymous_sources.values())
+        ranks = {}
+        for channel, source in self._anonymous_sources.items():
+            source_counts[source] -= 1
+            ranks[channel] = source_counts[source]
+        reason = (
+            f"more than {self.max_anonymous_count} connections are unauthenticated; retry later"
+        )
+        for channel in sorted(ranks, key=ranks.__getitem__, reverse=True)[: max(excess_count, 0)]:
+            self._drop_channel(channel, reason)
+
+
+class TlsNetwork:
+    """Dials and listens with one identity."""
+
+    def __init__(self, identity: Credentials | bytes, link: Link | None) -> None:
+        self._identity = identity
+        self._link = link
+        self._client_context = create_tls_context(identity, is_server=False)
+
+    async def listen(self, address: str, accept: Callable[[Connection], None]) -> TlsListener:
+        if not isinstance(self._identity, Credentials):
+            raise ValueError("only a node with credentials can listen")
+        context = create_tls_context(self._identity, is_server=True)
+        return TlsListener(address, context, self._link, accept)
+
+    async def connect(self, address: str, peer_name: str) -> Connection:
+        channel = _Channel(self._link)
+        try:
+            host, port = parse_address(address)
+            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                await asyncio.get_running_loop().create_connection(
+                    lambda: channel, host, port, ssl=self._client_context, server_hostname=peer_name
+                )
+        except (OSError, ValueError) as error:
+            cause = str(error) or type(error).__name__
+            if isinstance(error, ssl.SSLCertVerificationError):
+                cause = f"it is another node or belongs to another run ({error.verify_message})"
+            raise ConnectionError(f"cannot connect to {peer_name} at {address}: {cause}") from None
+        assert channel.connection is not None
+        return channel.connection
+
+
+def _raise_open_file_limit() -> int:
+    """Raise the soft limit to what a listener can use, and return it."""
+    limit = 4 * MAX_ANONYMOUS_CONNECTIONS
+    if sys.platform != "win32":
+        import resource
+
+        soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        if hard_limit != resource.RLIM_INFINITY:
+            limit = min(limit, hard_limit)
+        if 0 <= soft_limit < limit:
+            resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
+    return limit
