@@ -9,7 +9,10 @@ from typing import Any
 
 import click
 
+from stagewise.data.errors import DataError
 from stagewise.deployment.errors import DeploymentError
+from stagewise.model.errors import CheckpointError
+from stagewise.storage.errors import StorageError
 
 COMMAND_SUMMARIES = {
     "local": "Train on this machine, with one process for each node.",
@@ -50,7 +53,7 @@ class LazyGroup(click.Group):
             return super().invoke(ctx)
         except BrokenPipeError:
             raise
-        except (DeploymentError, OSError) as error:
+        except (CheckpointError, DataError, DeploymentError, OSError, StorageError) as error:
             raise click.ClickException(str(error)) from error
 
 

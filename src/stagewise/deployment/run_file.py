@@ -16,7 +16,8 @@ import msgspec
 from stagewise.config import ModelConfig, RunConfig
 from stagewise.deployment.constraints import check_relations
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.settings import SettingError, Settings, convert_settings, format_value
+from stagewise.deployment.settings import SettingError, Settings, convert_settings
+from stagewise.model.errors import CheckpointError
 
 PRESET_DIRECTORY = Path(__file__).with_name("presets")
 MAX_RUN_FILE_BYTES = 1 << 20
@@ -109,18 +110,14 @@ def _resolve_paths(settings: Settings, base_directory: Path) -> Settings:
 
 
 def _apply_checkpoint_shape(model: ModelConfig, explicit_keys: set[str]) -> ModelConfig:
-    from stagewise.model.huggingface import read_model_config
+    """Fill in the shape. An explicit key that contradicts the checkpoint is refused."""
+    from stagewise.model.huggingface import check_checkpoint, read_model_config
 
     try:
-        resolved = read_model_config(model)
-    except (ValueError, OSError) as error:
+        shape = read_model_config(str(model.checkpoint))
+        implicit = {key: value for key, value in shape.items() if key not in explicit_keys}
+        model = msgspec.structs.replace(model, **implicit)
+        check_checkpoint(model)
+    except CheckpointError as error:
         raise SettingError("model.checkpoint", model.checkpoint, str(error)) from error
-    for key in sorted(explicit_keys):
-        if getattr(model, key) != getattr(resolved, key):
-            raise SettingError(
-                f"model.{key}",
-                getattr(model, key),
-                f"model.checkpoint has {format_value(getattr(resolved, key))}. Remove the shape "
-                "keys from [model], so that the checkpoint supplies them.",
-            )
-    return resolved
+    return model

@@ -1,0 +1,126 @@
+"""Run files as people save them, and the refusals of wrong ones."""
+
+import json
+
+import msgspec
+import pytest
+
+from stagewise.config import RunConfig
+from stagewise.deployment.constraints import check_continuation
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.rendering import render_run_file
+from stagewise.deployment.run_file import load_config
+from stagewise.model.layout import create_layout
+
+CLEAN_TEXT = '[training]\nstep_count = 50\n[compression]\nhand_off = "bfloat16"\n'
+
+
+def load_content(directory, content, **arguments):
+    path = directory / "run.toml"
+    path.write_bytes(content.encode() if isinstance(content, str) else content)
+    return load_config(path, **arguments)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "\ufeff" + CLEAN_TEXT,
+        CLEAN_TEXT.replace("\n", "\r\n"),
+        CLEAN_TEXT.replace("\n", "  \n\n"),
+        CLEAN_TEXT.replace("bfloat16", "BFloat16"),
+        CLEAN_TEXT.replace("50", "5e1"),
+        CLEAN_TEXT.replace("50", '"50"'),
+    ],
+)
+def test_variant_gives_the_same_config(tmp_path, content):
+    assert load_content(tmp_path, content) == load_content(tmp_path, CLEAN_TEXT)
+
+
+@pytest.mark.parametrize(
+    ("content", "expected_parts"),
+    [
+        ("[model]\nhiden_size = 8", ["model.hiden_size = 8", "Did you mean model.hidden_size?"]),
+        ("[model]\nseed = 1", ["model.seed = 1", "Did you mean training.seed?"]),
+        ("[Training]\nseed = 1", ["Training", "Did you mean training?"]),
+        ("[training]\nstep_count = 0", ["training.step_count = 0", "greater than 0"]),
+        ("[training]\nstep_count = 1.5", ["training.step_count = 1.5", "an integer"]),
+        ("[optimizer]\nlearning_rate = nan", ["optimizer.learning_rate = NaN", "a number"]),
+        ("[optimizer]\nbeta2 = 1", ["optimizer.beta2 = 1.0", "less than 1"]),
+        ('[compression]\nweights = "int3"', ['compression.weights = "int3"', '"int2"']),
+        ("[model]\nlayer_count = 8", ["model.layer_count = 8", "model.stage_count = 16"]),
+        ("[model]\nhidden_size = 60", ["model.hidden_size = 60", "multiple of 8"]),
+        ("[model]\nkey_value_head_count = 3", ["key_value_head_count = 3", "divisor"]),
+        ("[[data.sources]]\nweight = 2", ["data.sources[0]", "`path`"]),
+        ('[cluster]\nverifiers = ["node0"]', ['cluster.verifiers[0] = "node0"', "HOST:PORT"]),
+        ('[cluster]\nverifiers = ["a:1", "a:1"]', ["cluster.verifiers[1]", "another port"]),
+        ("[local]\nemulate_links = True", ["line 2", "emulate_links = True", "true"]),
+        ("model = 3", ["model = 3", "a table"]),
+        (CLEAN_TEXT.encode("utf-16"), ["Save it as UTF-8"]),
+        ("value = " + "[" * 5000, ["too deeply"]),
+    ],
+)
+def test_wrong_file_is_refused_with_key_value_and_remedy(tmp_path, content, expected_parts):
+    with pytest.raises(DeploymentError) as refusal:
+        load_content(tmp_path, content)
+    for part in expected_parts:
+        assert part in str(refusal.value)
+
+
+def test_override_precedes_file_and_file_precedes_preset(tmp_path):
+    config = load_content(tmp_path, CLEAN_TEXT, preset="tiny", overrides=["training.step_count=7"])
+    assert config.training.step_count == 7
+    assert (config.compression.hand_off, config.compression.weights) == ("bfloat16", "float32")
+
+
+def test_malformed_override_is_refused():
+    with pytest.raises(DeploymentError, match=r"section\.key=value"):
+        load_config(overrides=["seed=1"])
+
+
+def test_relative_path_is_relative_to_the_run_file(tmp_path):
+    config = load_content(tmp_path, '[data]\nsources = ["a.txt", {path = "b.bin", weight = 2}]')
+    assert [(source.path, source.weight) for source in config.data.sources] == [
+        (str(tmp_path / "a.txt"), 1),
+        (str(tmp_path / "b.bin"), 2),
+    ]
+
+
+@pytest.mark.parametrize("preset", ["tiny", "home", "7b"])
+def test_rendered_file_loads_as_the_same_config(tmp_path, preset):
+    overrides = ["""data.sources=['/a "b"', '/c']""", "cluster.verifiers=['a:1']"]
+    config = load_config(preset=preset, overrides=overrides)
+    assert load_content(tmp_path, render_run_file(config)) == config
+
+
+def test_home_is_a_scale_model_of_7b():
+    home, full = (load_config(preset=preset).model for preset in ("home", "7b"))
+    assert full.hidden_size * full.sequence_length == 256 * home.hidden_size * home.sequence_length
+    ratio = create_layout(full, 1).parameter_count / create_layout(home, 1).parameter_count
+    assert ratio == pytest.approx(256, rel=0.01)
+
+
+def test_checkpoint_supplies_the_shape(tmp_path):
+    shape = {"num_hidden_layers": 30, "hidden_size": 576, "intermediate_size": 1536}
+    heads = {"num_attention_heads": 9, "num_key_value_heads": 3}
+    (tmp_path / "model").mkdir()
+    (tmp_path / "model" / "config.json").write_text(
+        json.dumps({"model_type": "llama", "vocab_size": 1000, **shape, **heads})
+    )
+    text = '[model]\ncheckpoint = "model"\n'
+    model = load_content(tmp_path, text, preset="7b").model
+    assert (model.layer_count, model.hidden_size, model.key_value_head_count) == (30, 576, 3)
+    with pytest.raises(DeploymentError, match=r"model\.hidden_size = 64.*576"):
+        load_content(tmp_path, text + "hidden_size = 64")
+
+
+@pytest.mark.parametrize(
+    "override", ["model.hidden_size=128", "training.seed=1", "data.sources=['/corpus']"]
+)
+def test_existing_run_refuses_a_changed_shape_seed_or_data(override):
+    with pytest.raises(DeploymentError, match=override.partition("=")[0]):
+        check_continuation(RunConfig(), load_config(overrides=[override]))
+
+
+def test_existing_run_accepts_a_longer_schedule():
+    training = msgspec.structs.replace(RunConfig().training, step_count=5000)
+    check_continuation(RunConfig(), RunConfig(training=training))
