@@ -9,6 +9,7 @@ Consecutive windows share one token, so each token is a label once in a pass. Th
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 from fractions import Fraction
 
 import numpy as np
@@ -16,7 +17,7 @@ import numpy as np
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
 from stagewise.data.permutation import permute_indices
-from stagewise.data.sources import Shard, load_default_corpus, open_source
+from stagewise.data.sources import Shard, open_sources
 
 STARTUP_CHECK_TOKEN_COUNT = 1 << 16
 """Checked in each shard on construction. This detects a wrong tokenizer without a full scan."""
@@ -27,15 +28,12 @@ class Sampler:
 
     def __init__(self, config: RunConfig) -> None:
         self._config = config
-        sources = {
-            index: (source.path, open_source(source.path))
-            for index, source in enumerate(config.data.sources)
-        } or {0: ("the default corpus", [load_default_corpus()])}
-        self._weights = [Fraction(source.weight) for source in config.data.sources] or [Fraction(1)]
+        self.sources = open_sources(config)
+        self._weights = [Fraction(source.weight) for source in self.sources]
         self._training: list[_Split] = []
         self._validation: list[_Split] = []
-        for index, (name, shards) in sources.items():
-            self._add_source(index, name, shards)
+        for index, source in enumerate(self.sources):
+            self._add_source(index, source.name, source.shards)
 
     def get_samples(self, sample_ids: Sequence[int]) -> np.ndarray:
         """Returns int64 tokens of shape `[len(sample_ids), sequence_length + 1]`."""
@@ -55,15 +53,13 @@ class Sampler:
         window_length = model.sequence_length + 1
         training, validation = [], []
         for shard in shards:
-            _check_token_range(
-                shard.tokens[:STARTUP_CHECK_TOKEN_COUNT], shard.name, model.vocabulary_size
-            )
+            _check_shard(shard, model.vocabulary_size)
             held_out_count = round(len(shard.tokens) * fraction)
             if fraction > 0 and len(shard.tokens) >= 2 * window_length:
                 held_out_count = max(held_out_count, window_length)
             boundary = len(shard.tokens) - held_out_count
-            training.append(Shard(shard.name, shard.tokens[:boundary]))
-            validation.append(Shard(shard.name, shard.tokens[boundary:]))
+            training.append(replace(shard, tokens=shard.tokens[:boundary]))
+            validation.append(replace(shard, tokens=shard.tokens[boundary:]))
         seed = self._config.training.seed
         self._training.append(_Split(training, self._config, f"training/{seed}/{index}"))
         self._validation.append(_Split(validation, self._config, f"validation/{index}"))
@@ -123,12 +119,13 @@ class _Split:
         for shard_index in set(shard_indices.tolist()):
             shard, is_selected = self._shards[shard_index], shard_indices == shard_index
             tokens = shard.tokens[offsets[is_selected, None] + np.arange(self._stride + 1)]
-            _check_token_range(tokens, shard.name, self._vocabulary_size)
+            check_token_range(tokens, shard.name, self._vocabulary_size)
             samples[is_selected] = tokens
         return samples
 
 
-def _check_token_range(tokens: np.ndarray, shard_name: str, vocabulary_size: int) -> None:
+def check_token_range(tokens: np.ndarray, shard_name: str, vocabulary_size: int) -> None:
+    """Raises `DataError` unless every token ID is in `range(vocabulary_size)`."""
     for token_id in (int(tokens.max(initial=0)), int(tokens.min(initial=0))):
         if not 0 <= token_id < vocabulary_size:
             raise DataError(
@@ -136,3 +133,15 @@ def _check_token_range(tokens: np.ndarray, shard_name: str, vocabulary_size: int
                 f"{vocabulary_size}. Prepare the data with the model's tokenizer, or correct "
                 "model.vocabulary_size."
             )
+
+
+def _check_shard(shard: Shard, vocabulary_size: int) -> None:
+    check_token_range(shard.tokens[:STARTUP_CHECK_TOKEN_COUNT], shard.name, vocabulary_size)
+    if shard.metadata is None:
+        return
+    if shard.metadata.token_count != len(shard.tokens):
+        raise DataError(
+            f"{shard.name} has {len(shard.tokens)} tokens, but its .meta.json declares "
+            f"{shard.metadata.token_count}. Copy the .bin, .idx and .meta.json files together."
+        )
+    check_token_range(np.array([shard.metadata.max_token_id]), shard.name, vocabulary_size)

@@ -1,8 +1,12 @@
-"""Resolves a `data.sources` path to token arrays, and provides the default corpus."""
+"""Resolves `data.sources` to token arrays, and provides the default corpus.
+
+Token files are memory-mapped. Small text corpora are tokenized in memory at each start, with the
+tokenizer of `model.checkpoint`, or as bytes if there is none.
+"""
 
 import functools
-import glob
 import os
+import re
 import sysconfig
 import zlib
 from dataclasses import dataclass
@@ -10,12 +14,23 @@ from pathlib import Path
 
 import numpy as np
 
+from stagewise.config import RunConfig
+from stagewise.data.documents import ReadOptions, expand_path, find_document_files
 from stagewise.data.errors import DataError
+from stagewise.data.preparation import TokenFileMetadata, encode_files, read_metadata
 from stagewise.data.token_files import open_token_file
+from stagewise.data.tokenizer import (
+    BYTES_NAME,
+    ByteTokenizer,
+    Tokenizer,
+    load_checkpoint_tokenizer,
+)
 
+MAX_IN_MEMORY_CHARACTER_COUNT = 1 << 26
 EXCLUDED_LIBRARY_DIRECTORIES = frozenset(
     {"__pycache__", "site-packages", "dist-packages", "test", "tests", "idlelib", "turtledemo"}
 )
+HELD_OUT_FILE_PATTERN = re.compile(r"(?<![a-z])(val|valid|validation|test)(?![a-z])")
 
 
 @dataclass(frozen=True)
@@ -24,22 +39,88 @@ class Shard:
 
     name: str
     tokens: np.ndarray
+    metadata: TokenFileMetadata | None
+    """None for a token file from another tool, whose tokenizer is unknown."""
 
 
-def open_source(path: str) -> list[Shard]:
-    """Opens a token file or a text file."""
-    names = sorted(glob.glob(path))
-    if not names:
-        raise DataError(f"data.sources: {path} does not exist")
+@dataclass(frozen=True)
+class Source:
+    """One component of the mixture."""
+
+    name: str
+    weight: float
+    shards: list[Shard]
+
+
+def open_sources(config: RunConfig) -> list[Source]:
+    """Returns the configured sources, or the default corpus if there are none."""
+    checkpoint = config.model.checkpoint
+    if not config.data.sources:
+        return [Source("the default corpus", 1.0, [_load_default_corpus(checkpoint)])]
     return [
-        Shard(n, open_token_file(Path(n)) if n.endswith(".bin") else np.fromfile(n, np.uint8))
-        for n in names
+        Source(source.path, source.weight, _open_shards(source.path, checkpoint))
+        for source in config.data.sources
     ]
 
 
+def find_token_files(path: str) -> list[Path]:
+    """Returns the token files that a source's path names. A text corpus has none."""
+    prefix = path.removesuffix(".idx")
+    if Path(f"{prefix}.bin").expanduser().is_file():
+        return expand_path(f"{prefix}.bin")
+    files = expand_path(path)
+    token_files = [file for file in files if file.suffix.lower() == ".bin"]
+    held_out_files = [f for f in token_files if HELD_OUT_FILE_PATTERN.search(f.stem.lower())]
+    if held_out_files and Path(path).expanduser().is_dir():
+        raise DataError(
+            f"{path} contains {held_out_files[0].name}, which appears to be evaluation data. "
+            f"Select the training files with a pattern, such as '{path}/*train*.bin'."
+        )
+    return token_files
+
+
+def _open_shards(path: str, checkpoint: str | None) -> list[Shard]:
+    if token_files := find_token_files(path):
+        return [
+            Shard(str(file), open_token_file(file), read_metadata(file)) for file in token_files
+        ]
+    files, _ = find_document_files(path, ReadOptions())
+    return [_tokenize_files(path, files, load_checkpoint_tokenizer(checkpoint) or ByteTokenizer())]
+
+
+def _tokenize_files(name: str, files: list[Path], tokenizer: Tokenizer) -> Shard:
+    parts = [np.empty(0, tokenizer.dtype)]
+    character_count = document_count = 0
+    for fragments, batch in encode_files(files, ReadOptions(), tokenizer):
+        character_count += sum(len(fragment.text) for fragment in fragments)
+        document_count += sum(fragment.is_last for fragment in fragments)
+        if character_count > MAX_IN_MEMORY_CHARACTER_COUNT:
+            raise DataError(
+                f"{name} has more than {MAX_IN_MEMORY_CHARACTER_COUNT} characters, the limit for "
+                "text that is read directly. Tokenize it with `stagewise prepare-data`."
+            )
+        parts.append(batch.tokens)
+    return _create_text_shard(name, np.concatenate(parts), document_count, tokenizer)
+
+
+def _create_text_shard(
+    name: str, tokens: np.ndarray, document_count: int, tokenizer: Tokenizer
+) -> Shard:
+    metadata = TokenFileMetadata(
+        format_version=1,
+        tokenizer=tokenizer.name,
+        tokenizer_fingerprint=tokenizer.fingerprint,
+        end_token_id=tokenizer.end_token_id,
+        max_token_id=int(tokens.max(initial=0)),
+        token_count=len(tokens),
+        document_count=document_count,
+    )
+    return Shard(name, tokens, metadata)
+
+
 @functools.cache
-def load_default_corpus() -> Shard:
-    """Returns the source of the interpreter's standard library as byte tokens.
+def _load_default_corpus(checkpoint: str | None) -> Shard:
+    """Returns the concatenated source files of the interpreter's standard library.
 
     Files are ordered by a hash of their relative path, so that the held-out tail is a sample of
     the whole library and not its alphabetically last packages.
@@ -51,5 +132,10 @@ def load_default_corpus() -> Shard:
         prefix = Path(directory).relative_to(root)
         names += [(prefix / name).as_posix() for name in file_names if name.endswith(".py")]
     names.sort(key=lambda name: (zlib.crc32(name.encode()), name))
-    content = b"".join((root / name).read_bytes() for name in names)
-    return Shard(f"the standard library in {root}", np.frombuffer(content, np.uint8))
+    files = [root / name for name in names]
+    name = f"the default corpus ({root})"
+    tokenizer = load_checkpoint_tokenizer(checkpoint)
+    if tokenizer is not None and tokenizer.fingerprint != BYTES_NAME:
+        return _tokenize_files(name, files, tokenizer)
+    tokens = np.frombuffer(b"".join(file.read_bytes() for file in files), np.uint8)
+    return _create_text_shard(name, tokens, len(files), ByteTokenizer())

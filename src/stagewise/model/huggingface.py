@@ -109,7 +109,7 @@ def _read_settings(checkpoint: str) -> dict[str, Any]:
     """Returns `config.json` with the defaults of `transformers` and the rotary keys flattened."""
     stored = read_model_json(checkpoint, "config.json")
     if stored is None:
-        raise CheckpointError(f"{checkpoint} has no config.json")
+        raise CheckpointError(f"{checkpoint} is not a directory or hub model with a config.json")
     rotary = stored.get("rope_scaling") or stored.get("rope_parameters") or {}
     settings = {"rms_norm_eps": 1e-6, "rope_theta": 10_000.0, **stored}
     settings |= {"rope_type": rotary.get("type"), **rotary}
@@ -137,8 +137,8 @@ def _read_settings(checkpoint: str) -> dict[str, Any]:
 
 def _read_tensor_file_names(checkpoint: str) -> dict[str, str]:
     """Returns the name of the file that holds each tensor."""
-    index = read_model_json(checkpoint, INDEX_FILE_NAME)
-    if index is not None:
+    is_sharded = find_model_file(checkpoint, WEIGHTS_FILE_NAME) is None
+    if is_sharded and (index := read_model_json(checkpoint, INDEX_FILE_NAME)):
         return index.get("weight_map", {})
     with _open_weights_file(checkpoint, WEIGHTS_FILE_NAME) as file:
         return dict.fromkeys(file.keys(), WEIGHTS_FILE_NAME)

@@ -55,6 +55,9 @@ def _download_model_file(location: str, file_name: str) -> Path | None:
     except huggingface_hub.errors.RemoteEntryNotFoundError:
         return None
     except (OSError, ValueError) as error:
+        # A mirror of the hub answers with a plain 404, which the client wraps in another error.
+        if getattr(getattr(error.__cause__, "response", None), "status_code", None) == 404:
+            return None
         raise CheckpointError(
             f"{location} is not a directory, and downloading its {file_name} from the Hugging Face "
             f"hub failed: {str(error).strip().splitlines()[0]}"

@@ -1,0 +1,217 @@
+"""Streams the documents of text, JSON Lines and Parquet files in bounded memory.
+
+A text file is one document. A line of JSON Lines or a row of Parquet is one document. Long
+documents are cut into fragments, because a tokenizer needs far more memory than its input.
+"""
+
+import bz2
+import functools
+import glob
+import gzip
+import io
+import json
+import lzma
+import re
+import zlib
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from types import ModuleType
+from typing import IO, Any, NamedTuple
+
+from stagewise.data.errors import DataError
+from stagewise.model.repository import EXTRA_REMEDY
+
+FRAGMENT_LENGTH = 1 << 14
+MAX_LINE_LENGTH = 1 << 28
+FORMATS_BY_SUFFIX = {
+    ".txt": "text",
+    ".jsonl": "jsonl",
+    ".ndjson": "jsonl",
+    ".json": "jsonl",
+    ".parquet": "parquet",
+}
+UNSUPPORTED_SUFFIXES = (".csv", ".tsv", ".xlsx", ".docx", ".pdf", ".arrow", ".zip", ".tar", ".bin")
+COMPRESSION_SUFFIXES = (".gz", ".bz2", ".xz", ".zst")
+WORD_END_PATTERN = re.compile(r"[^\W_](?=[ \n])")
+
+
+class Fragment(NamedTuple):
+    """A non-empty part of a document."""
+
+    text: str
+    is_first: bool
+    is_last: bool
+
+
+@dataclass(frozen=True)
+class ReadOptions:
+    """How to interpret the input files."""
+
+    format_name: str | None = None
+    """`text`, `jsonl` or `parquet`. Default: by suffix, and `text` for an unknown suffix."""
+    field: str = "text"
+    encoding: str = "utf-8-sig"
+
+
+def expand_path(path: str) -> list[Path]:
+    """Returns a file, the matches of a glob pattern, or the non-hidden files below a directory."""
+    location = Path(path).expanduser()
+    if location.is_file():
+        return [location]
+    pattern = f"{glob.escape(str(location))}/**" if location.is_dir() else str(location)
+    files = [Path(name) for name in sorted(glob.glob(pattern, recursive=True))]
+    if files := [file for file in files if file.is_file()]:
+        return files
+    raise DataError(f"{path} does not exist or matches no files")
+
+
+def find_document_files(path: str, options: ReadOptions) -> tuple[list[Path], list[Path]]:
+    """Returns the files to read, and the files of a directory that are skipped for their suffix."""
+    files = expand_path(path)
+    if options.format_name is not None or not Path(path).expanduser().is_dir():
+        return files, []
+    selected = [file for file in files if _get_format_suffix(file) in FORMATS_BY_SUFFIX]
+    if not selected:
+        raise DataError(
+            f"{path} has no {', '.join(FORMATS_BY_SUFFIX)} files. To read other files as text, "
+            f"give a pattern such as '{path}/**/*{files[0].suffix}'."
+        )
+    return selected, sorted(set(files) - set(selected))
+
+
+def read_fragments(path: Path, options: ReadOptions) -> Iterator[Fragment]:
+    """Yields the documents of one file in order. Empty and null documents are omitted."""
+    suffix = _get_format_suffix(path)
+    if options.format_name is None and suffix in UNSUPPORTED_SUFFIXES:
+        raise DataError(
+            f"{path}: {suffix} files are not a supported corpus format. Convert the file to text, "
+            "JSON Lines or Parquet."
+        )
+    format_name = options.format_name or FORMATS_BY_SUFFIX.get(suffix, "text")
+    try:
+        if format_name == "text":
+            yield from _split_document(_read_text_blocks(path, options))
+            return
+        read_documents = _read_parquet if format_name == "parquet" else _read_json_lines
+        for text in read_documents(path, options):
+            if len(text) > 2 * FRAGMENT_LENGTH:
+                yield from _split_document([text])
+            elif text:
+                yield Fragment(text, True, True)
+    except UnicodeError as error:
+        raise DataError(
+            f"{path} is not valid {options.encoding.removesuffix('-sig')} text ({error}). Give "
+            "its encoding to `stagewise prepare-data`, such as --encoding utf-16 or cp1252."
+        ) from error
+    except (OSError, EOFError, lzma.LZMAError, zlib.error) as error:
+        raise DataError(f"{path} cannot be read as {format_name}: {error}") from error
+
+
+def _get_format_suffix(path: Path) -> str:
+    is_compressed = path.suffix.lower() in COMPRESSION_SUFFIXES
+    return (path.with_suffix("") if is_compressed else path).suffix.lower()
+
+
+def _split_document(blocks: Iterable[str]) -> Iterator[Fragment]:
+    """Cuts between a word and the next whitespace, where no tokenizer merges characters."""
+    remainder, is_first = "", True
+    for block in blocks:
+        text, start = remainder + block, 0
+        while len(text) - start > 2 * FRAGMENT_LENGTH:
+            limit = start + 2 * FRAGMENT_LENGTH
+            word_end = WORD_END_PATTERN.search(text, start + FRAGMENT_LENGTH, limit)
+            end = word_end.end() if word_end else limit
+            yield Fragment(text[start:end], is_first, False)
+            start, is_first = end, False
+        remainder = text[start:]
+    if remainder:
+        yield Fragment(remainder, is_first, True)
+
+
+def _open_text(path: Path, encoding: str) -> IO[str]:
+    suffix = path.suffix.lower()
+    if suffix == ".zst":
+        stream = _import_pyarrow(path).input_stream(str(path), compression="zstd")
+        return io.TextIOWrapper(stream, encoding=encoding)
+    openers: dict[str, Any] = {".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open}
+    return openers.get(suffix, open)(path, "rt", encoding=encoding)
+
+
+def _read_text_blocks(path: Path, options: ReadOptions) -> Iterator[str]:
+    with _open_text(path, options.encoding) as file:
+        while block := file.read(16 * FRAGMENT_LENGTH):
+            if "\0" in block:
+                raise UnicodeError("it contains a NUL character")
+            yield block
+
+
+def _read_json_lines(path: Path, options: ReadOptions) -> Iterator[str]:
+    with _open_text(path, options.encoding) as file:
+        lines = iter(functools.partial(file.readline, MAX_LINE_LENGTH), "")
+        for line_number, line in enumerate(lines, 1):
+            if line.isspace():
+                continue
+            try:
+                # Files that were joined with `cat` have a byte-order mark on later lines too.
+                text = _parse_json_line(line.removeprefix("\ufeff"), options.field)
+            except (ValueError, RecursionError) as error:
+                raise DataError(f"{path}, line {line_number}: {error}") from None
+            yield text
+
+
+def _parse_json_line(line: str, field: str) -> str:
+    if len(line) >= MAX_LINE_LENGTH - 1:
+        raise ValueError(f"the line exceeds the limit of {MAX_LINE_LENGTH} characters")
+    try:
+        record = json.loads(line)
+    except json.JSONDecodeError as error:
+        if "\0" in line:
+            raise ValueError("NUL characters suggest UTF-16: use --encoding utf-16-le") from None
+        raise ValueError(
+            f"invalid JSON at column {error.pos + 1} ({error.msg}). JSON Lines has one complete "
+            "object on each line."
+        ) from None
+    if not isinstance(record, dict):
+        raise ValueError(f"expected one JSON object on each line, got {type(record).__name__}")
+    if field not in record:
+        raise ValueError(_describe_missing_field(field, record))
+    text = record[field]
+    if text is None:
+        return ""
+    if not isinstance(text, str):
+        raise ValueError(f"the field {field!r} has type {type(text).__name__}, expected a string")
+    if not text.isascii():
+        text.encode()  # Raises UnicodeEncodeError for an unpaired surrogate escape.
+    return text
+
+
+def _read_parquet(path: Path, options: ReadOptions) -> Iterator[str]:
+    pyarrow = _import_pyarrow(path)
+    try:
+        with pyarrow.parquet.ParquetFile(path, buffer_size=1 << 20, pre_buffer=False) as file:
+            if options.field not in file.schema_arrow.names:
+                problem = _describe_missing_field(options.field, file.schema_arrow.names)
+                raise DataError(f"{path}: {problem}")
+            for batch in file.iter_batches(batch_size=256, columns=[options.field]):
+                for text in batch.column(0).to_pylist():
+                    if not isinstance(text, str | None):
+                        raise DataError(
+                            f"{path}: the column {options.field!r} has type "
+                            f"{batch.column(0).type}, expected a string"
+                        )
+                    yield text or ""
+    except pyarrow.ArrowException as error:
+        raise DataError(f"{path} is not a readable Parquet file: {error}") from error
+
+
+def _describe_missing_field(field: str, names: Iterable[str]) -> str:
+    return f"there is no field {field!r}. Select one of {list(names)[:20]} with --field."
+
+
+def _import_pyarrow(path: Path) -> ModuleType:
+    try:
+        import pyarrow.parquet
+    except ImportError as error:
+        raise DataError(f"reading {path} needs pyarrow. {EXTRA_REMEDY}") from error
+    return pyarrow

@@ -1,0 +1,144 @@
+"""Tokenizes a corpus into `NAME.bin` and `NAME.idx` (Megatron-LM format) and `NAME.meta.json`.
+
+The calling thread reads and writes. Batches are tokenized on other threads, in the tokenizer's
+native thread pool, a bounded number ahead of the writer. The output depends only on the input.
+"""
+
+import collections
+import os
+import tempfile
+from array import array
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from stagewise.data.documents import Fragment, ReadOptions, read_fragments
+from stagewise.data.errors import DataError
+from stagewise.data.token_files import write_megatron_index
+from stagewise.data.tokenizer import EncodedBatch, Tokenizer
+
+BATCH_CHARACTER_COUNT = 1 << 21
+BATCH_FRAGMENT_COUNT = 1 << 13
+PENDING_BATCH_COUNT = 3
+MAX_SEQUENCE_LENGTH = 1 << 30
+"""The index stores lengths as int32, so a longer document is indexed as several sequences."""
+METADATA_SUFFIX = ".meta.json"
+
+
+class TokenFileMetadata(msgspec.Struct, frozen=True):
+    """The content of `NAME.meta.json`."""
+
+    format_version: int
+    tokenizer: str
+    tokenizer_fingerprint: str
+    end_token_id: int
+    max_token_id: int
+    token_count: int
+    document_count: int
+
+
+def read_metadata(token_file: Path) -> TokenFileMetadata | None:
+    """Returns None for a token file that another tool wrote."""
+    path = token_file.with_suffix(METADATA_SUFFIX)
+    if not path.exists():
+        return None
+    try:
+        metadata = msgspec.json.decode(path.read_bytes(), type=TokenFileMetadata)
+    except msgspec.DecodeError as error:
+        raise DataError(f"{path} is damaged: {error}") from error
+    if metadata.format_version != 1:
+        raise DataError(f"{path}: unsupported format_version {metadata.format_version}, expected 1")
+    return metadata
+
+
+def encode_files(
+    paths: Iterable[Path], options: ReadOptions, tokenizer: Tokenizer
+) -> Iterator[tuple[list[Fragment], EncodedBatch]]:
+    """Yields the fragments of `paths` with their tokens, in order."""
+    fragments = (fragment for path in paths for fragment in read_fragments(path, options))
+    pending: collections.deque[tuple[list[Fragment], Future[EncodedBatch]]] = collections.deque()
+    with ThreadPoolExecutor(PENDING_BATCH_COUNT - 1) as executor:
+        for batch in _batch_fragments(fragments):
+            pending.append((batch, executor.submit(tokenizer.encode_fragments, batch)))
+            if len(pending) == PENDING_BATCH_COUNT:
+                oldest, future = pending.popleft()
+                yield oldest, future.result()
+        for batch, future in pending:
+            yield batch, future.result()
+
+
+def prepare_token_file(
+    paths: Iterable[Path],
+    options: ReadOptions,
+    tokenizer: Tokenizer,
+    output_file: Path,
+    on_progress: Callable[[int], None] = lambda token_count: None,
+) -> TokenFileMetadata:
+    """Writes `output_file` and its two companions. On an error, existing files are unchanged."""
+    output_file.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix=".prepare-", dir=output_file.parent) as directory:
+        token_file = Path(directory, output_file.name)
+        batches = encode_files(paths, options, tokenizer)
+        metadata = _write_tokens(batches, tokenizer, token_file, on_progress)
+        if metadata.document_count == 0:
+            raise DataError("the input has no text: every document is empty")
+        token_file.with_suffix(METADATA_SUFFIX).write_bytes(
+            msgspec.json.format(msgspec.json.encode(metadata)) + b"\n"
+        )
+        # The token file is removed first and renamed last, so it never has stale companions.
+        output_file.unlink(missing_ok=True)
+        for suffix in (METADATA_SUFFIX, ".idx", ".bin"):
+            with token_file.with_suffix(suffix).open("r+b") as file:
+                os.fsync(file.fileno())
+            token_file.with_suffix(suffix).replace(output_file.with_suffix(suffix))
+    return metadata
+
+
+def _write_tokens(
+    batches: Iterable[tuple[list[Fragment], EncodedBatch]],
+    tokenizer: Tokenizer,
+    token_file: Path,
+    on_progress: Callable[[int], None],
+) -> TokenFileMetadata:
+    sequence_lengths = array("i")
+    sequence_length = token_count = document_count = max_token_id = 0
+    with token_file.open("wb") as file:
+        for fragments, (tokens, lengths) in batches:
+            file.write(tokens.data)
+            for fragment, length in zip(fragments, lengths, strict=True):
+                sequence_length += length
+                document_count += fragment.is_last
+                if fragment.is_last or sequence_length >= MAX_SEQUENCE_LENGTH:
+                    sequence_lengths.append(sequence_length)
+                    sequence_length = 0
+            token_count += len(tokens)
+            max_token_id = max(max_token_id, int(tokens.max(initial=0)))
+            on_progress(token_count)
+    write_megatron_index(
+        token_file.with_suffix(".idx"), tokenizer.dtype, np.asarray(sequence_lengths)
+    )
+    return TokenFileMetadata(
+        format_version=1,
+        tokenizer=tokenizer.name,
+        tokenizer_fingerprint=tokenizer.fingerprint,
+        end_token_id=tokenizer.end_token_id,
+        max_token_id=max_token_id,
+        token_count=token_count,
+        document_count=document_count,
+    )
+
+
+def _batch_fragments(fragments: Iterable[Fragment]) -> Iterator[list[Fragment]]:
+    batch: list[Fragment] = []
+    character_count = 0
+    for fragment in fragments:
+        batch.append(fragment)
+        character_count += len(fragment.text)
+        if character_count >= BATCH_CHARACTER_COUNT or len(batch) >= BATCH_FRAGMENT_COUNT:
+            yield batch
+            batch, character_count = [], 0
+    if batch:
+        yield batch

@@ -1,0 +1,204 @@
+"""Tokenizers: one token for each UTF-8 byte, or the `tokenizer.json` of a Hugging Face model.
+
+Every document ends with an end token. A tokenizer's `fingerprint` identifies its vocabulary, so
+that data and checkpoints with different tokenizers are refused instead of being trained together.
+"""
+
+import hashlib
+import itertools
+import json
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, NamedTuple, Protocol
+
+import numpy as np
+
+from stagewise.data.documents import Fragment
+from stagewise.data.errors import DataError
+from stagewise.model.repository import EXTRA_REMEDY, find_model_file, read_model_json
+
+BYTES_NAME = "bytes"
+TOKENIZER_FILE_NAME = "tokenizer.json"
+COMPANION_FILE_NAMES = (
+    "tokenizer_config.json",
+    "special_tokens_map.json",
+    "chat_template.jinja",
+    "generation_config.json",
+)
+CONTEXT_WORD = "a"
+
+
+class EncodedBatch(NamedTuple):
+    """The concatenated tokens of some fragments, and the token count of each fragment."""
+
+    tokens: np.ndarray
+    lengths: list[int]
+
+
+class Tokenizer(Protocol):
+    """Turns fragments into tokens."""
+
+    name: str
+    fingerprint: str
+    vocabulary_size: int
+    end_token_id: int
+    dtype: np.dtype
+
+    def encode_fragments(self, fragments: Sequence[Fragment]) -> EncodedBatch: ...
+
+    def get_files(self) -> dict[str, bytes]:
+        """Returns the files from which `transformers.AutoTokenizer` loads this tokenizer."""
+        ...
+
+
+def load_tokenizer(
+    name: str, end_token: str | int | None = None, parse_special_tokens: bool = False
+) -> Tokenizer:
+    """Loads `bytes`, a model directory, the `tokenizer.json` in one, or a hub model.
+
+    `end_token` is a token or its ID, and defaults to the tokenizer's end-of-sequence token.
+    """
+    if name.lower() == BYTES_NAME:
+        if end_token not in (None, ByteTokenizer.end_token_id):
+            raise DataError("the byte tokenizer ends documents with byte 0: omit --end-token")
+        return ByteTokenizer()
+    path = Path(name).expanduser()
+    if path.name == TOKENIZER_FILE_NAME:
+        path = path.parent
+    location = str(path.resolve()) if path.is_dir() else name
+    return HuggingFaceTokenizer(location, end_token, parse_special_tokens)
+
+
+def load_checkpoint_tokenizer(checkpoint: str | None) -> Tokenizer | None:
+    """Returns the tokenizer that is stored with a checkpoint, if there is one."""
+    if checkpoint is None or find_model_file(checkpoint, TOKENIZER_FILE_NAME) is None:
+        return None
+    return load_tokenizer(checkpoint)
+
+
+class ByteTokenizer:
+    """The token ID is the byte value."""
+
+    name = BYTES_NAME
+    fingerprint = BYTES_NAME
+    vocabulary_size = 256
+    end_token_id = 0
+    dtype: np.dtype = np.dtype("u1")
+
+    def encode_fragments(self, fragments: Sequence[Fragment]) -> EncodedBatch:
+        parts = [text.encode() + b"\0" * is_last for text, _, is_last in fragments]
+        return EncodedBatch(np.frombuffer(b"".join(parts), self.dtype), list(map(len, parts)))
+
+    def get_files(self) -> dict[str, bytes]:
+        byte_level = {
+            "type": "ByteLevel",
+            "add_prefix_space": False,
+            "trim_offsets": False,
+            "use_regex": False,
+        }
+        definition = {
+            "version": "1.0",
+            "added_tokens": [],
+            "pre_tokenizer": byte_level,
+            "decoder": byte_level,
+            "model": {"type": "BPE", "vocab": _create_byte_vocabulary(), "merges": []},
+        }
+        settings = {"tokenizer_class": "PreTrainedTokenizerFast"}
+        return {
+            TOKENIZER_FILE_NAME: json.dumps(definition).encode(),
+            "tokenizer_config.json": json.dumps(settings).encode(),
+        }
+
+
+class HuggingFaceTokenizer:
+    """Encodes a document as `transformers` does, and appends the end token if that adds none."""
+
+    def __init__(
+        self, location: str, end_token: str | int | None, parse_special_tokens: bool
+    ) -> None:
+        self.name = location
+        self._tokenizer = _open_tokenizer_file(location)
+        # A stored truncation length would silently discard the rest of each document.
+        self._tokenizer.no_truncation()
+        self._tokenizer.no_padding()
+        self._tokenizer.encode_special_tokens = not parse_special_tokens
+        vocabulary = self._tokenizer.get_vocab(with_added_tokens=False)
+        is_byte_vocabulary = vocabulary == _create_byte_vocabulary()
+        digest = hashlib.sha256(json.dumps(sorted(vocabulary.items())).encode()).hexdigest()
+        self.fingerprint = BYTES_NAME if is_byte_vocabulary else digest
+        self.vocabulary_size = max(self._tokenizer.get_vocab().values()) + 1
+        self.dtype: np.dtype = np.dtype("<u2" if self.vocabulary_size <= 1 << 16 else "<i4")
+        probe = self._tokenizer.encode(CONTEXT_WORD)
+        start = probe.special_tokens_mask.index(0)
+        self._context_length = probe.special_tokens_mask.count(0)
+        self._prefix = probe.ids[:start]
+        self.end_token_id = self._find_end_token(
+            end_token, probe.ids[start + self._context_length :]
+        )
+
+    def encode_fragments(self, fragments: Sequence[Fragment]) -> EncodedBatch:
+        # SentencePiece vocabularies insert a space at the start of each input. A word before a
+        # continuation absorbs that space, and its tokens are then removed.
+        has_context = [not is_first and text[0].isspace() for text, is_first, _ in fragments]
+        encodings = self._tokenizer.encode_batch_fast(
+            [CONTEXT_WORD * flag + f.text for f, flag in zip(fragments, has_context, strict=True)],
+            add_special_tokens=False,
+        )
+        parts = [
+            self._prefix * fragment.is_first
+            + encoding.ids[self._context_length * flag :]
+            + [self.end_token_id] * fragment.is_last
+            for fragment, encoding, flag in zip(fragments, encodings, has_context, strict=True)
+        ]
+        tokens = np.fromiter(itertools.chain.from_iterable(parts), self.dtype)
+        return EncodedBatch(tokens, list(map(len, parts)))
+
+    def get_files(self) -> dict[str, bytes]:
+        names = (TOKENIZER_FILE_NAME, *COMPANION_FILE_NAMES)
+        paths = {name: find_model_file(self.name, name) for name in names}
+        return {name: path.read_bytes() for name, path in paths.items() if path is not None}
+
+    def _find_end_token(self, end_token: str | int | None, appended_ids: list[int]) -> int:
+        if isinstance(end_token, int):
+            return end_token
+        token: Any = end_token or self._read_setting("tokenizer_config.json", "eos_token")
+        if token:
+            token = token["content"] if isinstance(token, dict) else token
+            if (token_id := self._tokenizer.token_to_id(token)) is None:
+                raise DataError(f"the end token {token!r} is not in the vocabulary of {self.name}")
+            return token_id
+        if self.fingerprint == BYTES_NAME:
+            return ByteTokenizer.end_token_id
+        token_ids = appended_ids or self._read_setting("config.json", "eos_token_id")
+        if token_ids is None:
+            raise DataError(
+                f"{self.name} declares no eos_token in tokenizer_config.json. Add it there, or "
+                "give --end-token to `stagewise prepare-data`."
+            )
+        return token_ids[0] if isinstance(token_ids, list) else token_ids
+
+    def _read_setting(self, file_name: str, key: str) -> Any:
+        return (read_model_json(self.name, file_name) or {}).get(key)
+
+
+def _open_tokenizer_file(location: str) -> Any:
+    try:
+        import tokenizers
+    except ImportError as error:
+        raise DataError(f"the tokenizer {location} needs `tokenizers`. {EXTRA_REMEDY}") from error
+    path = find_model_file(location, TOKENIZER_FILE_NAME)
+    if path is None:
+        raise DataError(f"{location} is not a directory or hub model with a {TOKENIZER_FILE_NAME}")
+    try:
+        return tokenizers.Tokenizer.from_file(str(path))
+    except Exception as error:  # The library raises the base class for every parse error.
+        raise DataError(f"{path} is not a valid tokenizer: {error}") from error
+
+
+def _create_byte_vocabulary() -> dict[str, int]:
+    """Returns the `ByteLevel` alphabet, in which non-printing bytes map to U+0100 and up."""
+    substitutes = map(chr, itertools.count(256))
+    return {
+        chr(value) if chr(value).isprintable() and value != 32 else next(substitutes): value
+        for value in range(256)
+    }
