@@ -1,0 +1,261 @@
+"""One attempt at a step: plan, flow, seal, reduce, prepare, commit. Or else a refusal."""
+
+import asyncio
+import logging
+import math
+from collections.abc import Iterable, Sequence
+from typing import TypeVar
+
+import msgspec
+
+from stagewise.config import RunConfig
+from stagewise.coordinator.health import HealthMonitor
+from stagewise.coordinator.seal import AttemptSeal
+from stagewise.data.sampler import Sampler
+from stagewise.protocol.base import Message, RequestError
+from stagewise.protocol.records import (
+    AttemptId,
+    Commit,
+    Conviction,
+    Eviction,
+    Refusal,
+    StepRoutes,
+)
+from stagewise.protocol.status import Stall
+from stagewise.protocol.tokens import encode_tokens
+from stagewise.protocol.trusted import (
+    Abort,
+    Aborted,
+    FlowReport,
+    Plan,
+    Prepare,
+    Prepared,
+    Reduce,
+    ReduceReport,
+    StageMessage,
+)
+from stagewise.storage.blobs import create_blob_id
+from stagewise.storage.errors import RecordError
+from stagewise.storage.ledger import Ledger
+from stagewise.transport.host import Host
+from stagewise.transport.peers import Peers
+
+logger = logging.getLogger(__name__)
+
+Reply = TypeVar("Reply", bound=Message)
+
+ROUTES_FORMAT_VERSION = 1
+# Removing one worker's share changes about a quarter of all uploads, so rounds are expensive.
+MAX_REDUCE_ROUNDS = 3
+
+
+class AttemptRefusedError(Exception):
+    """The attempt cannot commit."""
+
+    def __init__(self, stage_index: int | None, cause: str) -> None:
+        super().__init__(cause)
+        self.stall = Stall(stage_index, cause)
+
+
+class Attempt:
+    """Drives the next attempt of the ledger to its record."""
+
+    def __init__(
+        self,
+        host: Host,
+        config: RunConfig,
+        ledger: Ledger,
+        peers: Peers,
+        health: HealthMonitor,
+        sampler: Sampler,
+    ) -> None:
+        state = ledger.state
+        self._host = host
+        self._config = config
+        self._ledger = ledger
+        self._peers = peers
+        self._health = health
+        self._sampler = sampler
+        self._id = AttemptId(state.epoch, state.attempt_count, state.committed_step_count)
+        self._placements = state.placements
+        self._stages = range(config.model.stage_count)
+        self._sample_ids = state.plan_samples(config.training.microbatch_count)
+        self._seal: AttemptSeal | None = None
+        self._phase_seconds: dict[str, float] = {}
+        self._phase_start_time = asyncio.get_running_loop().time()
+
+    async def run(self) -> Stall | None:
+        """Return None after a commit, and the reason after a refusal."""
+        try:
+            self._seal = seal = await self._run_flow()
+            self._end_phase("flow")
+            reports = await self._reduce(seal)
+            self._end_phase("reduce")
+            await self._commit(seal, reports)
+        except AttemptRefusedError as refusal:
+            await self._refuse(refusal.stall)
+            return refusal.stall
+        return None
+
+    async def _run_flow(self) -> AttemptSeal:
+        samples = await self._host.run_blocking(self._sampler.get_samples, self._sample_ids)
+        plans = [
+            Plan(
+                self._id,
+                stage_index,
+                ledger_length=self._ledger.state.length,
+                sample_ids=self._sample_ids,
+                tokens=encode_tokens(samples[:, :-1]) if stage_index == self._stages[0] else [],
+                labels=encode_tokens(samples[:, 1:]) if stage_index == self._stages[-1] else [],
+            )
+            for stage_index in self._stages
+        ]
+        reports = await self._call_stages(plans, FlowReport)
+        await self._evict(reports)
+        return AttemptSeal(len(self._sample_ids), reports)
+
+    async def _reduce(self, seal: AttemptSeal) -> list[ReduceReport]:
+        """Return the reports of the first round that leaves the admitted set unchanged."""
+        seal.remove_evicted(self._ledger.state.evictions)
+        for _ in range(MAX_REDUCE_ROUNDS):
+            admitted = seal.admitted
+            self._check_admitted_count(seal)
+            requests = [Reduce(self._id, stage_index, admitted) for stage_index in self._stages]
+            reports = await self._call_stages(requests, ReduceReport)
+            await self._evict(reports)
+            seal.apply_round(reports)
+            seal.remove_evicted(self._ledger.state.evictions)
+            if seal.admitted == admitted:
+                return reports
+        cause = f"weight gradients were still rejected after {MAX_REDUCE_ROUNDS} rounds"
+        raise AttemptRefusedError(seal.find_worst_stage()[0], cause)
+
+    async def _commit(self, seal: AttemptSeal, reports: Sequence[ReduceReport]) -> None:
+        state, admitted_count = self._ledger.state, len(seal.routes)
+        gradient_norm = math.sqrt(sum(report.squared_norm for report in reports)) / admitted_count
+        loss = reports[-1].loss_sum / admitted_count
+        if not math.isfinite(gradient_norm + loss):
+            raise AttemptRefusedError(None, f"loss {loss}, gradient norm {gradient_norm}")
+        routes = self._encode_routes(seal)
+        routes_id = create_blob_id(self._id.number, routes)
+        requests = [Prepare(self._id, index, gradient_norm, {}) for index in self._stages]
+        requests[-1].attachments[routes_id] = routes
+        prepared = await self._call_stages(requests, Prepared)
+        self._end_phase("prepare")
+        requeued, dropped = seal.dispose_samples(
+            self._sample_ids,
+            state.retry_counts,
+            state.evictions,
+            self._config.training.max_sample_retries,
+        )
+        commit = Commit(
+            attempt=self._id,
+            stages=tuple(reply.stage for reply in prepared),
+            routes=routes_id,
+            planned_count=len(self._sample_ids),
+            requeued=requeued,
+            dropped=dropped,
+            loss=loss,
+            gradient_norm=gradient_norm,
+            unix_time=self._host.get_unix_time(),
+            phase_seconds=self._phase_seconds,
+        )
+        try:
+            await self._ledger.append(commit)
+        except RecordError as error:  # The operator evicted a contributor in the meantime.
+            raise AttemptRefusedError(None, str(error)) from error
+
+    async def _refuse(self, stall: Stall) -> None:
+        """Keep the evidence of this attempt, at every stage that can still store it."""
+        logger.info("attempt %d is refused: %s", self._id.number, stall)
+        clean = []
+        if self._seal is not None:
+            self._seal.remove_evicted(self._ledger.state.evictions)
+            clean = self._seal.admitted
+
+        async def abort_stage(stage_index: int) -> Aborted:
+            try:
+                return (await self._call_stages([Abort(self._id, stage_index, clean)], Aborted))[0]
+            except AttemptRefusedError:
+                return Aborted(None, [])
+
+        replies = await asyncio.gather(*map(abort_stage, self._stages))
+        await self._evict(replies)
+        detectors = tuple(reply.detector for reply in replies)
+        unix_time = self._host.get_unix_time()
+        await self._ledger.append(
+            Refusal(self._id, stall.cause, stall.stage_index, detectors, unix_time)
+        )
+
+    async def _evict(self, reports: Iterable[FlowReport | ReduceReport | Aborted]) -> None:
+        convictions: list[Conviction] = [
+            conviction
+            for report in reports
+            for conviction in report.convictions
+            if conviction.worker_id not in self._ledger.state.evictions
+        ]
+        if convictions:
+            await self._ledger.append(Eviction(tuple(convictions)))
+
+    def _check_admitted_count(self, seal: AttemptSeal) -> None:
+        planned_count = len(self._sample_ids)
+        required = max(1, math.ceil(self._config.training.min_admitted_fraction * planned_count))
+        if len(seal.routes) < required:
+            stage_index, removed_count = seal.find_worst_stage()
+            raise AttemptRefusedError(
+                stage_index,
+                f"only {len(seal.routes)} of {planned_count} microbatches passed verification, "
+                f"and a step needs {required}; {removed_count} failed at this stage",
+            )
+
+    def _encode_routes(self, seal: AttemptSeal) -> bytes:
+        stages = self._ledger.state.stages
+        replica_hashes = tuple(stage.replica_hash if stage else "" for stage in stages)
+        hops = {self._sample_ids[index]: tuple(route) for index, route in seal.routes.items()}
+        return msgspec.msgpack.encode(
+            StepRoutes(ROUTES_FORMAT_VERSION, self._id, replica_hashes, hops)
+        )
+
+    async def _call_stages(
+        self, requests: Sequence[StageMessage], reply_type: type[Reply]
+    ) -> list[Reply]:
+        """Return all replies. A failed call, or a failed holder of a stage, refuses the attempt."""
+        calls = [asyncio.ensure_future(self._call_stage(item, reply_type)) for item in requests]
+        watching = asyncio.ensure_future(self._watch_holders(requests))
+        replies = asyncio.gather(*calls)
+        try:
+            await asyncio.wait([replies, watching], return_when=asyncio.FIRST_COMPLETED)
+            if not replies.done():
+                raise watching.result()
+            return replies.result()
+        finally:
+            replies.add_done_callback(lambda future: future.cancelled() or future.exception())
+            for task in (*calls, watching):
+                task.cancel()
+
+    async def _call_stage(self, request: StageMessage, reply_type: type[Reply]) -> Reply:
+        owner = self._placements[request.stage_index].owner
+        try:
+            return await self._peers.call(owner, request, reply_type)
+        except RequestError as error:
+            raise AttemptRefusedError(request.stage_index, error.detail) from error
+        except ConnectionError as error:
+            cause = f"its verifier, {owner}, is unreachable: {error}"
+            raise AttemptRefusedError(request.stage_index, cause) from error
+
+    async def _watch_holders(self, requests: Sequence[StageMessage]) -> AttemptRefusedError:
+        def find_refusal() -> AttemptRefusedError | None:
+            placements = {item.stage_index: self._placements[item.stage_index] for item in requests}
+            holders = [(index, placement.owner) for index, placement in placements.items()]
+            holders += [(index, item.backup) for index, item in placements.items() if item.backup]
+            for stage_index, name in holders:
+                if (fault := self._health.find_fault(name)) is not None:
+                    return AttemptRefusedError(stage_index, fault)
+            return None
+
+        return await self._health.wait_until(find_refusal)
+
+    def _end_phase(self, name: str) -> None:
+        now = asyncio.get_running_loop().time()
+        self._phase_seconds[name] = round(now - self._phase_start_time, 4)
+        self._phase_start_time = now

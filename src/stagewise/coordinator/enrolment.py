@@ -1,0 +1,48 @@
+"""Turns applications into identities, and draws each worker's stage. Pure."""
+
+import random
+from collections.abc import Iterable
+
+from stagewise.protocol.records import WorkerIdentity
+from stagewise.protocol.trusted import Application
+from stagewise.storage.ledger_state import LedgerState
+
+MAX_ENROLMENT_SIZE = 1024
+
+
+def create_identities(
+    applications: Iterable[Application],
+    ledger: LedgerState,
+    live_counts: list[int],
+    generator: random.Random,
+) -> tuple[WorkerIdentity, ...]:
+    """Return identities for the applications whose key and invitation are both unused.
+
+    A worker cannot choose its stage. It gets the one that its invitation names, or else a random
+    one of those with the fewest workers, where an enrolled worker that is offline counts half.
+    """
+    sizes = [
+        (len(enrolled) + live_count) / 2
+        for enrolled, live_count in zip(ledger.eligible_worker_ids, live_counts, strict=True)
+    ]
+    identities: dict[bytes, WorkerIdentity] = {}
+    invitation_ids = set()
+    for application in applications:
+        key, invitation_id = application.public_key, application.invitation_id
+        if key in ledger.workers_by_key or key in identities:
+            continue
+        if invitation_id in ledger.used_invitation_ids or invitation_id in invitation_ids:
+            continue
+        stage_index = application.stage_index
+        if stage_index is None or not 0 <= stage_index < len(sizes):
+            smallest = min(sizes)
+            stage_index = generator.choice([i for i, size in enumerate(sizes) if size == smallest])
+        sizes[stage_index] += 1
+        invitation_ids.add(invitation_id)
+        worker_id = len(ledger.workers) + len(identities)
+        identities[key] = WorkerIdentity(
+            worker_id, stage_index, key, invitation_id, application.name
+        )
+        if len(identities) == MAX_ENROLMENT_SIZE:
+            break
+    return tuple(identities.values())

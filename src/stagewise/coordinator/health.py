@@ -1,0 +1,125 @@
+"""Polls the verifiers, and decides which of them are healthy."""
+
+import asyncio
+import statistics
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.trusted import Poll, VerifierReport
+from stagewise.transport.peers import Peers
+
+Result = TypeVar("Result")
+
+POLL_SECONDS = 0.2
+LATENCY_SAMPLE_COUNT = 50
+# On an overloaded cluster every verifier answers slowly, and the timeout grows with the median.
+LATENCY_RATIO = 4
+# A verifier gets its stages back after it has been healthy for this many timeouts.
+STABLE_TIMEOUT_COUNT = 3
+
+
+@dataclass
+class _VerifierHealth:
+    report: VerifierReport | None = None
+    silent_seconds: float = 0.0
+    healthy_seconds: float = 0.0
+    latencies: deque[float] = field(default_factory=lambda: deque(maxlen=LATENCY_SAMPLE_COUNT))
+
+
+class HealthMonitor:
+    """Silence is counted in timer ticks, so a pause of the coordinator fails no verifier."""
+
+    def __init__(self, peers: Peers, verifiers: list[str], failover_seconds: float) -> None:
+        self._peers = peers
+        self._failover_seconds = failover_seconds
+        self._timeout_seconds = failover_seconds
+        self._verifiers = {name: _VerifierHealth() for name in verifiers}
+        self._changed = asyncio.Event()
+        self.activity = ""
+        """Sent with each poll, for the volunteers."""
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            for name in self._verifiers:
+                group.create_task(self._poll(name))
+            while True:
+                await asyncio.sleep(POLL_SECONDS)
+                self._advance_timers()
+                self.notify()
+
+    def notify(self) -> None:
+        """Make `wait_until` evaluate its condition again."""
+        self._changed.set()
+
+    async def wait_until(self, condition: Callable[[], Result | None]) -> Result:
+        """Return the first true value of `condition`."""
+        while not (result := condition()):
+            self._changed.clear()
+            await self._changed.wait()
+        return result
+
+    def get_report(self, name: str) -> VerifierReport | None:
+        return self._verifiers[name].report
+
+    def get_reports(self) -> list[VerifierReport]:
+        return [health.report for health in self._verifiers.values() if health.report is not None]
+
+    def find_fault(self, name: str) -> str | None:
+        """Return why the verifier must not hold a stage, or None if it may."""
+        health = self._verifiers.get(name)
+        if health is None:
+            return f"{name} is no longer in cluster.verifiers"
+        if health.silent_seconds > self._timeout_seconds:
+            return f"{name} has not answered for {health.silent_seconds:.0f} s"
+        if health.report is not None and health.report.disk_error is not None:
+            return f"{name} cannot write to its disk: {health.report.disk_error}"
+        return None
+
+    def describe_silence(self, name: str) -> str | None:
+        """Like `find_fault`, but already after the silence that an operator would notice."""
+        health = self._verifiers.get(name)
+        if health is not None and health.silent_seconds > 5 * POLL_SECONDS:
+            return f"its verifier, {name}, has not answered for {health.silent_seconds:.0f} s"
+        return self.find_fault(name)
+
+    def get_healthy(self) -> list[str]:
+        return [name for name in self._verifiers if self.find_fault(name) is None]
+
+    def get_stable(self) -> list[str]:
+        limit = STABLE_TIMEOUT_COUNT * self._failover_seconds
+        return [name for name, health in self._verifiers.items() if health.healthy_seconds > limit]
+
+    def _advance_timers(self) -> None:
+        peaks = [max(health.latencies, default=0.0) for health in self._verifiers.values()]
+        self._timeout_seconds = self._failover_seconds + LATENCY_RATIO * statistics.median_low(
+            peaks
+        )
+        for name, health in self._verifiers.items():
+            health.silent_seconds += POLL_SECONDS
+            if self.find_fault(name) is None:
+                health.healthy_seconds += POLL_SECONDS
+            else:
+                health.healthy_seconds = 0.0
+
+    async def _poll(self, name: str) -> None:
+        health, loop = self._verifiers[name], asyncio.get_running_loop()
+        while True:
+            start_time = loop.time()
+            try:
+                async with asyncio.timeout(2 * self._timeout_seconds):
+                    report = await self._peers.call(
+                        name, Poll(self.activity), VerifierReport, channel="health"
+                    )
+            except TimeoutError:
+                health.report = None
+                self._peers.disconnect(name)
+            except (ConnectionError, RequestError):
+                health.report = None
+            else:
+                health.report, health.silent_seconds = report, 0.0
+                health.latencies.append(min(loop.time() - start_time, self._failover_seconds))
+                self.notify()
+            await asyncio.sleep(POLL_SECONDS)

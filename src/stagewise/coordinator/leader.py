@@ -1,0 +1,163 @@
+"""One term of a leading coordinator: enrol workers, place stages, and run attempts."""
+
+import asyncio
+import logging
+
+from stagewise.config import RunConfig
+from stagewise.coordinator.attempt import Attempt
+from stagewise.coordinator.enrolment import create_identities
+from stagewise.coordinator.health import POLL_SECONDS, HealthMonitor
+from stagewise.coordinator.placement import place_stages
+from stagewise.data.sampler import Sampler
+from stagewise.protocol.records import Assignment, Enrolment, Placement
+from stagewise.protocol.status import RunState, Stall
+from stagewise.protocol.trusted import StageReport
+from stagewise.storage.ledger import Ledger
+from stagewise.transport.host import Host
+from stagewise.transport.peers import Peers, get_node_addresses, parse_address
+
+logger = logging.getLogger(__name__)
+
+# Refusals are how attackers get evicted, so the first ones are not delayed.
+FREE_REFUSAL_COUNT = 20
+MAX_REFUSAL_DELAY_SECONDS = 2.0
+
+
+class Leader:
+    """Runs until the ledger raises `LeadershipLostError`."""
+
+    def __init__(
+        self, host: Host, config: RunConfig, ledger: Ledger, peers: Peers, sampler: Sampler
+    ) -> None:
+        self._host = host
+        self._config = config
+        self._ledger = ledger
+        self._peers = peers
+        self._sampler = sampler
+        self._machines = {
+            name: parse_address(address)[0]
+            for name, address in get_node_addresses(config.cluster).items()
+            if name.startswith("verifier")
+        }
+        self._health = HealthMonitor(peers, list(self._machines), config.cluster.failover_seconds)
+        self._refusal: Stall | None = None
+        self._is_attempt_open = False
+        # Reports from before the last refusal or assignment say nothing about the next attempt.
+        self._required_ledger_length = ledger.state.length
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._ledger.run_replication())
+            group.create_task(self._health.run())
+            group.create_task(self._enrol_workers())
+            await self._train()
+
+    def get_run_state(self) -> RunState:
+        state = self._ledger.state
+        if state.committed_step_count >= self._config.training.step_count:
+            return "finished"
+        if state.is_paused and not self._is_attempt_open:
+            return "paused"
+        if not self.find_stalls():
+            return "training"
+        return "starting" if state.attempt_count == 0 else "stalled"
+
+    def find_stalls(self) -> list[Stall]:
+        """Return why no step commits. A refusal counts until the next commit."""
+        stalls = self._find_unready_stages()
+        if self._ledger.stall_cause is not None:
+            stalls.append(Stall(None, self._ledger.stall_cause))
+        return stalls or ([self._refusal] if self._refusal else [])
+
+    def get_stage_report(self, stage_index: int) -> StageReport | None:
+        placements = self._ledger.state.placements
+        if not placements or placements[stage_index].owner not in self._machines:
+            return None
+        report = self._health.get_report(placements[stage_index].owner)
+        return report.stages.get(stage_index) if report else None
+
+    async def _train(self) -> None:
+        refusal_count = 0
+        while True:
+            await self._wait_until_ready()
+            attempt = Attempt(
+                self._host, self._config, self._ledger, self._peers, self._health, self._sampler
+            )
+            self._is_attempt_open = True
+            self._refusal = await attempt.run()
+            self._is_attempt_open = False
+            refusal_count = refusal_count + 1 if self._refusal else 0
+            if self._refusal is not None:
+                self._required_ledger_length = self._ledger.state.length
+                excess_count = max(0, refusal_count - FREE_REFUSAL_COUNT)
+                await asyncio.sleep(min(excess_count * POLL_SECONDS, MAX_REFUSAL_DELAY_SECONDS))
+
+    async def _wait_until_ready(self) -> None:
+        """Move stages off failed verifiers until every stage can run an attempt."""
+        while True:
+            await self._health.wait_until(lambda: self._find_new_placements() or self._is_ready())
+            if (placements := self._find_new_placements()) is None:
+                return
+            logger.info("assigning stages to %s", [placement.owner for placement in placements])
+            await self._ledger.append(Assignment(placements))
+            self._required_ledger_length = self._ledger.state.length
+
+    def _find_new_placements(self) -> tuple[Placement, ...] | None:
+        current = self._ledger.state.placements
+        healthy, stable = self._health.get_healthy(), self._health.get_stable()
+        stage_count = self._config.model.stage_count
+        placements = place_stages(stage_count, current, self._machines, healthy, stable)
+        return None if placements == current else placements
+
+    def _is_ready(self) -> bool:
+        state = self._ledger.state
+        if state.is_paused or state.committed_step_count >= self._config.training.step_count:
+            return False
+        return not self._find_unready_stages() and all(
+            (report := self._health.get_report(placement.owner)) is not None
+            and report.ledger_length >= self._required_ledger_length
+            for placement in state.placements
+        )
+
+    def _find_unready_stages(self) -> list[Stall]:
+        placements = self._ledger.state.placements
+        if not placements:
+            return [Stall(None, "waiting for the verifiers")]
+        causes = [self._find_stall_cause(index, item) for index, item in enumerate(placements)]
+        stalls = [Stall(index, cause) for index, cause in enumerate(causes) if cause is not None]
+        return stalls or [
+            Stall(index, f"no second copy: {fault}")
+            for index, placement in enumerate(placements)
+            if placement.backup and (fault := self._health.find_fault(placement.backup))
+        ]
+
+    def _find_stall_cause(self, stage_index: int, placement: Placement) -> str | None:
+        if (silence := self._health.describe_silence(placement.owner)) is not None:
+            return silence
+        if (report := self.get_stage_report(stage_index)) is None:
+            return f"its verifier, {placement.owner}, is not serving it yet"
+        return report.stall_cause
+
+    async def _enrol_workers(self) -> None:
+        while True:
+            await asyncio.sleep(POLL_SECONDS)
+            self._health.activity = self._describe_activity()
+            reports = self._health.get_reports()
+            applications = [item for report in reports for item in report.applications]
+            if not applications:
+                continue
+            stages = map(self.get_stage_report, range(self._config.model.stage_count))
+            live_counts = [len(report.workers) if report else 0 for report in stages]
+            state, generator = self._ledger.state, self._host.random
+            if identities := create_identities(applications, state, live_counts, generator):
+                await self._ledger.append(Enrolment(identities))
+
+    def _describe_activity(self) -> str:
+        run_state = self.get_run_state()
+        if run_state in ("finished", "paused"):
+            return f"the run is {run_state}"
+        if run_state == "training":
+            return ""
+        stall = self.find_stalls()[0]
+        location = "the run" if stall.stage_index is None else f"stage {stall.stage_index}"
+        return f"waiting for {location}: {stall.cause}"

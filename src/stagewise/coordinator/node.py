@@ -1,0 +1,110 @@
+"""The coordinator node: stands by, leads when it can, and answers the operator."""
+
+import logging
+from collections.abc import Awaitable, Callable
+
+from stagewise.config import RunConfig
+from stagewise.coordinator.leader import Leader
+from stagewise.coordinator.status import create_run_status
+from stagewise.data.sampler import Sampler
+from stagewise.protocol.base import Done, Message, RequestError
+from stagewise.protocol.records import Conviction, Eviction, Evidence, Pause, Record
+from stagewise.protocol.status import EvictWorker, GetStatus, RunStatus, SetPaused, Stall
+from stagewise.storage.errors import LeadershipLostError, RecordError
+from stagewise.storage.ledger import Ledger
+from stagewise.storage.log import Log
+from stagewise.transport.connection import Connection
+from stagewise.transport.host import Host
+from stagewise.transport.peers import Peers, get_node_addresses
+
+logger = logging.getLogger(__name__)
+
+
+class Coordinator:
+    """Create it, then await `run`. `get_status` may be called at any time."""
+
+    def __init__(
+        self,
+        host: Host,
+        config: RunConfig,
+        name: str,
+        sampler: Sampler,
+        local_log: Log,
+        shared_log: Log | None = None,
+    ) -> None:
+        self._host = host
+        self._config = config
+        self._name = name
+        self._sampler = sampler
+        self._peers = Peers(host, config.cluster)
+        self._ledger = Ledger(host, config, name, self._peers, local_log, shared_log)
+        self._leader: Leader | None = None
+
+    async def run(
+        self,
+        *,
+        on_record: Callable[[Record], None] | None = None,
+        listen_address: str | None = None,
+    ) -> None:
+        """Run until cancelled. `on_record` gets each confirmed record that this node appends."""
+        if on_record is not None:
+            self._ledger.on_record = on_record
+        address = listen_address or get_node_addresses(self._config.cluster)[self._name]
+        listener = await self._host.network.listen(address, self._accept)
+        try:
+            while True:
+                await self._ledger.acquire_leadership()
+                logger.info("leading in epoch %d", self._ledger.state.epoch)
+                self._leader = Leader(
+                    self._host, self._config, self._ledger, self._peers, self._sampler
+                )
+                try:
+                    await self._leader.run()
+                except* LeadershipLostError as errors:
+                    logger.warning("no longer leading: %s", errors.exceptions[0])
+                self._leader = None
+        finally:
+            listener.close()
+            self._peers.close()
+
+    def get_status(self) -> RunStatus | None:
+        """Return the status of the run, or None while another coordinator leads it."""
+        state, leader = self._ledger.state, self._leader
+        step_count = self._config.training.step_count
+        if leader is None:
+            if self._ledger.stall_cause is None:
+                return None
+            stalls = [Stall(None, self._ledger.stall_cause)]
+            return create_run_status(state, step_count, "stalled", stalls)
+        run_state = leader.get_run_state()
+        stalls = leader.find_stalls() if run_state in ("starting", "stalled") else []
+        reports = [leader.get_stage_report(index) for index in range(len(state.stages))]
+        return create_run_status(state, step_count, run_state, stalls, reports)
+
+    def _accept(self, connection: Connection) -> None:
+        if connection.peer_name == "operator":
+            connection.handler = self._handle_operator
+        else:
+            connection.close("a coordinator accepts only the operator's credentials")
+
+    def _handle_operator(self, message: Message) -> Message | Awaitable[Message]:
+        if isinstance(message, GetStatus) and (status := self.get_status()) is not None:
+            return status
+        if self._leader is None:
+            raise RequestError("not_leader", f"{self._name} does not lead the run")
+        if isinstance(message, SetPaused):
+            return self._append(Pause(message.is_paused))
+        if isinstance(message, EvictWorker):
+            step = self._ledger.state.committed_step_count
+            evidence = Evidence("operator", step, step, 0.0, 0.0, message.reason)
+            return self._append(Eviction((Conviction(message.worker_id, evidence),)))
+        raise RequestError("unexpected_message", f"a coordinator does not accept {type(message)}")
+
+    async def _append(self, record: Record) -> Done:
+        try:
+            await self._ledger.append(record)
+        except RecordError as error:
+            raise RequestError("refused", str(error)) from error
+        except LeadershipLostError as error:
+            raise RequestError("not_leader", str(error)) from error
+        return Done()

@@ -1,0 +1,82 @@
+"""Builds the status of a run from the ledger and the verifiers' reports. Pure."""
+
+from collections.abc import Sequence
+
+from stagewise.protocol.status import (
+    RunState,
+    RunStatus,
+    StageStatus,
+    Stall,
+    StepSummary,
+    WorkerState,
+    WorkerStatus,
+)
+from stagewise.protocol.trusted import StageReport
+from stagewise.storage.ledger_state import LedgerState
+
+GOODPUT_STEP_COUNT = 20
+
+
+def create_run_status(
+    ledger: LedgerState,
+    target_step_count: int,
+    run_state: RunState,
+    stalls: Sequence[Stall] = (),
+    reports: Sequence[StageReport | None] = (),
+) -> RunStatus:
+    """`reports` is by stage index, and empty for a run that is stopped."""
+    causes = {stall.stage_index: stall.cause for stall in stalls}
+    live = {worker.worker_id: worker for report in reports if report for worker in report.workers}
+    workers = []
+    for worker_id, identity in ledger.workers.items():
+        eviction, report = ledger.evictions.get(worker_id), live.get(worker_id)
+        state: WorkerState = "evicted" if eviction else report.state if report else "offline"
+        workers.append(
+            WorkerStatus(
+                worker_id=worker_id,
+                name=identity.name,
+                stage_index=identity.stage_index,
+                state=state,
+                committed_step_count=ledger.committed_step_counts[worker_id],
+                uplink_bits_per_second=report.uplink_bits_per_second if report else None,
+                evicted_step=eviction.step if eviction else None,
+                evidence=eviction.evidence if eviction else None,
+            )
+        )
+    stages = []
+    for index, stored in enumerate(ledger.stages):
+        states = [worker.state for worker in workers if worker.stage_index == index]
+        placement = ledger.placements[index] if ledger.placements else None
+        stages.append(
+            StageStatus(
+                stage_index=index,
+                owner=placement.owner if placement else None,
+                backup=placement.backup if placement else None,
+                weights_hash=stored.weights_hash if stored else None,
+                live_worker_count=sum(state not in ("offline", "evicted") for state in states),
+                active_worker_count=states.count("active"),
+                stall_cause=causes.get(index),
+            )
+        )
+    return RunStatus(
+        run_id=ledger.run_id,
+        state=run_state,
+        leader=ledger.leader,
+        epoch=ledger.epoch,
+        committed_step_count=ledger.committed_step_count,
+        target_step_count=target_step_count,
+        refused_attempt_count=ledger.attempt_count - ledger.committed_step_count,
+        goodput=compute_goodput(ledger.recent_steps[-GOODPUT_STEP_COUNT - 1 :]),
+        stalls=tuple(stalls),
+        stages=tuple(stages),
+        workers=tuple(workers),
+        recent_steps=tuple(ledger.recent_steps),
+    )
+
+
+def compute_goodput(steps: Sequence[StepSummary]) -> float | None:
+    """Return the microbatches committed per second, from the first commit to the last."""
+    if len(steps) < 2 or steps[-1].unix_time <= steps[0].unix_time:
+        return None
+    admitted_count = sum(step.admitted_count for step in steps[1:])
+    return admitted_count / (steps[-1].unix_time - steps[0].unix_time)

@@ -1,0 +1,177 @@
+"""Authenticates a worker's connection, gets it enrolled, and hands it to its stage."""
+
+import asyncio
+from collections.abc import Awaitable, Mapping
+
+from stagewise import __version__
+from stagewise.config import RunConfig
+from stagewise.protocol.base import Done, Message, RequestError
+from stagewise.protocol.records import WorkerIdentity
+from stagewise.protocol.trusted import Application
+from stagewise.protocol.worker import (
+    MAX_NAME_LENGTH,
+    PROTOCOL_VERSION,
+    Admission,
+    Challenge,
+    Hello,
+    Join,
+    Ready,
+    create_join_statement,
+)
+from stagewise.storage.mirror import LedgerMirror
+from stagewise.transport.connection import Connection
+from stagewise.transport.host import Host
+from stagewise.transport.identity import is_signature_valid
+from stagewise.transport.invitation import open_ticket
+from stagewise.transport.peers import get_node_addresses
+from stagewise.verifier.hosting import HostedStage
+
+NONCE_SIZE = 16
+ADMITTED_MAX_FRAME_BYTES = 8192
+JOIN_TIMEOUT_SECONDS = 30.0
+# Between `Join` and `Ready`, a new worker allocates its stage and tests its device.
+READY_TIMEOUT_SECONDS = 600.0
+
+
+class Admissions:
+    """The entry point for workers. Any verifier enrols a worker, and names its stage's owner."""
+
+    def __init__(
+        self,
+        host: Host,
+        config: RunConfig,
+        name: str,
+        run_secret: bytes,
+        mirror: LedgerMirror,
+        stages: Mapping[int, HostedStage],
+    ) -> None:
+        self._host = host
+        self._config = config
+        self._name = name
+        self._run_secret = run_secret
+        self._mirror = mirror
+        self._stages = stages
+        addresses = get_node_addresses(config.cluster)
+        self._verifiers = {
+            node: addresses[node] for node in addresses if node.startswith("verifier")
+        }
+        self._admitted: dict[int, Connection] = {}
+        self.applications: dict[str, Application] = {}
+        """By invitation ID. The coordinator collects these when it polls."""
+
+    def accept(self, connection: Connection) -> None:
+        """Lead `connection` through `Hello`, `Join` and `Ready`, each exactly once."""
+        loop = asyncio.get_running_loop()
+        nonce = self._host.random.randbytes(NONCE_SIZE)
+        timer = loop.call_later(JOIN_TIMEOUT_SECONDS, connection.close, "the join timed out")
+        connection.closed.add_done_callback(lambda _: timer.cancel())
+        expected: type[Message] | None = Hello
+        identity: WorkerIdentity | None = None
+
+        async def join(request: Join) -> Admission:
+            nonlocal expected, identity, timer
+            identity = await self._authenticate(request, nonce)
+            admission = self._describe_admission(identity)
+            if admission.eviction is None and admission.owner == self._name:
+                self._replace_admitted(identity.worker_id, connection)
+                timer.cancel()
+                timer = loop.call_later(READY_TIMEOUT_SECONDS, connection.close, "no Ready arrived")
+                expected = Ready
+            return admission
+
+        def handle_message(message: Message) -> Message | Awaitable[Message]:
+            nonlocal expected
+            is_expected, expected = type(message) is expected, None
+            if is_expected and isinstance(message, Hello):
+                _check_version(message.protocol_version)
+                expected = Join
+                return Challenge(nonce)
+            if is_expected and isinstance(message, Join):
+                return join(message)
+            if is_expected and isinstance(message, Ready) and identity is not None:
+                timer.cancel()
+                return self._start_serving(identity, connection, message)
+            loop.call_soon(connection.close, f"{type(message).__name__} is out of order")
+            raise RequestError(
+                "unexpected_message", "a worker sends Hello, Join and Ready in order"
+            )
+
+        connection.handler = handle_message
+
+    async def _authenticate(self, request: Join, nonce: bytes) -> WorkerIdentity:
+        statement = create_join_statement(self._name, nonce)
+        if not is_signature_valid(request.public_key, statement, request.signature):
+            raise RequestError("invalid_signature", "the signature does not match the public key")
+        async with asyncio.timeout(JOIN_TIMEOUT_SECONDS):
+            await self._mirror.wait_until_current()
+            while not self._mirror.state.placements:
+                await self._mirror.wait_for_length(self._mirror.state.length + 1)
+            return self._mirror.state.workers_by_key.get(request.public_key) or await self._enrol(
+                request
+            )
+
+    async def _enrol(self, request: Join) -> WorkerIdentity:
+        ticket = open_ticket(self._run_secret, request.ticket)
+        if ticket is None:
+            detail = "The invitation is not valid for this run. Ask the operator for a new one."
+            raise RequestError("invalid_invitation", detail)
+        name = "".join(filter(str.isprintable, request.name[:MAX_NAME_LENGTH]))
+        application = Application(
+            request.public_key, ticket.invitation_id, ticket.stage_index, name
+        )
+        try:
+            while (identity := self._mirror.state.workers_by_key.get(request.public_key)) is None:
+                if ticket.invitation_id in self._mirror.state.used_invitation_ids:
+                    raise RequestError(
+                        "invitation_used",
+                        "The invitation was already used with another key. Start the worker "
+                        "with its original state directory, or ask for a new invitation.",
+                    )
+                self.applications[ticket.invitation_id] = application
+                await self._mirror.wait_for_length(self._mirror.state.length + 1)
+        finally:
+            if self.applications.get(ticket.invitation_id) is application:
+                del self.applications[ticket.invitation_id]
+        return identity
+
+    def _describe_admission(self, identity: WorkerIdentity) -> Admission:
+        ledger = self._mirror.state
+        eviction = ledger.evictions.get(identity.worker_id)
+        return Admission(
+            worker_id=identity.worker_id,
+            stage_index=identity.stage_index,
+            owner=ledger.placements[identity.stage_index].owner,
+            verifiers=self._verifiers,
+            model=self._config.model,
+            compression=self._config.compression,
+            eviction=eviction.evidence if eviction else None,
+        )
+
+    def _replace_admitted(self, worker_id: int, connection: Connection) -> None:
+        """Keep one connection for each worker, so that an identity cannot hoard sockets."""
+        if (previous := self._admitted.get(worker_id)) is not None:
+            previous.close("the same worker key connected again")
+        self._admitted[worker_id] = connection
+        connection.max_frame_bytes = ADMITTED_MAX_FRAME_BYTES
+
+    async def _start_serving(
+        self, identity: WorkerIdentity, connection: Connection, declared: Ready
+    ) -> Done:
+        hosted = self._stages.get(identity.stage_index)
+        if hosted is not None:
+            async with asyncio.timeout(JOIN_TIMEOUT_SECONDS):
+                await hosted.is_loaded.wait()
+        is_evicted = identity.worker_id in self._mirror.state.evictions
+        if hosted is None or hosted.stage is None or is_evicted or connection.is_closed:
+            raise RequestError("unavailable", f"{self._name} does not serve this worker now")
+        hosted.stage.roster.add_worker(identity.worker_id, connection, declared)
+        return Done()
+
+
+def _check_version(protocol_version: int) -> None:
+    if protocol_version != PROTOCOL_VERSION:
+        raise RequestError(
+            "version_mismatch",
+            f"This run uses protocol {PROTOCOL_VERSION} (stagewise {__version__}), and this worker "
+            f"uses protocol {protocol_version}. Install stagewise {__version__}.",
+        )

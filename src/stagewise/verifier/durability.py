@@ -1,0 +1,183 @@
+"""The durable state of one stage: a snapshot, the updates since, and the detector state.
+
+A verifier trusts only what the ledger's hashes confirm, so an old, empty or damaged disk is a
+cache miss. Snapshots are written in the background, and a later commit adopts them.
+"""
+
+import asyncio
+import logging
+from dataclasses import dataclass
+
+from stagewise.config import RunConfig
+from stagewise.model.layout import StageLayout
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.records import AttemptId, BlobId, StageCommit
+from stagewise.storage.blobs import BlobStore, create_blob_id
+from stagewise.storage.errors import BlobUnavailableError
+from stagewise.storage.ledger_state import LedgerState, StoredStage, get_blob_expiry
+from stagewise.training.state import (
+    StageState,
+    StateUpdate,
+    create_initial_state,
+    decode_snapshot,
+    encode_snapshot,
+    replay_update,
+)
+from stagewise.transport.host import Host
+
+logger = logging.getLogger(__name__)
+
+# A background snapshot that no commit adopts within this many attempts is garbage.
+SNAPSHOT_LIFETIME_ATTEMPTS = 64
+STORAGE_ERRORS = (OSError, RequestError, BlobUnavailableError)
+
+
+@dataclass(frozen=True)
+class _Snapshot:
+    blob_id: BlobId
+    version: int
+
+
+class StageStorage:
+    """Loads and stores the state of one stage."""
+
+    def __init__(self, host: Host, config: RunConfig, layout: StageLayout, blobs: BlobStore):
+        self._host = host
+        self._config = config
+        self._layout = layout
+        self._blobs = blobs
+        self._new_snapshot: _Snapshot | None = None
+
+    async def load_state(self, stored: StoredStage | None) -> StageState:
+        """Rebuild the committed state, from whichever verifiers have the blobs."""
+        run_blocking = self._host.run_blocking
+        if stored is None:
+            return await run_blocking(create_initial_state, self._layout, self._config)
+        state = await run_blocking(decode_snapshot, await self._blobs.fetch(stored.snapshot))
+        for blob_id in stored.updates:
+            log = await self._blobs.fetch(blob_id)
+            state = await run_blocking(replay_update, state, self._layout, log)
+        if not is_same_version(state, stored):
+            raise RequestError(
+                "hash_mismatch",
+                f"the stored state rebuilds to weights {state.weights_hash}, and the ledger "
+                f"names {stored.weights_hash} for version {stored.version}",
+            )
+        return state
+
+    async def load_detector(self, blob_id: BlobId | None) -> bytes | None:
+        return None if blob_id is None else await self._blobs.fetch(blob_id)
+
+    async def store_detector(
+        self, attempt: AttemptId, detector: bytes, backup: str | None
+    ) -> BlobId:
+        blob_id = create_blob_id(attempt.number, detector)
+        await self._blobs.replicate({blob_id: detector}, [], backup)
+        return blob_id
+
+    async def store_step(
+        self,
+        ledger: LedgerState,
+        update: StateUpdate,
+        detector: bytes,
+        attachments: dict[BlobId, bytes],
+        contributors: tuple[int, ...],
+    ) -> StageCommit:
+        """Return once the owner and the backup can each rebuild `update.state` from their disks."""
+        stage_index, attempt_number = self._layout.stage_index, ledger.attempt_count
+        placement, stored = ledger.placements[stage_index], ledger.stages[stage_index]
+        detector_id = create_blob_id(attempt_number, detector)
+        blobs = {detector_id: detector, **attachments}
+        update_id = None
+        if stored is not None:
+            snapshot, required = self._select_chain(stored, attempt_number)
+            update_id = await self._host.run_blocking(create_blob_id, attempt_number, update.log)
+            try:
+                await self._blobs.replicate(
+                    {**blobs, update_id: update.log}, required, placement.backup
+                )
+            except BlobUnavailableError as error:
+                logger.warning("stage %d writes a new snapshot: %s", stage_index, error)
+                update_id = self._new_snapshot = None
+        if update_id is None:
+            snapshot = await self._store_snapshot(
+                update.state, attempt_number, placement.backup, blobs
+            )
+        return StageCommit(
+            weights_hash=update.state.weights_hash,
+            replica_hash=update.state.replica_hash,
+            snapshot=snapshot.blob_id,
+            snapshot_version=snapshot.version,
+            update=update_id,
+            detector=detector_id,
+            holders=(placement.owner, placement.backup) if placement.backup else (placement.owner,),
+            contributors=contributors,
+        )
+
+    def is_snapshot_due(self, ledger: LedgerState) -> bool:
+        """The stages take turns, so that their snapshots do not compete for one link or disk."""
+        stored = ledger.stages[self._layout.stage_index]
+        if stored is None or self._get_usable_snapshot(stored, ledger.attempt_count):
+            return False
+        interval = self._config.storage.snapshot_interval_steps
+        offset = self._layout.stage_index * interval // self._layout.model.stage_count
+        return (stored.version + offset) // interval > (
+            stored.snapshot_version + offset
+        ) // interval
+
+    async def store_background_snapshot(self, ledger: LedgerState, state: StageState) -> None:
+        expiry = ledger.attempt_count + SNAPSHOT_LIFETIME_ATTEMPTS
+        backup = ledger.placements[self._layout.stage_index].backup
+        self._new_snapshot = await self._store_snapshot(state, expiry, backup, {})
+
+    async def repair_copies(self, ledger: LedgerState) -> None:
+        """Give the owner and the backup every live blob of the stage that they lack."""
+        stage_index = self._layout.stage_index
+        backup, blob_ids = (
+            ledger.placements[stage_index].backup,
+            ledger.get_stage_blobs(stage_index),
+        )
+        try:
+            await self._blobs.replicate({}, blob_ids, backup)
+        except BlobUnavailableError:
+            # One lost blob must not prevent the repair of the others.
+            for blob_id in blob_ids:
+                try:
+                    await self._blobs.replicate({}, [blob_id], backup)
+                except BlobUnavailableError as error:
+                    logger.debug("stage %d cannot repair a blob: %s", stage_index, error)
+                await asyncio.sleep(0)
+
+    def _get_usable_snapshot(self, stored: StoredStage, attempt_number: int) -> _Snapshot | None:
+        snapshot = self._new_snapshot
+        if snapshot is None or snapshot.version <= stored.snapshot_version:
+            return None
+        return snapshot if attempt_number <= get_blob_expiry(snapshot.blob_id) else None
+
+    def _select_chain(
+        self, stored: StoredStage, attempt_number: int
+    ) -> tuple[_Snapshot, list[BlobId]]:
+        """Return the newest snapshot, and all the blobs that rebuild `stored` from it."""
+        snapshot = self._get_usable_snapshot(stored, attempt_number) or _Snapshot(
+            stored.snapshot, stored.snapshot_version
+        )
+        updates = stored.updates[snapshot.version - stored.snapshot_version :]
+        return snapshot, [snapshot.blob_id, *updates]
+
+    async def _store_snapshot(
+        self, state: StageState, expiry: int, backup: str | None, others: dict[BlobId, bytes]
+    ) -> _Snapshot:
+        content = await self._host.run_blocking(encode_snapshot, state)
+        blob_id = await self._host.run_blocking(create_blob_id, expiry, content)
+        await self._blobs.replicate({**others, blob_id: content}, [], backup)
+        return _Snapshot(blob_id, state.version)
+
+
+def is_same_version(state: StageState, stored: StoredStage | None) -> bool:
+    if stored is None:
+        return state.version == 0
+    return (state.version, state.weights_hash, state.replica_hash) == (
+        stored.version,
+        stored.weights_hash,
+        stored.replica_hash,
+    )

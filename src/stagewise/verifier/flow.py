@@ -1,0 +1,224 @@
+"""The flow of one attempt through one stage: dispatch, gate, hand on, seal.
+
+Each direction is one pass. A hand-off that passes the gate moves on at once. The neighbour's
+`Seal` follows its last hand-off and names the microbatches that are still untainted. This stage
+then judges exactly those, as one cohort, and seals in turn. Verdicts are thus computed in path
+order, only the first flag on a path is blamed, and sealing overlaps the flow.
+"""
+
+import asyncio
+from collections.abc import Callable, Coroutine, Iterable
+from dataclasses import dataclass
+from typing import Any
+
+from blake3 import blake3
+
+from stagewise.model.layout import StageLayout
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.records import Hop
+from stagewise.protocol.trusted import Direction, FlowReport, HandOff, Plan, Seal
+from stagewise.verification.observation import Observation
+from stagewise.verifier.shares import Shares
+from stagewise.verifier.tasks import Work
+
+DIGEST_SIZE = 8
+# Results are inspected in batches of about this many bytes, one thread for each.
+INSPECTION_BATCH_BYTES = 2**21
+
+
+@dataclass
+class _TaskResult:
+    """Microbatches that workers returned, and microbatches that were dropped in a dispute."""
+
+    works: list[Work]
+    disputed: list[int]
+
+
+_Event = HandOff | Seal | _TaskResult
+
+
+class Inbox:
+    """The events of one attempt. A neighbour's hand-offs can arrive before the `Plan`."""
+
+    def __init__(self) -> None:
+        self._queues = {direction: asyncio.Queue[_Event]() for direction in Direction}
+
+    def put(self, direction: Direction, event: _Event) -> None:
+        self._queues[direction].put_nowait(event)
+
+    async def take_all(self, direction: Direction) -> list[_Event]:
+        queue = self._queues[direction]
+        events = [await queue.get()]
+        while not queue.empty():
+            events.append(queue.get_nowait())
+        return events
+
+
+Sender = Callable[[HandOff | Seal], asyncio.Future[Any] | None]
+"""Delivers a message to the stage that it addresses. The future, if any, confirms a `Seal`."""
+
+
+class Flow:
+    """Runs both passes of one attempt."""
+
+    def __init__(
+        self, layout: StageLayout, plan: Plan, shares: Shares, inbox: Inbox, send: Sender
+    ) -> None:
+        self._layout = layout
+        self._plan = plan
+        self._shares = shares
+        self._tasks = shares.tasks
+        self._inbox = inbox
+        self._send = send
+        self._flags: dict[int, int] = {}
+        self._group = asyncio.TaskGroup()
+        self._worker_tasks: list[asyncio.Task[None]] = []
+
+    async def run(self) -> FlowReport:
+        plan = self._plan
+        if self._layout.is_first:
+            microbatches = list(range(len(plan.tokens)))
+            address = (plan.attempt, plan.stage_index, Direction.FORWARD)
+            self._inbox.put(Direction.FORWARD, HandOff(*address, microbatches, plan.tokens))
+            self._inbox.put(Direction.FORWARD, Seal(*address, microbatches))
+        async with self._group:
+            self._group.create_task(self._run_pass(Direction.FORWARD))
+            passed = await self._run_pass(Direction.BACKWARD)
+            for task in self._worker_tasks:  # Only tasks of tainted microbatches can remain.
+                task.cancel()
+        hops = await self._tasks.host.run_blocking(self._describe_hops, passed)
+        return FlowReport(hops, self._flags, self._tasks.detector.get_convictions())
+
+    async def _run_pass(self, direction: Direction) -> list[int]:
+        """Return the microbatches that are untainted after this stage in `direction`."""
+        pending: set[int] = set()
+        observations: dict[int, Observation] = {}
+        untainted: list[int] | None = None
+        while untainted is None or not pending.isdisjoint(untainted):
+            returned: list[Work] = []
+            for event in await self._inbox.take_all(direction):
+                match event:
+                    case HandOff():
+                        pending.update(event.microbatches)
+                        self._accept_hand_off(event)
+                    case Seal():
+                        untainted = event.passed
+                    case _TaskResult():
+                        returned += event.works
+                        pending.difference_update(event.disputed)
+            if returned:
+                results = await self._inspect(direction, returned)
+                observations.update((result.microbatch, result) for result in results)
+                pending.difference_update(work.microbatch for work in returned)
+                gated = zip(returned, results, strict=True)
+                self._hand_on(direction, [work for work, result in gated if result.passed_gate])
+        cohort = [observations[index] for index in untainted if index in observations]
+        return await self._seal(direction, cohort)
+
+    def _accept_hand_off(self, hand_off: HandOff) -> None:
+        arrivals = zip(hand_off.microbatches, hand_off.payloads, strict=True)
+        works = self._shares.works
+        if hand_off.direction is Direction.FORWARD:
+            for index, payload in arrivals:
+                labels = self._plan.labels[index] if self._layout.is_last else b""
+                works[index] = Work(index, payload, labels, self._shares.draw_link())
+            self._dispatch(self._run_forward, [works[index] for index in hand_off.microbatches])
+        else:
+            for index, payload in arrivals:
+                works[index].output_gradient = payload
+            self._dispatch(self._run_backward, [works[index] for index in hand_off.microbatches])
+
+    def _dispatch(
+        self, run_task: Callable[[list[Work]], Coroutine[Any, Any, None]], works: list[Work]
+    ) -> None:
+        for batch in self._tasks.split_into_batches(works):
+            self._worker_tasks.append(self._group.create_task(run_task(batch)))
+
+    async def _run_forward(self, works: list[Work]) -> None:
+        pool, link = self._shares.pool, works[0].link
+        if pool.is_active(link) and await self._tasks.request_forward(works):
+            self._inbox.put(Direction.FORWARD, _TaskResult(works, []))
+            return
+        pool.deactivate(link)
+        for work in works:
+            work.link = self._shares.draw_link()
+        self._dispatch(self._run_forward, works)
+
+    async def _run_backward(self, works: list[Work]) -> None:
+        pool, link = self._shares.pool, works[0].link
+        if pool.is_active(link) and await self._tasks.request_backward(works):
+            self._inbox.put(Direction.BACKWARD, _TaskResult(works, []))
+            return
+        pool.deactivate(link)
+        copies = None
+        while copies is None:
+            copies = await self._shares.redo_forward(works, self._shares.draw_link())
+        redone = {work.microbatch: work for work in copies}
+        self._shares.works.update(redone)
+        disputed = [work.microbatch for work in works if work.microbatch not in redone]
+        self._inbox.put(Direction.BACKWARD, _TaskResult([], disputed))
+        self._dispatch(self._run_backward, copies)
+
+    async def _inspect(self, direction: Direction, works: list[Work]) -> list[Observation]:
+        is_forward = direction is Direction.FORWARD
+        inspect = self._tasks.inspect_forward if is_forward else self._tasks.inspect_backward
+        size = max(1, INSPECTION_BATCH_BYTES // self._tasks.codecs.hand_off_size)
+        run_blocking = self._tasks.host.run_blocking
+        if len(works) <= size:
+            return await run_blocking(inspect, works)
+        batches = [works[start : start + size] for start in range(0, len(works), size)]
+        results = await asyncio.gather(*(run_blocking(inspect, batch) for batch in batches))
+        return [observation for result in results for observation in result]
+
+    def _hand_on(self, direction: Direction, works: list[Work]) -> None:
+        target = self._find_target(direction)
+        if works and target is not None:
+            if direction is Direction.BACKWARD:
+                payloads = [work.input_gradient for work in works]
+            else:
+                payloads = [b"" if self._layout.is_last else work.output for work in works]
+            microbatches = [work.microbatch for work in works]
+            self._send(HandOff(self._plan.attempt, *target, microbatches, payloads))
+
+    async def _seal(self, direction: Direction, cohort: list[Observation]) -> list[int]:
+        detector = self._tasks.detector
+        seal = detector.seal_forward if direction is Direction.FORWARD else detector.seal_backward
+        flagged = seal(cohort)
+        convicted = {conviction.worker_id for conviction in detector.get_convictions()}
+        passed = []
+        for observation in cohort:
+            if observation.microbatch in flagged or not observation.passed_gate:
+                self._flags[observation.microbatch] = observation.worker_id
+            elif observation.worker_id not in convicted:
+                passed.append(observation.microbatch)
+        if (target := self._find_target(direction)) is not None:
+            confirmation = self._send(Seal(self._plan.attempt, *target, passed))
+            if confirmation is not None:
+                self._group.create_task(_confirm_delivery(confirmation, target[0]))
+        return passed
+
+    def _find_target(self, direction: Direction) -> tuple[int, Direction] | None:
+        """Return the next stage and direction on the path, which turns at the last stage."""
+        stage_index = self._layout.stage_index
+        if direction is Direction.FORWARD and self._layout.is_last:
+            return stage_index, Direction.BACKWARD
+        if direction is Direction.BACKWARD and self._layout.is_first:
+            return None
+        return stage_index + direction, direction
+
+    def _describe_hops(self, microbatches: Iterable[int]) -> dict[int, Hop]:
+        hops = {}
+        for index in microbatches:
+            work = self._shares.works[index]
+            payloads = (work.input, work.output, work.output_gradient, work.input_gradient)
+            digests = (blake3(payload).digest(DIGEST_SIZE) for payload in payloads)
+            hops[index] = Hop(work.worker_ids, *digests)
+        return hops
+
+
+async def _confirm_delivery(confirmation: asyncio.Future[Any], stage_index: int) -> None:
+    try:
+        await confirmation
+    except ConnectionError as error:
+        detail = f"cannot reach the verifier of stage {stage_index}: {error}"
+        raise RequestError("stalled", detail) from error

@@ -1,0 +1,191 @@
+"""Hosts one stage for as long as the ledger assigns it here: load, serve, and load again."""
+
+import asyncio
+import logging
+from collections.abc import Coroutine
+from typing import Any
+
+from stagewise.config import RunConfig
+from stagewise.model.layout import create_layout
+from stagewise.protocol.base import Message, RequestError
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.trusted import Abort, Plan, Prepare, Reduce, StageMessage, StageReport
+from stagewise.storage.blobs import BlobStore
+from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.mirror import LedgerMirror
+from stagewise.transport.host import Host
+from stagewise.transport.identity import derive_secret
+from stagewise.verification.detector import StageDetector
+from stagewise.verifier.durability import STORAGE_ERRORS, StageStorage
+from stagewise.verifier.flow import Inbox, Sender
+from stagewise.verifier.stage import Stage, get_next_attempt
+
+logger = logging.getLogger(__name__)
+
+RETRY_SECONDS = 0.5
+REPAIR_SECONDS = 5.0
+
+
+class HostedStage:
+    """Serves no request and no worker until the weights, baselines and strikes are loaded."""
+
+    def __init__(
+        self,
+        host: Host,
+        config: RunConfig,
+        stage_index: int,
+        run_secret: bytes,
+        mirror: LedgerMirror,
+        blobs: BlobStore,
+    ) -> None:
+        self._host = host
+        self._config = config
+        self._layout = create_layout(config.model, stage_index)
+        self._secret = derive_secret(run_secret, f"detector {stage_index}")
+        self._mirror = mirror
+        self._blobs = blobs
+        self._load_status = "loading the stage's state"
+        self._has_changed = asyncio.Event()
+        self._operation: asyncio.Task[Message] | None = None
+        self._operation_attempt: AttemptId | None = None
+        self._inbox: tuple[AttemptId, Inbox] | None = None
+        self._serving: asyncio.Task[None] | None = None
+        self.stage: Stage | None = None
+        self.is_loaded = asyncio.Event()
+
+    @property
+    def _ledger(self) -> LedgerState:
+        return self._mirror.state
+
+    async def run(self) -> None:
+        """Run until cancelled."""
+        try:
+            while True:
+                storage = StageStorage(self._host, self._config, self._layout, self._blobs)
+                try:
+                    stage = await self._load(storage)
+                except STORAGE_ERRORS as error:
+                    self._load_status = f"cannot load the stage's state: {error}"
+                    logger.warning("stage %d: %s", self._layout.stage_index, self._load_status)
+                    await asyncio.sleep(RETRY_SECONDS)
+                    continue
+                if stage.follow_ledger(self._ledger):
+                    async with asyncio.TaskGroup() as group:
+                        self.stage = stage
+                        self._serving = group.create_task(self._serve(stage, storage))
+                        self.is_loaded.set()
+        finally:
+            self._unload()
+
+    def follow_ledger(self) -> None:
+        if self._operation is not None and self._operation_attempt != get_next_attempt(
+            self._ledger
+        ):
+            self._operation.cancel()
+        if self.stage is not None and not self.stage.follow_ledger(self._ledger):
+            logger.info("stage %d is behind the ledger", self._layout.stage_index)
+            self._unload()
+        self._has_changed.set()
+
+    def report(self, activity: str) -> StageReport:
+        if self.stage is None:
+            return StageReport(self._load_status, [])
+        self.stage.roster.run_activity = activity
+        return self.stage.report(self._ledger)
+
+    def get_inbox(self, attempt: AttemptId) -> Inbox:
+        """Return the inbox of `attempt`. An earlier attempt gets one that nothing reads."""
+        if self._inbox is None or self._inbox[0] < attempt:
+            self._inbox = attempt, Inbox()
+        return self._inbox[1] if self._inbox[0] == attempt else Inbox()
+
+    async def handle_request(self, request: StageMessage, send: Sender) -> Message:
+        """Run one phase of the current attempt, after ending the phase that still runs."""
+        self._get_stage(request)
+        while (previous := self._operation) is not None and not previous.done():
+            previous.cancel()
+            await asyncio.wait([previous])
+        operation = asyncio.ensure_future(self._start_phase(request, send))
+        self._operation, self._operation_attempt = operation, request.attempt
+        await asyncio.wait([operation])
+        if operation.cancelled():
+            raise RequestError("stalled", "the attempt ended before this stage finished")
+        error = operation.exception()
+        while isinstance(error, BaseExceptionGroup):
+            error = error.exceptions[0]
+        if isinstance(error, STORAGE_ERRORS) and not isinstance(error, RequestError):
+            raise RequestError("stalled", f"cannot store the state on two machines: {error}")
+        if error is not None:
+            raise error
+        return operation.result()
+
+    def _get_stage(self, request: StageMessage) -> Stage:
+        if request.attempt != (expected := get_next_attempt(self._ledger)):
+            raise RequestError("stalled", f"the ledger expects {expected}, not {request.attempt}")
+        if self.stage is None:
+            raise RequestError("stalled", self._load_status)
+        return self.stage
+
+    def _start_phase(self, request: StageMessage, send: Sender) -> Coroutine[Any, Any, Message]:
+        stage = self._get_stage(request)
+        match request:
+            case Plan():
+                return stage.run_flow(request, self._ledger, self.get_inbox(request.attempt), send)
+            case Reduce():
+                return stage.reduce(request)
+            case Prepare():
+                return stage.prepare(request, self._ledger)
+            case Abort():
+                return stage.abort(request, self._ledger)
+        raise RequestError("unexpected_message", f"a stage does not accept {type(request)}")
+
+    async def _load(self, storage: StageStorage) -> Stage:
+        stage_index = self._layout.stage_index
+        stored, detector_blob = (
+            self._ledger.stages[stage_index],
+            self._ledger.detectors[stage_index],
+        )
+        state = await storage.load_state(stored)
+        detector_state = await storage.load_detector(detector_blob)
+        detector = await self._host.run_blocking(
+            StageDetector, self._layout, self._config, self._secret, detector_state
+        )
+        logger.info("stage %d is loaded at version %d", stage_index, state.version)
+        return Stage(
+            self._host, self._config, self._layout, storage, state, detector, detector_blob
+        )
+
+    def _unload(self) -> None:
+        self.stage, self._load_status = None, "loading the stage's state"
+        self.is_loaded.clear()
+        for task in (self._operation, self._serving):
+            if task is not None:
+                task.cancel()
+
+    async def _serve(self, stage: Stage, storage: StageStorage) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(stage.roster.run())
+            group.create_task(self._maintain_copies(stage, storage))
+
+    async def _maintain_copies(self, stage: Stage, storage: StageStorage) -> None:
+        """Write snapshots, and restore the second copy after a loss, also while no step runs."""
+        loop = asyncio.get_running_loop()
+        repaired_placement, next_repair_time = None, 0.0
+        while True:
+            self._has_changed.clear()
+            placement = self._ledger.placements[self._layout.stage_index]
+            try:
+                if placement != repaired_placement or loop.time() >= next_repair_time:
+                    await storage.repair_copies(self._ledger)
+                    repaired_placement, next_repair_time = placement, loop.time() + REPAIR_SECONDS
+                if storage.is_snapshot_due(self._ledger):
+                    await storage.store_background_snapshot(self._ledger, stage.state)
+            except STORAGE_ERRORS as error:
+                logger.info("stage %d cannot copy its state: %s", self._layout.stage_index, error)
+                await asyncio.sleep(RETRY_SECONDS)
+                continue
+            try:
+                async with asyncio.timeout_at(next_repair_time):
+                    await self._has_changed.wait()
+            except TimeoutError:
+                continue

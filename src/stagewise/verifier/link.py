@@ -1,0 +1,117 @@
+"""The verifier's end of one worker's connection: requests in flight, and how long they take."""
+
+import asyncio
+import enum
+import logging
+from collections import deque
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+from stagewise.protocol.base import Message, RequestError
+from stagewise.protocol.worker import Ready
+from stagewise.transport.connection import Connection
+from stagewise.verifier.standing import Standing
+
+logger = logging.getLogger(__name__)
+
+Reply = TypeVar("Reply", bound=Message)
+
+# Links above this rate count as equal: the estimate is noise there, and the link is no bottleneck.
+MAX_UPLINK_BYTES_PER_SECOND = 125e6
+OVERHEAD_SMOOTHING = 0.1
+
+
+class RequestKind(enum.IntEnum):
+    """Requests of one kind take similar times on similar workers."""
+
+    WEIGHTS = 0
+    HAND_OFF = 1
+    UPLOAD = 2
+
+
+@dataclass
+class PendingRequest:
+    """A request that the worker has not answered yet."""
+
+    kind: RequestKind
+    transfer_size: int
+    """The bytes of the larger of request and reply."""
+    result: asyncio.Future[Any]
+
+
+class WorkerLink:
+    """Sends requests to one worker, which answers them in order.
+
+    A request resolves to None instead of raising if the worker fails it, disconnects or is
+    abandoned. All of these cost time only, and callers treat them alike.
+    """
+
+    def __init__(
+        self, worker_id: int, connection: Connection, declared: Ready, standing: Standing
+    ) -> None:
+        self.worker_id = worker_id
+        self.connection = connection
+        self.declared = declared
+        self.standing = standing
+        self.replica_hash = declared.replica_hash
+        """The worker's replica once it has executed every request sent so far."""
+        self.is_measured = False
+        self.is_draining = False
+        self.is_busy = False
+        """A download or a shadow share occupies the worker."""
+        self.pending: deque[PendingRequest] = deque()
+        self.waited_seconds = 0.0
+        """How long the oldest pending request has been the oldest. The pool's timer advances it."""
+        self.peak_seconds: dict[RequestKind, float] = {}
+        """By kind, the longest recent wait for one reply."""
+        self.overhead_seconds = 0.0
+        """The smoothed time of a hand-off task that its transfer does not explain."""
+        self._head_start_time = 0.0
+
+    @property
+    def is_open(self) -> bool:
+        return not self.connection.is_closed
+
+    @property
+    def uplink(self) -> float:
+        """The estimated uplink in bytes per second."""
+        estimate = self.connection.receive_bytes_per_second or MAX_UPLINK_BYTES_PER_SECOND
+        return min(estimate, MAX_UPLINK_BYTES_PER_SECOND)
+
+    def request(
+        self, message: Message, reply_type: type[Reply], kind: RequestKind, transfer_size: int
+    ) -> asyncio.Future[Reply | None]:
+        loop = asyncio.get_running_loop()
+        if not self.pending:
+            self._head_start_time, self.waited_seconds = loop.time(), 0.0
+        pending = PendingRequest(kind, transfer_size, loop.create_future())
+        self.pending.append(pending)
+        call = self.connection.call(message, reply_type)
+        call.add_done_callback(lambda call: self._finish_request(pending, call))
+        return pending.result
+
+    def abandon(self) -> None:
+        """Resolve every pending request to None. Their replies are ignored when they arrive."""
+        for pending in self.pending:
+            if not pending.result.done():
+                pending.result.set_result(None)
+
+    def _finish_request(self, pending: PendingRequest, call: asyncio.Future[Any]) -> None:
+        self.pending.remove(pending)
+        now = asyncio.get_running_loop().time()
+        seconds, self._head_start_time, self.waited_seconds = now - self._head_start_time, now, 0.0
+        error = call.exception()
+        if error is None:
+            self._record_duration(pending, seconds)
+        elif isinstance(error, RequestError):
+            logger.info("worker %d failed a task: %.200r", self.worker_id, error.detail)
+            if error.code in ("old_weights", "hash_mismatch"):
+                self.replica_hash = None
+        if not pending.result.done():
+            pending.result.set_result(call.result() if error is None else None)
+
+    def _record_duration(self, pending: PendingRequest, seconds: float) -> None:
+        self.peak_seconds[pending.kind] = max(self.peak_seconds.get(pending.kind, 0.0), seconds)
+        if pending.kind is RequestKind.HAND_OFF:
+            overhead = max(0.0, seconds - pending.transfer_size / self.uplink)
+            self.overhead_seconds += OVERHEAD_SMOOTHING * (overhead - self.overhead_seconds)

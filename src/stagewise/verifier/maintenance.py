@@ -1,0 +1,96 @@
+"""Everything that a verifier does with a worker outside the steps: measure, update, shadow.
+
+A shadow share is a few clean microbatches of an earlier attempt. No step waits for it, so it
+suits workers that are too slow or too unreliable for admitted work. It is checked like any other
+share, which lets an honest worker earn its way back, and gets a slow attacker evicted.
+"""
+
+import asyncio
+from collections.abc import Sequence
+
+from stagewise.protocol.worker import LinkSample, MeasureLink
+from stagewise.verifier.link import RequestKind, WorkerLink
+from stagewise.verifier.pool import WorkerPool
+from stagewise.verifier.replica_feed import ReplicaFeed
+from stagewise.verifier.tasks import StageTasks, Work
+
+SHADOW_SHARE_SIZE = 2
+SHADOW_SOURCE_COUNT = 32
+MIN_LINK_SAMPLE_SIZE = 32 * 1024
+MAX_LINK_SAMPLE_SIZE = 1024 * 1024
+RETRY_SECONDS = 1.0
+
+
+class WorkerMaintenance:
+    """Runs one background coroutine for each connected worker of a stage."""
+
+    def __init__(self, pool: WorkerPool, feed: ReplicaFeed, hand_off_size: int) -> None:
+        self._pool = pool
+        self._feed = feed
+        self._sample_size = min(max(hand_off_size, MIN_LINK_SAMPLE_SIZE), MAX_LINK_SAMPLE_SIZE)
+        self._tasks: StageTasks | None = None
+        self._sources: list[Work] = []
+        self._wakeups: dict[WorkerLink, asyncio.Event] = {}
+
+    def begin_attempt(self, tasks: StageTasks) -> None:
+        self._tasks = tasks
+        self.wake_idle_workers()
+
+    def set_shadow_sources(self, clean_works: Sequence[Work]) -> None:
+        if clean_works and self._tasks is not None:
+            count = min(SHADOW_SOURCE_COUNT, len(clean_works))
+            self._sources = self._tasks.host.random.sample(clean_works, count)
+
+    def wake_idle_workers(self) -> None:
+        for link, wakeup in self._wakeups.items():
+            if not self._pool.is_active(link):
+                wakeup.set()
+
+    async def maintain_worker(self, link: WorkerLink) -> None:
+        """Run until the connection closes."""
+        wakeup = self._wakeups[link] = asyncio.Event()
+        link.connection.closed.add_done_callback(lambda _: wakeup.set())
+        try:
+            request = MeasureLink(self._sample_size)
+            await link.request(request, LinkSample, RequestKind.WEIGHTS, 0)
+            link.is_measured = True
+            while link.is_open:
+                wakeup.clear()
+                if not self._pool.is_active(link) and not link.is_draining:
+                    await self._occupy_idle_worker(link)
+                await wakeup.wait()
+        finally:
+            del self._wakeups[link]
+
+    async def _occupy_idle_worker(self, link: WorkerLink) -> None:
+        is_selected = link.worker_id in self._pool.selected
+        is_shadow_due = (
+            not is_selected
+            and self._tasks is not None
+            and self._tasks.attempt.number >= link.standing.next_shadow_attempt
+            and bool(self._sources)
+        )
+        if not is_selected and not is_shadow_due:
+            return
+        link.is_busy = True
+        try:
+            if not await self._feed.synchronize(link):
+                await asyncio.sleep(RETRY_SECONDS)
+            elif is_shadow_due and self._tasks and self._tasks.replica_hash == link.replica_hash:
+                await self._run_shadow_share(link, self._tasks)
+        finally:
+            link.is_busy = False
+
+    async def _run_shadow_share(self, link: WorkerLink, tasks: StageTasks) -> None:
+        count = min(SHADOW_SHARE_SIZE, len(self._sources))
+        works = [work.copy_for(link) for work in tasks.host.random.sample(self._sources, count)]
+        encoded = None
+        if await tasks.request_forward(works) and await tasks.request_backward(works):
+            encoded = await tasks.request_upload(works, self._pool.choose_gradient_codec(link))
+        has_passed = False
+        if encoded is not None:
+            forward = await tasks.host.run_blocking(tasks.inspect_forward, works)
+            backward = await tasks.host.run_blocking(tasks.inspect_backward, works)
+            upload, _ = await tasks.host.run_blocking(tasks.inspect_upload, works, encoded)
+            has_passed = tasks.detector.judge_shadow(forward, backward, upload)
+        link.standing.record_shadow(tasks.attempt.number, has_passed)

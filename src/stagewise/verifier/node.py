@@ -1,0 +1,197 @@
+"""The verifier node: mirrors the ledger, stores blobs, and hosts the stages assigned to it."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable
+
+from stagewise.config import RunConfig
+from stagewise.protocol.base import Done, Message, RequestError
+from stagewise.protocol.storage import BLOB_REQUESTS, MIRROR_REQUESTS
+from stagewise.protocol.trusted import HandOff, Plan, Poll, Seal, StageMessage, VerifierReport
+from stagewise.storage.blobs import BlobStore
+from stagewise.storage.log import Log
+from stagewise.storage.mirror import LedgerMirror
+from stagewise.transport.connection import Connection
+from stagewise.transport.host import Host
+from stagewise.transport.peers import Peers, get_node_addresses
+from stagewise.verifier.admission import Admissions
+from stagewise.verifier.flow import Sender
+from stagewise.verifier.hosting import HostedStage
+
+logger = logging.getLogger(__name__)
+
+LEDGER_TIMEOUT_SECONDS = 10.0
+DISK_CHECK_SECONDS = 1.0
+DISK_PROBE_NAME = "probe"
+DISK_PROBE_SIZE = 64 * 1024
+SCRUB_SECONDS = 600.0
+
+
+async def run_verifier(
+    host: Host,
+    config: RunConfig,
+    name: str,
+    run_secret: bytes,
+    local_log: Log,
+    *,
+    listen_address: str | None = None,
+) -> None:
+    """Run until cancelled. `listen_address` defaults to the address in `config.cluster`."""
+    verifier = Verifier(host, config, name, run_secret, local_log)
+    await verifier.run(listen_address or get_node_addresses(config.cluster)[name])
+
+
+class Verifier:
+    """Dispatches each message to the mirror, the blob store or a hosted stage."""
+
+    def __init__(
+        self, host: Host, config: RunConfig, name: str, run_secret: bytes, local_log: Log
+    ) -> None:
+        self._host = host
+        self._config = config
+        self._name = name
+        self._run_secret = run_secret
+        self._peers = Peers(host, config.cluster)
+        self._mirror = LedgerMirror(host, config, local_log)
+        self._blobs = BlobStore(host, self._peers, name, config)
+        self._stages: dict[int, HostedStage] = {}
+        self._stage_tasks: dict[int, asyncio.Task[None]] = {}
+        self._admissions = Admissions(host, config, name, run_secret, self._mirror, self._stages)
+        self._group = asyncio.TaskGroup()
+        self._disk_error: str | None = None
+
+    async def run(self, address: str) -> None:
+        await self._mirror.open()
+        listener = await self._host.network.listen(address, self._accept)
+        try:
+            async with self._group:
+                self._group.create_task(self._scrub_disk())
+                # An old ledger could assign stages that have moved, and admit evicted workers.
+                await self._mirror.wait_until_current()
+                self._mirror.on_change = self._follow_ledger
+                self._follow_ledger()
+                await self._maintain_disk()
+        finally:
+            self._mirror.on_change = lambda: None
+            listener.close()
+            self._peers.close()
+
+    def _accept(self, connection: Connection) -> None:
+        if connection.peer_name is None:
+            self._admissions.accept(connection)
+        else:
+            connection.handler = self._handle_trusted
+
+    def _handle_trusted(self, message: Message) -> Message | Awaitable[Message] | None:
+        if isinstance(message, HandOff | Seal):
+            self._deliver(message)
+            return None
+        if isinstance(message, StageMessage):
+            return self._run_phase(message)
+        if isinstance(message, Poll):
+            return self._report(message)
+        if isinstance(message, MIRROR_REQUESTS):
+            return self._mirror.handle(message)
+        if isinstance(message, BLOB_REQUESTS):
+            return self._blobs.handle(message)
+        raise RequestError("unexpected_message", f"a verifier does not accept {type(message)}")
+
+    def _follow_ledger(self) -> None:
+        placements = self._mirror.state.placements
+        for stage_index, placement in enumerate(placements):
+            is_owner, is_hosted = placement.owner == self._name, stage_index in self._stages
+            if is_owner and is_hosted:
+                self._stages[stage_index].follow_ledger()
+            elif is_owner:
+                logger.info("taking over stage %d", stage_index)
+                hosted = self._stages[stage_index] = HostedStage(
+                    self._host,
+                    self._config,
+                    stage_index,
+                    self._run_secret,
+                    self._mirror,
+                    self._blobs,
+                )
+                self._stage_tasks[stage_index] = self._group.create_task(hosted.run())
+            elif is_hosted:
+                logger.info("stage %d moved to %s", stage_index, placement.owner)
+                del self._stages[stage_index]
+                self._stage_tasks.pop(stage_index).cancel()
+
+    def _report(self, poll: Poll) -> VerifierReport:
+        return VerifierReport(
+            ledger_length=self._mirror.state.length,
+            disk_error=self._disk_error,
+            stages={index: hosted.report(poll.activity) for index, hosted in self._stages.items()},
+            applications=list(self._admissions.applications.values()),
+        )
+
+    def _get_hosted_stage(self, stage_index: int) -> HostedStage:
+        if stage_index not in self._stages:
+            raise RequestError("stalled", f"{self._name} does not run stage {stage_index}")
+        return self._stages[stage_index]
+
+    def _deliver(self, message: HandOff | Seal) -> None:
+        inbox = self._get_hosted_stage(message.stage_index).get_inbox(message.attempt)
+        inbox.put(message.direction, message)
+
+    async def _run_phase(self, request: StageMessage) -> Message:
+        neighbours: dict[int, Connection] = {}
+        if isinstance(request, Plan):
+            await self._wait_for_ledger(request.ledger_length)
+            neighbours = await self._connect_neighbours(request.stage_index)
+        hosted = self._get_hosted_stage(request.stage_index)
+        return await hosted.handle_request(request, self._create_sender(neighbours))
+
+    async def _wait_for_ledger(self, length: int) -> None:
+        try:
+            async with asyncio.timeout(LEDGER_TIMEOUT_SECONDS):
+                await self._mirror.wait_for_length(length)
+        except TimeoutError:
+            raise RequestError("stalled", f"the ledger on {self._name} is behind") from None
+
+    async def _connect_neighbours(self, stage_index: int) -> dict[int, Connection]:
+        """Return a connection for each adjacent stage that another verifier runs."""
+        placements, connections = self._mirror.state.placements, {}
+        for index in (stage_index - 1, stage_index + 1):
+            if 0 <= index < len(placements) and (owner := placements[index].owner) != self._name:
+                try:
+                    connections[index] = await self._peers.get_connection(owner, "hand_offs")
+                except ConnectionError as error:
+                    detail = f"cannot reach {owner}, which runs stage {index}: {error}"
+                    raise RequestError("stalled", detail) from error
+        return connections
+
+    def _create_sender(self, neighbours: dict[int, Connection]) -> Sender:
+        """One connection carries a whole pass, so a confirmed `Seal` confirms its hand-offs."""
+
+        def send(message: HandOff | Seal) -> asyncio.Future[Done] | None:
+            connection = neighbours.get(message.stage_index)
+            if connection is None:
+                self._deliver(message)
+            elif isinstance(message, Seal):
+                return connection.call(message, Done)
+            else:
+                connection.notify(message)
+            return None
+
+        return send
+
+    async def _maintain_disk(self) -> None:
+        """Delete garbage, and report a disk that cannot be written, so that the stages move."""
+        while True:
+            try:
+                await self._blobs.collect_garbage(self._mirror.state)
+                await self._host.disk.write_files({DISK_PROBE_NAME: bytes(DISK_PROBE_SIZE)})
+                self._disk_error = None
+            except OSError as error:
+                self._disk_error = str(error)
+            await asyncio.sleep(DISK_CHECK_SECONDS)
+
+    async def _scrub_disk(self) -> None:
+        while True:
+            try:
+                await self._blobs.scrub()
+            except OSError as error:
+                logger.warning("cannot check the stored blobs: %s", error)
+            await asyncio.sleep(SCRUB_SECONDS)

@@ -1,0 +1,175 @@
+"""The connected workers of one stage: who gets admitted work, and who is late."""
+
+import asyncio
+import logging
+import statistics
+from collections import defaultdict
+from collections.abc import Iterable
+
+from stagewise.codecs.gradient import INTEGER_CODECS
+from stagewise.codecs.stage import StageCodecs
+from stagewise.config import RunConfig
+from stagewise.verifier.link import RequestKind, WorkerLink
+from stagewise.verifier.routing import choose_gradient_codec, compute_upload_budget
+from stagewise.verifier.standing import Standing
+
+logger = logging.getLogger(__name__)
+
+TIMER_SECONDS = 0.05
+MIN_GRACE_SECONDS = 0.25
+# A worker that is this many times over its deadline, and at least this long, is disconnected.
+DISCONNECT_DEADLINE_RATIO = 8
+MIN_DISCONNECT_SECONDS = 10.0
+# An upload that takes less than this, or than this fraction of the flow, excludes no worker.
+FREE_UPLOAD_SECONDS = 0.05
+FREE_UPLOAD_FLOW_FRACTION = 0.25
+# Overheads below this multiple of the stage's median are scheduling noise.
+OVERHEAD_TOLERANCE = 3.0
+MIN_OVERHEAD_SECONDS = 0.002
+PEAK_DECAY = 0.8
+
+
+class WorkerPool:
+    """Selects workers by measured capacity, and enforces their deadlines."""
+
+    def __init__(self, config: RunConfig, codecs: StageCodecs) -> None:
+        self._config = config
+        self._hand_off_size = codecs.hand_off_size
+        configured = config.compression.weight_gradient
+        names = INTEGER_CODECS if configured == "auto" else (configured,)
+        self.upload_sizes = {name: codecs.get_gradient_codec(name).payload_size for name in names}
+        self.links: dict[int, WorkerLink] = {}
+        self.standings: defaultdict[int, Standing] = defaultdict(Standing)
+        self.selected: dict[int, WorkerLink] = {}
+        """The workers that should get admitted work, and are therefore kept up to date."""
+        self.active: dict[int, WorkerLink] = {}
+        """The workers that the current attempt can still use."""
+        self.flow_seconds = 0.0
+        self._upload_budget_seconds = 0.0
+        self._attempt_number = 0
+        self._min_active_count = 0
+
+    def add_link(self, link: WorkerLink) -> None:
+        if (previous := self.links.get(link.worker_id)) is not None:
+            previous.connection.close("the same worker key connected again")
+        self.links[link.worker_id] = link
+
+    def remove_link(self, link: WorkerLink) -> None:
+        self.deactivate(link)
+        for links in (self.links, self.selected):
+            if links.get(link.worker_id) is link:
+                del links[link.worker_id]
+
+    def select_workers(self, excluded: Iterable[int]) -> None:
+        """Select the reliable workers whose upload fits the budget, but none in `excluded`."""
+        excluded = set(excluded)
+        candidates = [
+            link
+            for link in self.links.values()
+            if link.is_measured and not link.is_draining and link.worker_id not in excluded
+        ]
+        # An unreliable worker is better than none: its results are checked like any other.
+        candidates = [link for link in candidates if not link.standing.needs_shadow] or candidates
+        self.selected = {}
+        if not candidates:
+            return
+        upload_size = min(self.upload_sizes.values())
+        self._upload_budget_seconds = compute_upload_budget(
+            {link.worker_id: link.uplink for link in candidates},
+            upload_size,
+            self._config.scheduling.participation,
+            max(FREE_UPLOAD_SECONDS, FREE_UPLOAD_FLOW_FRACTION * self.flow_seconds),
+        )
+        for link in candidates:
+            if upload_size <= link.uplink * self._upload_budget_seconds:
+                self.selected[link.worker_id] = link
+
+    def get_ready_links(self, replica_hash: str) -> dict[int, WorkerLink]:
+        """Return the selected workers that have the weights, or will before their first task."""
+        return {
+            worker_id: link
+            for worker_id, link in self.selected.items()
+            if link.replica_hash == replica_hash
+            and not link.is_busy
+            and all(pending.kind is RequestKind.WEIGHTS for pending in link.pending)
+        }
+
+    def begin_attempt(self, attempt_number: int, replica_hash: str) -> None:
+        self._attempt_number = attempt_number
+        self.active = self.get_ready_links(replica_hash)
+        self._min_active_count = (len(self.active) + 1) // 2
+        for link in self.active.values():
+            for kind in link.peak_seconds:
+                link.peak_seconds[kind] *= PEAK_DECAY
+
+    def end_attempt(self) -> None:
+        for link in self.active.values():
+            link.standing.record_delivery()
+        self.active = {}
+
+    def is_active(self, link: WorkerLink) -> bool:
+        return self.active.get(link.worker_id) is link
+
+    def deactivate(self, link: WorkerLink) -> None:
+        """Give up on the worker for this attempt, so that others take over its share."""
+        if self.is_active(link):
+            del self.active[link.worker_id]
+            link.standing.record_failure(self._attempt_number)
+            link.abandon()
+
+    def get_capacities(self) -> dict[int, float]:
+        """Return the estimated hand-offs per second of each active worker."""
+        overheads = [link.overhead_seconds for link in self.active.values()]
+        usual_overhead = max(statistics.median_low(overheads), MIN_OVERHEAD_SECONDS)
+        capacities = {}
+        for worker_id, link in self.active.items():
+            excess = max(0.0, link.overhead_seconds - OVERHEAD_TOLERANCE * usual_overhead)
+            transfer_seconds = self._hand_off_size / link.uplink
+            capacities[worker_id] = 1 / (max(transfer_seconds, usual_overhead) + excess)
+        return capacities
+
+    def choose_gradient_codec(self, link: WorkerLink) -> str:
+        return choose_gradient_codec(self.upload_sizes, link.uplink, self._upload_budget_seconds)
+
+    async def enforce_deadlines(self) -> None:
+        """Abandon late workers, and disconnect unresponsive ones.
+
+        Time is counted in timer ticks, so a pause of the verifier makes no worker late.
+        """
+        while True:
+            await asyncio.sleep(TIMER_SECONDS)
+            for link in list(self.links.values()):
+                if link.pending:
+                    link.waited_seconds += TIMER_SECONDS
+                    if link.waited_seconds > MIN_GRACE_SECONDS:
+                        self._check_deadline(link)
+
+    def _check_deadline(self, link: WorkerLink) -> None:
+        deadline = self._compute_deadline(link)
+        if link.waited_seconds > max(DISCONNECT_DEADLINE_RATIO * deadline, MIN_DISCONNECT_SECONDS):
+            link.connection.close(f"no reply to a task for {link.waited_seconds:.0f} s")
+        # If most workers are late, the deadline is wrong, and reassigning would only add load.
+        elif (
+            link.waited_seconds > deadline
+            and self.is_active(link)
+            and len(self.active) > self._min_active_count
+        ):
+            logger.info(
+                "worker %d is late: %s after %.2f s",
+                *(link.worker_id, link.pending[0].kind.name, link.waited_seconds),
+            )
+            self.deactivate(link)
+
+    def _compute_deadline(self, link: WorkerLink) -> float:
+        """Return the seconds that the oldest request may take, given its size and the peers."""
+        request = link.pending[0]
+        timeout_seconds = self._config.scheduling.task_timeout_seconds
+        peaks = [
+            peer.peak_seconds[request.kind]
+            for peer in self.selected.values()
+            if request.kind in peer.peak_seconds
+        ]
+        usual_seconds = statistics.median_low(peaks) if peaks else 2 * timeout_seconds
+        expected_seconds = max(usual_seconds, request.transfer_size / link.uplink)
+        grace_seconds = min(timeout_seconds, max(MIN_GRACE_SECONDS, usual_seconds))
+        return 1.5 * expected_seconds + grace_seconds

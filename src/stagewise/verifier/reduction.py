@@ -1,0 +1,143 @@
+"""Collects, checks and sums the weight gradients of exactly the admitted microbatches.
+
+An upload is one worker's sum over a fixed set of microbatches. If a later round removes one of
+them, the whole upload is discarded and the worker sends a new one, so a microbatch is never
+partly applied and never subtracted.
+"""
+
+import asyncio
+from dataclasses import dataclass
+
+import torch
+from torch import Tensor
+
+from stagewise.model.layout import StageLayout
+from stagewise.protocol.trusted import ReduceReport
+from stagewise.verification.uploads import UploadObservation
+from stagewise.verifier.shares import Shares
+from stagewise.verifier.tasks import EncodedGradient, Work, group_by_worker
+
+# Each decoded gradient is as large as the stage's weights.
+MAX_DECODED_GRADIENT_COUNT = 3
+# Every worker that redoes a part of a share sends a full-size upload.
+REDO_WORKER_COUNT = 3
+
+
+@dataclass(frozen=True, eq=False)
+class _Contribution:
+    works: list[Work]
+    encoded: EncodedGradient
+    observation: UploadObservation
+
+
+class Reduction:
+    """The rounds of one attempt at one stage."""
+
+    def __init__(self, layout: StageLayout, shares: Shares) -> None:
+        self._layout = layout
+        self._shares = shares
+        self._tasks = shares.tasks
+        self._contributions: list[_Contribution] = []
+        self._added_workers: dict[int, list[int]] = {}
+        self._rejected: list[int] = []
+        self._decoding = asyncio.Semaphore(MAX_DECODED_GRADIENT_COUNT)
+        self._adding = asyncio.Lock()
+        self.admitted: list[int] = []
+        self.gradient_sum: Tensor | None = None
+        """The sum over `admitted`, if the last round rejected nothing."""
+
+    async def run_round(self, admitted: list[int]) -> ReduceReport:
+        self.admitted, self.gradient_sum, self._rejected = admitted, None, []
+        missing = self._discard_outdated(admitted)
+        # Uploads are added as they arrive, so that only the last one is on the critical path.
+        running_sum = torch.zeros(self._layout.parameter_count)
+        is_sum_complete = not self._contributions
+        async with asyncio.TaskGroup() as group:
+            for works in group_by_worker([self._shares.works[index] for index in missing]):
+                group.create_task(self._collect_share(works, running_sum))
+        scales = self._judge_contributions()
+        squared_norm = loss_sum = 0.0
+        if not self._rejected:
+            run_blocking = self._tasks.host.run_blocking
+            if not is_sum_complete or any(scales):
+                running_sum = await run_blocking(self._sum_contributions, scales)
+            self.gradient_sum = running_sum
+            squared_norm, loss_sum = await run_blocking(self._measure_sums, running_sum)
+        convictions = self._tasks.detector.get_convictions()
+        return ReduceReport(
+            self._rejected, self._added_workers, squared_norm, loss_sum, convictions
+        )
+
+    def _discard_outdated(self, admitted: list[int]) -> list[int]:
+        """Return the admitted microbatches that no remaining upload covers."""
+        admitted_set = set(admitted)
+        self._contributions = [
+            contribution
+            for contribution in self._contributions
+            if all(work.microbatch in admitted_set for work in contribution.works)
+        ]
+        covered = {work.microbatch for item in self._contributions for work in item.works}
+        return [index for index in admitted if index not in covered]
+
+    async def _collect_share(self, works: list[Work], running_sum: Tensor) -> None:
+        pool, link = self._shares.pool, works[0].link
+        encoded = None
+        if pool.is_active(link):
+            encoded = await self._tasks.request_upload(works, pool.choose_gradient_codec(link))
+        if encoded is None:
+            pool.deactivate(link)
+            part_count = min(REDO_WORKER_COUNT, len(works), max(1, len(pool.active)))
+            async with asyncio.TaskGroup() as group:
+                for offset in range(part_count):
+                    group.create_task(self._redo_share(works[offset::part_count], running_sum))
+            return
+        run_blocking = self._tasks.host.run_blocking
+        async with self._decoding:
+            observation, gradient = await run_blocking(self._tasks.inspect_upload, works, encoded)
+            async with self._adding:
+                await run_blocking(running_sum.add_, gradient)
+        self._contributions.append(_Contribution(works, encoded, observation))
+
+    async def _redo_share(self, originals: list[Work], running_sum: Tensor) -> None:
+        copies = None
+        while copies is None:
+            copies = await self._shares.redo_both_passes(originals, self._shares.draw_link())
+        redone = {work.microbatch: work for work in copies}
+        for original in originals:
+            if (copy := redone.get(original.microbatch)) is None:
+                self._rejected.append(original.microbatch)
+                continue
+            copy.input_gradient = original.input_gradient
+            self._shares.works[copy.microbatch] = copy
+            self._added_workers.setdefault(copy.microbatch, []).append(copy.link.worker_id)
+        if copies:
+            await self._collect_share(copies, running_sum)
+
+    def _judge_contributions(self) -> list[dict[str, float]]:
+        """Reject the microbatches of failed uploads. Return each upload's clipping scales."""
+        observations = [contribution.observation for contribution in self._contributions]
+        verdicts = self._tasks.detector.seal_uploads(observations)
+        for contribution, verdict in zip(self._contributions, verdicts, strict=True):
+            if not verdict.is_accepted:
+                self._rejected += [work.microbatch for work in contribution.works]
+                contribution.works[0].link.standing.record_suspicion()
+        return [verdict.scales for verdict in verdicts]
+
+    def _sum_contributions(self, scales: list[dict[str, float]]) -> Tensor:
+        total = torch.zeros(self._layout.parameter_count)
+        for contribution, tensor_scales in zip(self._contributions, scales, strict=True):
+            gradient = self._tasks.decode_gradient(contribution.encoded)
+            if tensor_scales:
+                tensors = self._layout.split(gradient)
+                for name, scale in tensor_scales.items():
+                    tensors[name] *= scale
+            total += gradient
+        return total
+
+    def _measure_sums(self, gradient_sum: Tensor) -> tuple[float, float]:
+        """Return the squared norm of `gradient_sum`, and the sum of the admitted losses."""
+        squared_norm = sum(float(part.square().sum()) for part in gradient_sum.split(2**20))
+        if not self._layout.is_last:
+            return squared_norm, 0.0
+        outputs = [self._shares.works[index].output for index in self.admitted]
+        return squared_norm, float(self._tasks.codecs.decode_outputs(outputs).mean(dim=1).sum())

@@ -1,0 +1,103 @@
+"""Brings workers' replicas up to the committed weights: by deltas, or by a resumable download."""
+
+import asyncio
+from dataclasses import dataclass
+
+from stagewise.codecs.replica import ReplicaCodec
+from stagewise.protocol.base import Done
+from stagewise.protocol.worker import Ready, WeightsChunk, WeightsDelta
+from stagewise.training.state import StageState
+from stagewise.transport.host import Host
+from stagewise.verifier.link import RequestKind, WorkerLink
+
+CHUNK_SIZE = 256 * 1024
+CHUNK_WINDOW = 8
+MIN_DELTA_COUNT = 8
+# The verifier does not measure downlinks. Deadlines assume this multiple of the uplink.
+DOWNLINK_RATIO = 2
+
+
+@dataclass(frozen=True)
+class _FullReplica:
+    replica_hash: str
+    content: bytes
+
+
+class ReplicaFeed:
+    """The committed replica of one stage, and the recent deltas that lead to it."""
+
+    def __init__(self, host: Host, codec: ReplicaCodec, state: StageState) -> None:
+        self._host = host
+        self._codec = codec
+        self._state = state
+        self._deltas: dict[str, WeightsDelta] = {}
+        """By the hash of the replica that each applies to, oldest first."""
+        self._max_delta_count = max(MIN_DELTA_COUNT, codec.full_size // codec.delta_size)
+        self._full: _FullReplica | None = None
+        self._encoding = asyncio.Lock()
+
+    @property
+    def replica_hash(self) -> str:
+        return self._state.replica_hash
+
+    def publish(self, state: StageState, delta: bytes) -> None:
+        """Advance by one committed step."""
+        if state.replica_hash != self.replica_hash:
+            self._deltas[self.replica_hash] = WeightsDelta(state.replica_hash, delta)
+            self._deltas.pop(state.replica_hash, None)
+        self._state = state
+        if len(self._deltas) > self._max_delta_count:
+            del self._deltas[next(iter(self._deltas))]
+        if self._full is not None and not self._can_reach_current(self._full.replica_hash):
+            self._full = None
+
+    def push_last_delta(self, link: WorkerLink) -> None:
+        """Send the delta without waiting, if it is all that the worker lacks."""
+        delta = self._deltas.get(link.replica_hash or "")
+        if delta is not None and delta.replica_hash == self.replica_hash:
+            self._send(link, delta, len(delta.delta))
+
+    async def synchronize(self, link: WorkerLink) -> bool:
+        """Send what the worker lacks. Return False if it failed to apply something."""
+        while link.replica_hash != self.replica_hash:
+            delta = self._deltas.get(link.replica_hash or "")
+            if delta is None:
+                has_succeeded = await self._send_full_replica(link)
+            elif delta.replica_hash == self.replica_hash:
+                self.push_last_delta(link)
+                has_succeeded = True
+            else:
+                has_succeeded = await self._send(link, delta, len(delta.delta)) is not None
+            if not has_succeeded:
+                link.replica_hash = None
+                return False
+        return True
+
+    def _can_reach_current(self, replica_hash: str) -> bool:
+        return replica_hash == self.replica_hash or replica_hash in self._deltas
+
+    def _send(
+        self, link: WorkerLink, request: WeightsDelta | WeightsChunk, size: int
+    ) -> asyncio.Future[Done | None]:
+        link.replica_hash = request.replica_hash
+        return link.request(request, Done, RequestKind.WEIGHTS, size // DOWNLINK_RATIO)
+
+    async def _send_full_replica(self, link: WorkerLink) -> bool:
+        async with self._encoding:
+            if self._full is None:
+                state = self._state
+                content = await self._host.run_blocking(self._codec.encode_full, state.replica)
+                self._full = _FullReplica(state.replica_hash, content)
+            full = self._full
+        start = 0
+        if link.declared.download_hash == full.replica_hash:
+            start = min(max(link.declared.download_size, 0), len(full.content) - 1)
+        link.declared = Ready(None, None, 0)
+        replies = []
+        for offset in range(start, len(full.content), CHUNK_SIZE):
+            content = full.content[offset : offset + CHUNK_SIZE]
+            chunk = WeightsChunk(full.replica_hash, offset, content)
+            replies.append(self._send(link, chunk, len(content)))
+            if len(replies) >= CHUNK_WINDOW and await replies[-CHUNK_WINDOW] is None:
+                return False
+        return await replies[-1] is not None

@@ -1,0 +1,71 @@
+"""Decides which workers get admitted work, how much, and in what order. Pure.
+
+The relative evidence of the detector assumes that a worker's tasks are drawn at random,
+independent of their content and of the upstream route. `Router` therefore fixes a secret order of
+workers in advance, and never picks "the next free worker".
+"""
+
+import heapq
+import math
+import random
+import statistics
+from collections.abc import Mapping
+
+# No worker's expected share exceeds this multiple of the median share, however fast its link is.
+MAX_SHARE_RATIO = 3.0
+# A worker whose uplink is within this factor of the slowest selected one is selected too.
+SELECTION_SLACK = 1.05
+
+
+class Router:
+    """An endless random sequence of workers, each in proportion to its capacity.
+
+    The `k`-th task of a worker has the virtual time `(k + u) / capacity`, with `u` uniform and
+    drawn anew each time. Tasks are spread evenly, which keeps queues short, but with no period
+    that an upstream attacker could aim at.
+    """
+
+    def __init__(self, capacities: Mapping[int, float], generator: random.Random) -> None:
+        limit = MAX_SHARE_RATIO * statistics.median_low(capacities.values())
+        self._capacities = {worker: min(value, limit) for worker, value in capacities.items()}
+        self._generator = generator
+        self._schedule: list[tuple[float, int, int]] = []
+        for worker_id in self._capacities:
+            self._schedule_task(worker_id, 0)
+
+    def draw_worker(self) -> int | None:
+        """Return the worker of the next task, or None if all workers were removed."""
+        while self._schedule:
+            _, worker_id, task_index = heapq.heappop(self._schedule)
+            if worker_id in self._capacities:
+                self._schedule_task(worker_id, task_index + 1)
+                return worker_id
+        return None
+
+    def remove_worker(self, worker_id: int) -> None:
+        self._capacities.pop(worker_id, None)
+
+    def _schedule_task(self, worker_id: int, task_index: int) -> None:
+        virtual_time = (task_index + self._generator.random()) / self._capacities[worker_id]
+        heapq.heappush(self._schedule, (virtual_time, worker_id, task_index))
+
+
+def compute_upload_budget(
+    uplinks: Mapping[int, float], upload_size: int, participation: float, free_seconds: float
+) -> float:
+    """Return the seconds that an upload may take.
+
+    That is the time in which the fastest `participation` of `uplinks` (bytes per second) send
+    `upload_size` bytes, but at least `free_seconds`, which do not slow the step noticeably.
+    """
+    rates = sorted(uplinks.values(), reverse=True)
+    slowest_rate = rates[max(1, math.ceil(participation * len(rates))) - 1]
+    return max(SELECTION_SLACK * upload_size / slowest_rate, free_seconds)
+
+
+def choose_gradient_codec(sizes: Mapping[str, int], uplink: float, budget_seconds: float) -> str:
+    """Return the largest codec in `sizes` that fits the budget, or else the smallest."""
+    fitting = [name for name, size in sizes.items() if size <= uplink * budget_seconds]
+    if fitting:
+        return max(fitting, key=sizes.__getitem__)
+    return min(sizes, key=sizes.__getitem__)

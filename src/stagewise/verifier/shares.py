@@ -1,0 +1,85 @@
+"""Draws the workers of one attempt, and moves a lost worker's share to others."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+
+from stagewise.protocol.base import RequestError
+from stagewise.verifier.link import WorkerLink
+from stagewise.verifier.pool import WorkerPool
+from stagewise.verifier.routing import Router
+from stagewise.verifier.tasks import StageTasks, Work
+
+NO_WORKER_CAUSE = "no verified live worker"
+
+
+class Shares:
+    """The current `Work` of each microbatch at one stage."""
+
+    def __init__(self, pool: WorkerPool, tasks: StageTasks) -> None:
+        if not pool.active:
+            raise RequestError("stalled", NO_WORKER_CAUSE)
+        self.pool = pool
+        self.tasks = tasks
+        self.works: dict[int, Work] = {}
+        self._router = Router(pool.get_capacities(), tasks.host.random)
+
+    def draw_link(self) -> WorkerLink:
+        while (worker_id := self._router.draw_worker()) is not None:
+            if (link := self.pool.active.get(worker_id)) is not None:
+                return link
+            self._router.remove_worker(worker_id)
+        raise RequestError("stalled", NO_WORKER_CAUSE)
+
+    async def redo_forward(self, originals: Sequence[Work], link: WorkerLink) -> list[Work] | None:
+        """Have `link` repeat the forward pass, to rebuild the activations that a backward needs.
+
+        Return the new works whose outputs agree with those already handed on, or None if `link`
+        did not deliver.
+        """
+        copies = [work.copy_for(link) for work in originals]
+        if not await self._request_in_batches(self.tasks.request_forward, copies):
+            return None
+        run_blocking = self.tasks.host.run_blocking
+        await run_blocking(self.tasks.inspect_forward, copies)
+        agreements = await run_blocking(self.tasks.compare_outputs, originals, copies)
+        return self._select_agreeing(originals, copies, agreements)
+
+    async def redo_both_passes(
+        self, originals: Sequence[Work], link: WorkerLink
+    ) -> list[Work] | None:
+        """Like `redo_forward`, but repeat and compare the backward pass too."""
+        copies = await self.redo_forward(originals, link)
+        if not copies:
+            return copies
+        if not await self._request_in_batches(self.tasks.request_backward, copies):
+            return None
+        by_microbatch = {work.microbatch: work for work in originals}
+        originals = [by_microbatch[work.microbatch] for work in copies]
+        run_blocking = self.tasks.host.run_blocking
+        await run_blocking(self.tasks.inspect_backward, copies)
+        agreements = await run_blocking(self.tasks.compare_input_gradients, originals, copies)
+        return self._select_agreeing(originals, copies, agreements)
+
+    async def _request_in_batches(
+        self, request: Callable[[list[Work]], Awaitable[bool]], works: list[Work]
+    ) -> bool:
+        link, batches = works[0].link, self.tasks.split_into_batches(works)
+        if self.pool.is_active(link) and all(await asyncio.gather(*map(request, batches))):
+            return True
+        self.pool.deactivate(link)
+        return False
+
+    def _select_agreeing(
+        self, originals: Sequence[Work], copies: Sequence[Work], agreements: list[bool]
+    ) -> list[Work]:
+        """A disagreement does not show who is wrong, so it gives shadow shares and no strike."""
+        agreeing = []
+        for original, copy, do_agree in zip(originals, copies, agreements, strict=True):
+            if do_agree:
+                # The next stage computed on the original bytes, so they remain the reference.
+                copy.output = original.output
+                agreeing.append(copy)
+            else:
+                original.link.standing.record_suspicion()
+                copy.link.standing.record_suspicion()
+        return agreeing

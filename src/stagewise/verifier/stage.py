@@ -1,0 +1,196 @@
+"""One stage on its verifier. `run_flow`, `reduce` and `prepare` are a step, in that order."""
+
+import asyncio
+from dataclasses import dataclass
+
+from stagewise.codecs.stage import StageCodecs
+from stagewise.config import RunConfig
+from stagewise.model.layout import StageLayout
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.records import AttemptId, BlobId, StageCommit
+from stagewise.protocol.trusted import (
+    Abort,
+    Aborted,
+    FlowReport,
+    Plan,
+    Prepare,
+    Prepared,
+    Reduce,
+    ReduceReport,
+    StageReport,
+)
+from stagewise.storage.ledger_state import LedgerState
+from stagewise.training.state import StageState, StateUpdate, apply_gradient
+from stagewise.transport.host import Host
+from stagewise.verification.context import AttemptContext
+from stagewise.verification.detector import StageDetector
+from stagewise.verifier.durability import StageStorage, is_same_version
+from stagewise.verifier.flow import Flow, Inbox, Sender
+from stagewise.verifier.reduction import Reduction
+from stagewise.verifier.roster import Roster
+from stagewise.verifier.shares import Shares
+from stagewise.verifier.tasks import StageTasks
+
+
+@dataclass
+class _OpenAttempt:
+    attempt: AttemptId
+    shares: Shares
+    reduction: Reduction
+    has_updated_detector: bool = False
+
+
+@dataclass(frozen=True)
+class _PreparedStep:
+    update: StateUpdate
+    commit: StageCommit
+    worker_ids: list[int]
+
+
+class Stage:
+    """The committed state of a stage, its detector and its workers.
+
+    The caller runs one step method at a time, and only for the attempt that the ledger expects.
+    """
+
+    def __init__(
+        self,
+        host: Host,
+        config: RunConfig,
+        layout: StageLayout,
+        storage: StageStorage,
+        state: StageState,
+        detector: StageDetector,
+        detector_blob: BlobId | None,
+    ) -> None:
+        self._host = host
+        self._config = config
+        self._layout = layout
+        self._storage = storage
+        self._codecs = StageCodecs(layout, config.compression)
+        self._detector = detector
+        # The stored detector states that the one in memory is equal to or ahead of.
+        self._confirmed_detector = self._stored_detector = detector_blob
+        self._open: _OpenAttempt | None = None
+        self._prepared: _PreparedStep | None = None
+        self.state = state
+        self.roster = Roster(host, config, self._codecs, state)
+
+    async def run_flow(
+        self, plan: Plan, ledger: LedgerState, inbox: Inbox, send: Sender
+    ) -> FlowReport:
+        pool, start_time = self.roster.pool, asyncio.get_running_loop().time()
+        worker_ids = sorted(ledger.eligible_worker_ids[plan.stage_index])
+        context = AttemptContext(
+            attempt_number=plan.attempt.number,
+            step=plan.attempt.step,
+            sample_ids=plan.sample_ids,
+            worker_ids=worker_ids,
+            replica=self.state.replica,
+            second_moment=self.state.second_moment,
+        )
+        inspector = self._detector.begin_attempt(context)
+        replica_hash = self.state.replica_hash
+        tasks = StageTasks(
+            self._host, plan.attempt, replica_hash, self._codecs, self._detector, inspector
+        )
+        self._refresh_selection()
+        pool.begin_attempt(plan.attempt.number, replica_hash)
+        self.roster.maintenance.begin_attempt(tasks)
+        shares = Shares(pool, tasks)
+        self._open = _OpenAttempt(plan.attempt, shares, Reduction(self._layout, shares))
+        report = await Flow(self._layout, plan, shares, inbox, send).run()
+        pool.flow_seconds = asyncio.get_running_loop().time() - start_time
+        return report
+
+    async def reduce(self, request: Reduce) -> ReduceReport:
+        return await self._get_open_attempt(request.attempt).reduction.run_round(request.admitted)
+
+    async def prepare(self, request: Prepare, ledger: LedgerState) -> Prepared:
+        attempt = self._get_open_attempt(request.attempt)
+        admitted, gradient_sum = attempt.reduction.admitted, attempt.reduction.gradient_sum
+        if gradient_sum is None:
+            raise RequestError("out_of_order", "Prepare needs a Reduce that rejected nothing")
+
+        def compute_update() -> StateUpdate:
+            gradient = gradient_sum / len(admitted)
+            return apply_gradient(
+                self.state, self._layout, self._config, gradient, request.gradient_norm
+            )
+
+        computing = asyncio.ensure_future(self._host.run_blocking(compute_update))
+        try:
+            await asyncio.sleep(0)  # The optimizer's thread starts, and overlaps the detector.
+            detector_state = self._update_detector(admitted)
+            update = await computing
+        finally:
+            computing.cancel()
+        works = [attempt.shares.works[index] for index in admitted]
+        contributors = tuple(sorted({worker for work in works for worker in work.worker_ids}))
+        commit = await self._storage.store_step(
+            ledger, update, detector_state, request.attachments, contributors
+        )
+        self._stored_detector = commit.detector
+        self._prepared = _PreparedStep(update, commit, [work.link.worker_id for work in works])
+        return Prepared(commit)
+
+    async def abort(self, request: Abort, ledger: LedgerState) -> Aborted:
+        detector_state = self._update_detector(request.clean)
+        backup = ledger.placements[request.stage_index].backup
+        blob_id = await self._storage.store_detector(request.attempt, detector_state, backup)
+        self._stored_detector = blob_id
+        return Aborted(blob_id, self._detector.get_convictions())
+
+    def follow_ledger(self, ledger: LedgerState) -> bool:
+        """Adopt what the ledger confirms. Return False if the stage must be loaded anew."""
+        stage_index = self._layout.stage_index
+        stored, prepared = ledger.stages[stage_index], self._prepared
+        if not is_same_version(self.state, stored):
+            if prepared is None or not is_same_version(prepared.update.state, stored):
+                return False
+            self.state, self._prepared = prepared.update.state, None
+            self.roster.publish_step(self.state, prepared.update.replica_delta, prepared.worker_ids)
+        if ledger.detectors[stage_index] not in (self._confirmed_detector, self._stored_detector):
+            return False
+        self._confirmed_detector = ledger.detectors[stage_index]
+        convicted = [conviction.worker_id for conviction in self._detector.get_convictions()]
+        for worker_id in (*convicted, *self.roster.pool.standings):
+            if worker_id in ledger.evictions:
+                self.roster.remove_evicted(worker_id)
+                self._detector.forget_worker(worker_id)
+        if self._open is None or self._open.attempt != get_next_attempt(ledger):
+            self._open = None
+            self.roster.pool.end_attempt()
+            self._refresh_selection()
+        return True
+
+    def report(self, ledger: LedgerState) -> StageReport:
+        if self._open is not None:
+            return StageReport(None, self.roster.report_workers())
+        self._refresh_selection()
+        enrolled_count = len(ledger.eligible_worker_ids[self._layout.stage_index])
+        cause = self.roster.find_stall_cause(enrolled_count, ledger.attempt_count == 0)
+        return StageReport(cause, self.roster.report_workers())
+
+    def _refresh_selection(self) -> None:
+        convictions = self._detector.get_convictions()
+        self.roster.refresh_selection(conviction.worker_id for conviction in convictions)
+
+    def _get_open_attempt(self, attempt: AttemptId) -> _OpenAttempt:
+        if self._open is None or self._open.attempt != attempt:
+            raise RequestError("stalled", "the verifier restarted during the attempt")
+        return self._open
+
+    def _update_detector(self, clean: list[int]) -> bytes:
+        """Let `clean` enter the baselines, once for each attempt. Return the detector state."""
+        if self._open is not None and not self._open.has_updated_detector:
+            self._open.has_updated_detector = True
+            self._detector.end_attempt(set(clean))
+            works = self._open.shares.works
+            self.roster.maintenance.set_shadow_sources([works[index] for index in clean])
+        return self._detector.encode_state()
+
+
+def get_next_attempt(ledger: LedgerState) -> AttemptId:
+    """Return the only attempt that the next commit or refusal can end."""
+    return AttemptId(ledger.epoch, ledger.attempt_count, ledger.committed_step_count)

@@ -1,0 +1,47 @@
+"""What a verifier remembers of a worker's reliability across connections. Pure.
+
+Timeouts give no strikes, so withholding must cost something else: a worker that failed to
+deliver gets no admitted work until it has delivered a shadow share, which no step waits for.
+This state only affects speed, and is not stored.
+"""
+
+from dataclasses import dataclass
+
+MAX_BACKOFF_ATTEMPTS = 256
+# One failure is forgotten after this many attempts without another.
+FORGIVENESS_ATTEMPTS = 16
+# A worker that is too slow for admitted work is still checked this often.
+SHADOW_INTERVAL_ATTEMPTS = 3
+
+
+@dataclass
+class Standing:
+    """The reliability of one worker."""
+
+    needs_shadow: bool = False
+    next_shadow_attempt: int = 0
+    failure_count: int = 0
+    delivered_streak: int = 0
+    unreported_accepted_count: int = 0
+
+    def record_failure(self, attempt_number: int) -> None:
+        """The worker's share was late or undelivered. Repeated failures back off exponentially."""
+        if not self.needs_shadow:
+            backoff = min(2**self.failure_count, MAX_BACKOFF_ATTEMPTS)
+            self.needs_shadow, self.next_shadow_attempt = True, attempt_number + backoff
+            self.failure_count += backoff < MAX_BACKOFF_ATTEMPTS
+            self.delivered_streak = 0
+
+    def record_suspicion(self) -> None:
+        """A result was rejected or disputed. Shadow shares follow at once, to settle the case."""
+        self.needs_shadow, self.next_shadow_attempt = True, 0
+
+    def record_delivery(self) -> None:
+        self.delivered_streak += 1
+        if self.delivered_streak % FORGIVENESS_ATTEMPTS == 0:
+            self.failure_count = max(0, self.failure_count - 1)
+
+    def record_shadow(self, attempt_number: int, has_passed: bool) -> None:
+        """The worker returned the shadow share that it got in `attempt_number`."""
+        self.needs_shadow = not has_passed
+        self.next_shadow_attempt = attempt_number + (SHADOW_INTERVAL_ATTEMPTS if has_passed else 1)

@@ -1,0 +1,211 @@
+"""The three tasks that a verifier gives a worker, and the inspection of their results.
+
+The flow, the redoing of a lost share and shadow shares are all built from these.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from torch import Tensor
+
+from stagewise.codecs.stage import StageCodecs
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.worker import Backward, Forward, Tensors, Upload, WeightGradient
+from stagewise.transport.host import Host
+from stagewise.verification.agreement import do_results_agree
+from stagewise.verification.detector import StageDetector
+from stagewise.verification.inspector import Inspector
+from stagewise.verification.observation import Observation
+from stagewise.verification.uploads import UploadObservation
+from stagewise.verifier.link import RequestKind, WorkerLink
+
+# Batching saves per-message overhead, but a result waits for the rest of its batch to transfer.
+MAX_TASK_SIZE = 8
+MAX_TASK_TRANSFER_SECONDS = 0.005
+
+
+@dataclass(eq=False)
+class Work:
+    """One microbatch in the hands of one worker. Payloads are kept as they were received."""
+
+    microbatch: int
+    input: bytes
+    labels: bytes
+    link: WorkerLink
+    output: bytes = b""
+    output_gradient: bytes = b""
+    input_gradient: bytes = b""
+    forward: Observation | None = None
+    backward: Observation | None = None
+    previous_worker_ids: tuple[int, ...] = ()
+    """The workers that ran this microbatch before, and whose results were used."""
+
+    @property
+    def worker_ids(self) -> tuple[int, ...]:
+        return (*self.previous_worker_ids, self.link.worker_id)
+
+    def copy_for(self, link: WorkerLink) -> "Work":
+        """Return the same task for another worker, with no results."""
+        return Work(
+            self.microbatch,
+            self.input,
+            self.labels,
+            link,
+            output_gradient=self.output_gradient,
+            previous_worker_ids=self.worker_ids,
+        )
+
+
+@dataclass(frozen=True, eq=False)
+class EncodedGradient:
+    """An uploaded weight gradient."""
+
+    codec: str
+    seed: int
+    payload: bytes
+
+
+class StageTasks:
+    """Sends tasks and inspects results, on the weights and the baselines of one attempt.
+
+    The `request_` methods take works of one worker, and resolve to a false value
+    if the worker does not deliver. The other methods block, and are safe in any thread.
+    """
+
+    def __init__(
+        self,
+        host: Host,
+        attempt: AttemptId,
+        replica_hash: str,
+        codecs: StageCodecs,
+        detector: StageDetector,
+        inspector: Inspector,
+    ) -> None:
+        self.host = host
+        self.attempt = attempt
+        self.replica_hash = replica_hash
+        self.codecs = codecs
+        self.detector = detector
+        self._inspector = inspector
+
+    def split_into_batches(self, works: Sequence[Work]) -> list[list[Work]]:
+        """Return the batches in which `request_forward` and `request_backward` take `works`."""
+        batches = []
+        for group in group_by_worker(works):
+            transferable = MAX_TASK_TRANSFER_SECONDS * group[0].link.uplink
+            size = max(1, min(MAX_TASK_SIZE, int(transferable / self.codecs.hand_off_size)))
+            batches += [group[start : start + size] for start in range(0, len(group), size)]
+        return batches
+
+    async def request_forward(self, works: Sequence[Work]) -> bool:
+        request = Forward(
+            self.attempt,
+            self.replica_hash,
+            [work.microbatch for work in works],
+            [work.input for work in works],
+            [work.labels for work in works],
+        )
+        payloads = await self._request_tensors(works, request, self.codecs.output_size)
+        for work, payload in zip(works, payloads, strict=False):
+            work.output = payload
+        return bool(payloads)
+
+    async def request_backward(self, works: Sequence[Work]) -> bool:
+        request = Backward(
+            self.attempt,
+            [work.microbatch for work in works],
+            [work.output_gradient for work in works],
+        )
+        payloads = await self._request_tensors(works, request, self.codecs.input_gradient_size)
+        for work, payload in zip(works, payloads, strict=False):
+            work.input_gradient = payload
+        return bool(payloads)
+
+    async def request_upload(self, works: Sequence[Work], codec: str) -> EncodedGradient | None:
+        link = works[0].link
+        size = self.codecs.get_gradient_codec(codec).payload_size
+        seed = self.host.random.getrandbits(31)
+        request = Upload(self.attempt, [work.microbatch for work in works], codec, seed)
+        reply = await link.request(request, WeightGradient, RequestKind.UPLOAD, size)
+        if reply is None or not self._check_sizes(link, [reply.payload], [size]):
+            return None
+        return EncodedGradient(codec, seed, reply.payload)
+
+    def inspect_forward(self, works: Sequence[Work]) -> list[Observation]:
+        observations = self._inspector.observe_forward(
+            [work.link.worker_id for work in works],
+            [work.microbatch for work in works],
+            self.codecs.decode_inputs([work.input for work in works]),
+            self.codecs.decode_outputs([work.output for work in works]),
+            self.codecs.decode_labels([work.labels for work in works]),
+        )
+        for work, observation in zip(works, observations, strict=True):
+            work.forward = observation
+        return observations
+
+    def inspect_backward(self, works: Sequence[Work]) -> list[Observation]:
+        observations = self._inspector.observe_backward(
+            [work.forward for work in works if work.forward is not None],
+            self.codecs.decode_output_gradients([work.output_gradient for work in works]),
+            self.codecs.decode_input_gradients([work.input_gradient for work in works]),
+        )
+        for work, observation in zip(works, observations, strict=True):
+            work.backward = observation
+        return observations
+
+    def decode_gradient(self, encoded: EncodedGradient) -> Tensor:
+        return self.codecs.get_gradient_codec(encoded.codec).decode(encoded.payload, encoded.seed)
+
+    def inspect_upload(
+        self, works: Sequence[Work], encoded: EncodedGradient
+    ) -> tuple[UploadObservation, Tensor]:
+        gradient = self.decode_gradient(encoded)
+        backward = [work.backward for work in works if work.backward is not None]
+        return self._inspector.observe_upload(backward, gradient, encoded.codec), gradient
+
+    def compare_outputs(self, originals: Sequence[Work], copies: Sequence[Work]) -> list[bool]:
+        """Return for each microbatch whether two workers' outputs agree within tolerance."""
+        first, second = (
+            self.codecs.decode_outputs([work.output for work in works])
+            for works in (originals, copies)
+        )
+        return do_results_agree(first, second).tolist()
+
+    def compare_input_gradients(
+        self, originals: Sequence[Work], copies: Sequence[Work]
+    ) -> list[bool]:
+        first, second = (
+            self.codecs.decode_input_gradients([work.input_gradient for work in works])
+            for works in (originals, copies)
+        )
+        if first is None or second is None:
+            return [True] * len(originals)
+        return do_results_agree(first, second).tolist()
+
+    async def _request_tensors(
+        self, works: Sequence[Work], request: Forward | Backward, payload_size: int
+    ) -> list[bytes]:
+        link = works[0].link
+        transfer_size = len(works) * self.codecs.hand_off_size
+        reply = await link.request(request, Tensors, RequestKind.HAND_OFF, transfer_size)
+        if reply is None or not self._check_sizes(
+            link, reply.payloads, [payload_size] * len(works)
+        ):
+            return []
+        return reply.payloads
+
+    def _check_sizes(self, link: WorkerLink, payloads: list[bytes], expected: list[int]) -> bool:
+        sizes = [len(payload) for payload in payloads]
+        if sizes != expected:
+            detail = f"the payload sizes were {sizes[:8]}, and {expected[:8]} were expected"
+            self.detector.add_malformed_strike(link.worker_id, detail)
+            link.connection.close(f"malformed reply: {detail}")
+        return sizes == expected
+
+
+def group_by_worker(works: Sequence[Work]) -> list[list[Work]]:
+    """Split `works` into one list for each connection, in order of first appearance."""
+    groups: dict[WorkerLink, list[Work]] = {}
+    for work in works:
+        groups.setdefault(work.link, []).append(work)
+    return list(groups.values())

@@ -1,0 +1,95 @@
+"""Selects the device, and proves that it fits a stage and computes it correctly.
+
+A faulty device would look like an attacker to the verifier, so the worker tests it before it
+accepts any work.
+"""
+
+import psutil
+import torch
+
+from stagewise.model.executor import StageExecutor
+from stagewise.model.layout import StageLayout
+from stagewise.worker.errors import WorkerError
+
+# bfloat16 differs from float32 by about 1% over a stage.
+MAX_SELF_TEST_ERROR = 0.05
+# The share of a step for which saved activations must fit.
+PLANNED_MICROBATCH_COUNT = 16
+GIBIBYTE = 2**30
+
+
+def select_device(name: str = "auto") -> torch.device:
+    """Return the named device, or for `auto` the accelerator if there is one."""
+    if name != "auto":
+        return torch.device(name)
+    return torch.accelerator.current_accelerator(check_available=True) or torch.device("cpu")
+
+
+def estimate_memory_bytes(layout: StageLayout, dtype: torch.dtype) -> int:
+    """Return the device memory for weights, one weight gradient and a share's saved tensors."""
+    model = layout.model
+    values_per_token = len(layout.layer_indices) * (
+        14 * model.hidden_size + 5 * model.intermediate_size
+    )
+    if layout.is_last:
+        values_per_token += 2 * model.vocabulary_size
+    saved_count = PLANNED_MICROBATCH_COUNT * model.sequence_length * values_per_token
+    return (layout.parameter_count + saved_count) * dtype.itemsize + 4 * layout.parameter_count
+
+
+def create_tested_executor(layout: StageLayout, device_name: str = "auto") -> StageExecutor:
+    """Return an executor on the device, or raise `WorkerError` with the remedy."""
+    device = select_device(device_name)
+    dtype = torch.bfloat16 if device.type == "cuda" else torch.float32
+    _check_memory(layout, device, dtype)
+    executor = StageExecutor(layout, device, dtype)
+    _compare_with_reference(layout, executor, device)
+    return executor
+
+
+def _check_memory(layout: StageLayout, device: torch.device, dtype: torch.dtype) -> None:
+    required = estimate_memory_bytes(layout, dtype)
+    if device.type == "cuda":
+        available = torch.cuda.mem_get_info(device)[0]
+    else:
+        available = psutil.virtual_memory().available
+    if required > available:
+        raise WorkerError(
+            f"Stage {layout.stage_index} needs {required / GIBIBYTE:.1f} GiB on {device}, and "
+            f"{available / GIBIBYTE:.1f} GiB is free. Close other programs, or select another "
+            "device with --device. The invitation stays valid for this state directory."
+        )
+
+
+def _compare_with_reference(
+    layout: StageLayout, executor: StageExecutor, device: torch.device
+) -> None:
+    """Run one random microbatch on `executor` and in float32 on the CPU."""
+    model = layout.model
+    generator = torch.Generator().manual_seed(0)
+    weights = torch.randn(layout.parameter_count, generator=generator) * model.hidden_size**-0.5
+    for tensor in layout.split(weights).values():
+        if tensor.dim() == 1:
+            tensor.fill_(1.0)
+    shape = (1, model.sequence_length)
+    tokens = torch.randint(model.vocabulary_size, shape, generator=generator)
+    hidden, gradient = torch.randn(2, *shape, model.hidden_size, generator=generator)
+
+    def compute_results(candidate: StageExecutor) -> list[torch.Tensor]:
+        candidate.load_weights(weights)
+        inputs = tokens if layout.is_first else hidden
+        outputs = candidate.run_forward([0], inputs, tokens if layout.is_last else None)
+        candidate.run_backward([0], None if layout.is_last else gradient)
+        weight_gradient = candidate.compute_weight_gradient([0])
+        candidate.clear()
+        return [outputs, weight_gradient]
+
+    expected_results = compute_results(StageExecutor(layout))
+    for actual, expected in zip(compute_results(executor), expected_results, strict=True):
+        error = float((actual - expected).norm() / expected.norm())
+        if not error <= MAX_SELF_TEST_ERROR:
+            raise WorkerError(
+                f"The self-test of {device} failed: its results differ from the CPU's by "
+                f"{error:.1%} (limit {MAX_SELF_TEST_ERROR:.0%}). Update the driver, remove any "
+                "overclocking, or use --device cpu."
+            )

@@ -1,0 +1,139 @@
+"""Executes a verifier's requests. Synchronous, with no I/O."""
+
+import math
+from collections.abc import Callable, Sequence
+
+import torch
+from torch import Tensor
+
+from stagewise.codecs.replica import hash_weights
+from stagewise.codecs.stage import StageCodecs
+from stagewise.config import CompressionConfig
+from stagewise.model.executor import StageExecutor
+from stagewise.model.layout import StageLayout
+from stagewise.protocol.base import Done, Message, RequestError
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.worker import (
+    Backward,
+    Forward,
+    LinkSample,
+    MeasureLink,
+    Ready,
+    Tensors,
+    Upload,
+    WeightGradient,
+    WeightsChunk,
+    WeightsDelta,
+)
+
+ExecutorFactory = Callable[[StageLayout], StageExecutor]
+
+# Larger batches gain little arithmetic efficiency, and delay the first result of the batch.
+MAX_BATCH_SIZE = 16
+
+
+def can_batch(batch: Sequence[Message], request: Message) -> bool:
+    """Return whether `request` can run in one executor call with the requests in `batch`."""
+    first = batch[0]
+    if not isinstance(first, Forward | Backward) or not isinstance(request, type(first)):
+        return False
+    row_count = sum(len(task.microbatches) for task in (*batch, request))  # type: ignore[attr-defined]
+    return request.attempt == first.attempt and row_count <= MAX_BATCH_SIZE
+
+
+class Engine:
+    """The replica of one stage and its executor. It outlives connections, as does a download."""
+
+    def __init__(
+        self, layout: StageLayout, compression: CompressionConfig, executor: StageExecutor
+    ) -> None:
+        self.codecs = StageCodecs(layout, compression)
+        self._executor = executor
+        self._attempt: AttemptId | None = None
+        self._replica = torch.empty(0)
+        self._replica_hash: str | None = None
+        self._download = bytearray()
+        self._download_hash: str | None = None
+
+    def declare_weights(self) -> Ready:
+        return Ready(self._replica_hash, self._download_hash, len(self._download))
+
+    def execute(self, batch: Sequence[Message]) -> Sequence[Message]:
+        """Return one reply for each request. `batch` must satisfy `can_batch`."""
+        match batch[0]:
+            case Forward():
+                return self._run_forward([task for task in batch if isinstance(task, Forward)])
+            case Backward():
+                return self._run_backward([task for task in batch if isinstance(task, Backward)])
+            case Upload() as request:
+                return [self._compute_upload(request)]
+            case WeightsDelta() as request:
+                replica = self.codecs.replica.apply_delta(self._replica, request.delta)
+                self._install_replica(replica, request.replica_hash)
+                return [Done()]
+            case WeightsChunk() as request:
+                self._append_chunk(request)
+                return [Done()]
+            case MeasureLink(size=size):
+                return [LinkSample(bytes(size))]
+        raise RequestError("unexpected_message", f"a worker does not accept {type(batch[0])}")
+
+    def _run_forward(self, tasks: list[Forward]) -> list[Tensors]:
+        if tasks[0].replica_hash != self._replica_hash:
+            raise RequestError("old_weights", f"the worker's replica is {self._replica_hash}")
+        if tasks[0].attempt != self._attempt:
+            self._attempt = tasks[0].attempt
+            self._executor.begin_attempt(self._attempt.step, self._attempt.number)
+        outputs = self._executor.run_forward(
+            [index for task in tasks for index in task.microbatches],
+            self.codecs.decode_inputs([payload for task in tasks for payload in task.inputs]),
+            self.codecs.decode_labels([payload for task in tasks for payload in task.labels]),
+        )
+        self._check_finite(outputs)
+        return _split_payloads(self.codecs.encode_outputs(outputs), tasks)
+
+    def _run_backward(self, tasks: list[Backward]) -> list[Tensors]:
+        self._check_attempt(tasks[0].attempt)
+        microbatches = [index for task in tasks for index in task.microbatches]
+        payloads = [payload for task in tasks for payload in task.output_gradients]
+        gradients = self._executor.run_backward(
+            microbatches, self.codecs.decode_output_gradients(payloads)
+        )
+        self._check_finite(gradients)
+        payloads = self.codecs.encode_input_gradients(gradients, len(microbatches))
+        return _split_payloads(payloads, tasks)
+
+    def _compute_upload(self, request: Upload) -> WeightGradient:
+        self._check_attempt(request.attempt)
+        gradient = self._executor.compute_weight_gradient(request.microbatches)
+        self._check_finite(gradient)
+        codec = self.codecs.get_gradient_codec(request.codec)
+        return WeightGradient(codec.encode(gradient, request.seed))
+
+    def _append_chunk(self, chunk: WeightsChunk) -> None:
+        self._download_hash = chunk.replica_hash
+        self._download[chunk.offset :] = chunk.content
+        if len(self._download) >= self.codecs.replica.full_size:
+            content, self._download, self._download_hash = bytes(self._download), bytearray(), None
+            self._install_replica(self.codecs.replica.decode_full(content), chunk.replica_hash)
+
+    def _install_replica(self, replica: Tensor, expected_hash: str) -> None:
+        self._attempt = self._replica_hash = None
+        if (actual_hash := hash_weights(replica)) != expected_hash:
+            raise RequestError("hash_mismatch", f"replica is {actual_hash}, not {expected_hash}")
+        self._executor.load_weights(replica)
+        self._replica, self._replica_hash = replica, expected_hash
+
+    def _check_attempt(self, attempt: AttemptId) -> None:
+        if attempt != self._attempt:
+            raise RequestError("unknown_attempt", f"no forward pass ran in {attempt}")
+
+    def _check_finite(self, result: Tensor | None) -> None:
+        """Report a task error in place of a result that would count as an attack."""
+        if self._executor.checks_results and result is not None and not math.isfinite(result.sum()):
+            raise RequestError("non_finite", "the device computed a non-finite result")
+
+
+def _split_payloads(payloads: list[bytes], tasks: Sequence[Forward | Backward]) -> list[Tensors]:
+    remaining = iter(payloads)
+    return [Tensors([next(remaining) for _ in task.microbatches]) for task in tasks]

@@ -1,0 +1,98 @@
+"""Finds the verifier that owns the worker's stage, through any entry point of the run."""
+
+import asyncio
+import logging
+
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.worker import (
+    MAX_NAME_LENGTH,
+    PROTOCOL_VERSION,
+    Admission,
+    Challenge,
+    Hello,
+    Join,
+    create_join_statement,
+)
+from stagewise.transport.connection import Connection
+from stagewise.transport.host import Host
+from stagewise.transport.identity import WorkerKey
+from stagewise.transport.invitation import Invitation
+from stagewise.worker.errors import EvictedError, WorkerError
+
+logger = logging.getLogger(__name__)
+
+PERMANENT_REFUSALS = frozenset({"version_mismatch", "invalid_invitation", "invitation_used"})
+MIN_RETRY_SECONDS = 0.1
+MAX_RETRY_SECONDS = 1.0
+MIN_JOIN_TIMEOUT_SECONDS = 1.5
+MAX_JOIN_TIMEOUT_SECONDS = 30.0
+
+
+class Joiner:
+    """Dials verifiers until one admits the worker to its stage."""
+
+    def __init__(self, host: Host, invitation: Invitation, key: WorkerKey, name: str) -> None:
+        self._host = host
+        self._ticket = invitation.ticket
+        self._addresses = dict(invitation.entry_points)
+        self._key = key
+        self._name = name[:MAX_NAME_LENGTH]
+        self.last_error: str | None = None
+
+    async def join_owner(self, first_choice: str | None) -> tuple[Connection, Admission]:
+        """Retry until the owner admits the worker. Raise `WorkerError` on a permanent refusal."""
+        verifier = first_choice or self._draw_verifier(excluded=None)
+        delay_seconds, timeout_seconds = MIN_RETRY_SECONDS, MIN_JOIN_TIMEOUT_SECONDS
+        while True:
+            try:
+                async with asyncio.timeout(timeout_seconds):
+                    connection, admission = await self._join(verifier)
+            except TimeoutError:
+                self.last_error = f"{verifier} did not answer in {timeout_seconds:.1f} s"
+                timeout_seconds = min(2 * timeout_seconds, MAX_JOIN_TIMEOUT_SECONDS)
+            except (ConnectionError, RequestError) as error:
+                self.last_error = f"{verifier}: {error}"
+            else:
+                if admission.owner == verifier:
+                    self.last_error = None
+                    return connection, admission
+                connection.close("redirected")
+                verifier = admission.owner
+                await asyncio.sleep(delay_seconds - MIN_RETRY_SECONDS)
+                continue
+            logger.debug("join failed: %s", self.last_error)
+            verifier = self._draw_verifier(excluded=verifier)
+            await asyncio.sleep(delay_seconds * self._host.random.uniform(0.5, 1.0))
+            delay_seconds = min(1.5 * delay_seconds, MAX_RETRY_SECONDS)
+
+    async def find_owner(self, silent_owner: str) -> str | None:
+        """Ask one other verifier who owns the stage. Return None if it does not answer."""
+        verifier = self._draw_verifier(excluded=silent_owner)
+        try:
+            async with asyncio.timeout(MIN_JOIN_TIMEOUT_SECONDS):
+                connection, admission = await self._join(verifier)
+        except (TimeoutError, ConnectionError, RequestError):
+            return None
+        connection.close("located the owner")
+        return admission.owner
+
+    def _draw_verifier(self, excluded: str | None) -> str:
+        others = [name for name in self._addresses if name != excluded]
+        return self._host.random.choice(others or list(self._addresses))
+
+    async def _join(self, verifier: str) -> tuple[Connection, Admission]:
+        connection = await self._host.network.connect(self._addresses[verifier], verifier)
+        try:
+            challenge = await connection.call(Hello(PROTOCOL_VERSION), Challenge)
+            signature = self._key.sign(create_join_statement(verifier, challenge.nonce))
+            request = Join(self._key.public_key, signature, self._ticket, self._name)
+            admission = await connection.call(request, Admission)
+            if admission.eviction is not None:
+                raise EvictedError(admission.eviction)
+        except BaseException as error:
+            connection.close("the join ended")
+            if isinstance(error, RequestError) and error.code in PERMANENT_REFUSALS:
+                raise WorkerError(error.detail) from error
+            raise
+        self._addresses = admission.verifiers
+        return connection, admission

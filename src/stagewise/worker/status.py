@@ -1,0 +1,18 @@
+"""What a worker shows to its volunteer."""
+
+from dataclasses import dataclass
+
+
+@dataclass
+class WorkerProgress:
+    """The current state of a worker. `run_worker` updates it in place."""
+
+    worker_id: int | None = None
+    stage_index: int | None = None
+    verifier: str | None = None
+    activity: str = "connecting"
+    step: int | None = None
+    accepted_count: int = 0
+    """Microbatches of this worker in committed steps, since it started."""
+    downloaded_bytes: int = 0
+    download_total_bytes: int = 0
