@@ -17,6 +17,7 @@ from torch.nn import functional
 
 from stagewise.model.attention import Attention
 from stagewise.model.layout import LayerTensors, StageLayout, StageTensors
+from stagewise.model.matmul import multiply_matrices
 from stagewise.model.tensor_store import TensorStore
 
 _run_silu_backward = torch.ops.aten.silu_backward.grad_input
@@ -91,7 +92,7 @@ class StageExecutor:
             label_rows = self._import_rows("labels", labels, batch_shape)
             normalized = self._run_norm_forward(hidden, weights.final_norm, activations)
             matrix_inputs.append(normalized)
-            logits = functional.linear(normalized, weights.head)
+            logits = multiply_matrices(normalized, weights.head.t())
             outputs = self._run_loss_forward(logits, label_rows, activations).view(batch_shape)
         else:
             outputs = hidden.view(*batch_shape, -1)
@@ -133,6 +134,7 @@ class StageExecutor:
         targets = [tensor for layer in layers for tensor in layer]
         if head is not None and final_norm is not None:
             targets += (final_norm, head)
+        # These products avoid multiply_matrices, which would cache a kernel for each share size.
         for target in reversed(targets):
             if target.ndim == 1:
                 torch.sum(next(gradients), 0, out=target)
@@ -152,17 +154,17 @@ class StageExecutor:
         matrix_inputs: list[Tensor],
     ) -> Tensor:
         attention_input = self._run_norm_forward(hidden, layer.attention_norm, activations)
-        projected = functional.linear(attention_input, layer.query_key_value)
+        projected = multiply_matrices(attention_input, layer.query_key_value.t())
         attended = self._attention.run_forward(projected, activations)
-        hidden = functional.linear(attended, layer.attention_output).float().add_(hidden)
+        hidden = multiply_matrices(attended, layer.attention_output.t()).float().add_(hidden)
 
         mlp_input = self._run_norm_forward(hidden, layer.mlp_norm, activations)
-        gate_up = functional.linear(mlp_input, layer.gate_up)
+        gate_up = multiply_matrices(mlp_input, layer.gate_up.t())
         gate, up = gate_up.chunk(2, 1)
         gated = functional.silu(gate).mul_(up)
         activations.append(gate_up)
         matrix_inputs += (attention_input, attended, mlp_input, gated)
-        return functional.linear(gated, layer.down).float().add_(hidden)
+        return multiply_matrices(gated, layer.down.t()).float().add_(hidden)
 
     def _run_layer_backward(
         self,
@@ -172,7 +174,7 @@ class StageExecutor:
         gradients: list[Tensor],
     ) -> Tensor:
         gradients.append(gradient.to(self.dtype))
-        gated_gradient = torch.mm(gradients[-1], layer.down)
+        gated_gradient = multiply_matrices(gradients[-1], layer.down)
         gate_up = next(activations)
         gate, up = gate_up.chunk(2, 1)
         gate_up_gradient = torch.empty_like(gate_up)
@@ -184,7 +186,7 @@ class StageExecutor:
         )
 
         gradients.append(gradient.to(self.dtype))
-        attended_gradient = torch.mm(gradients[-1], layer.attention_output)
+        attended_gradient = multiply_matrices(gradients[-1], layer.attention_output)
         projected_gradient = self._attention.run_backward(attended_gradient, activations)
         return self._run_projection_backward(
             projected_gradient,
@@ -213,7 +215,7 @@ class StageExecutor:
     ) -> Tensor:
         """Differentiate a norm followed by `matrix`, and add the residual branch's gradient."""
         unit, inverse_rms = next(activations), next(activations)
-        gradient = torch.mm(output_gradient, matrix).float()
+        gradient = multiply_matrices(output_gradient, matrix).float()
         gradients += (output_gradient, gradient * unit)
         radial_components = torch.linalg.vecdot(gradient.mul_(gain), unit).unsqueeze_(1)
         gradient.addcmul_(unit, radial_components, value=-1 / unit.shape[1]).mul_(inverse_rms)
