@@ -1,0 +1,51 @@
+"""The model shapes and command-line options that the harness benchmarks share."""
+
+import argparse
+from collections.abc import Sequence
+
+import msgspec
+
+from stagewise.config import RunConfig
+from stagewise.deployment.run_file import load_config, parse_override
+from stagewise.testing.harness.scenario import Scenario
+
+SHAPES = {
+    "micro": {"hidden_size": 16, "intermediate_size": 32, "head_count": 2, "sequence_length": 16},
+    "small": {"hidden_size": 32, "intermediate_size": 64, "head_count": 2, "sequence_length": 32},
+    "tiny": {},
+}
+"""Overrides of the default model. Compression and all other settings keep their defaults."""
+
+
+def create_settings(
+    shape: str, seed: int, overrides: Sequence[str], scenario: Scenario
+) -> tuple[RunConfig, Scenario]:
+    """Apply `section.key=value` overrides. The section `scenario` addresses `Scenario`."""
+    config_overrides = [f"model.{key}={value}" for key, value in SHAPES[shape].items()]
+    config_overrides.append(f"training.seed={seed}")
+    fields = msgspec.structs.asdict(scenario)
+    for override in overrides:
+        if override.startswith("scenario."):
+            fields.update(parse_override(override)["scenario"])
+        else:
+            config_overrides.append(override)
+    return load_config(overrides=config_overrides), msgspec.convert(fields, Scenario)
+
+
+def create_parser(description: str | None, default_shape: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--shape", choices=SHAPES, default=default_shape)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument(
+        "--set",
+        action="append",
+        default=[],
+        dest="overrides",
+        metavar="SECTION.KEY=VALUE",
+        help="a setting of the run file, or scenario.KEY from testing/harness/scenario.py",
+    )
+    parser.add_argument("--processes", type=int, default=1, help="the number of cores to use")
+    parser.add_argument("--output", help="write the result to this JSON file")
+    return parser
