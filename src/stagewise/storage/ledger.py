@@ -1,0 +1,155 @@
+"""A coordinator's access to the ledger: follow it, take the lead, and append.
+
+    while True:
+        await ledger.acquire_leadership()
+        # Run `ledger.run_replication()` beside the code that calls `ledger.append(record)`,
+        # until either raises `LeadershipLostError`.
+
+The mirrors on the verifiers decide what is confirmed and who leads. The coordinator's own log and
+etcd are further copies, so either may be empty, old or damaged at any start.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from stagewise.config import RunConfig
+from stagewise.protocol.records import AnyRecord, Epoch, Record
+from stagewise.storage.chain import Chain
+from stagewise.storage.election import Election, ElectionBlockedError, ElectionResult
+from stagewise.storage.errors import LeadershipLostError, LogDamagedError
+from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.log import LocalLog, Log
+from stagewise.storage.replication import Replicator
+from stagewise.transport.host import Host
+from stagewise.transport.peers import Peers
+
+POLL_FACTOR = 0.125
+"""The mean interval of a standby's polls, in units of `failover_seconds`."""
+
+logger = logging.getLogger(__name__)
+
+
+class Ledger:
+    """The caller owns `peers` and both logs, and closes them."""
+
+    def __init__(
+        self,
+        host: Host,
+        config: RunConfig,
+        name: str,
+        peers: Peers,
+        local_log: LocalLog,
+        shared_log: Log | None = None,
+    ) -> None:
+        self.on_record: Callable[[AnyRecord], None] = lambda record: None
+        """Called for each record that is confirmed after the local log was loaded, on a standby
+        too. `state` already includes the record."""
+        self._host = host
+        self._config = config
+        self._name = name
+        self._peers = peers
+        self._shared_log = shared_log
+        self._chain = Chain(local_log, lambda record: self.on_record(record))
+        self._replicator: Replicator | None = None
+        self._election_stall_cause: str | None = None
+        self._is_loaded = False
+        self._damage: LogDamagedError | None = None
+
+    @property
+    def state(self) -> LedgerState:
+        """The fold of the confirmed records. It never moves backward."""
+        return self._chain.state
+
+    @property
+    def stall_cause(self) -> str | None:
+        """Why the ledger accepts no record. None on a standby that sees a live leader."""
+        if self._replicator is not None and not self._replicator.stopped.done():
+            return self._replicator.get_stall_cause()
+        return self._election_stall_cause
+
+    async def acquire_leadership(self) -> None:
+        """Follow the ledger until this coordinator is elected and its `Epoch` is confirmed."""
+        while True:
+            self._step_down()
+            result = await self._wait_for_election()
+            self._replicator = Replicator(
+                self._config.cluster, self._name, self._peers, self._chain, self._shared_log, result
+            )
+            try:
+                await self.append(Epoch(result.epoch, self._name, self._config.storage))
+            except LeadershipLostError as error:
+                self._set_stall_cause(str(error))
+                await self._sleep_between_rounds()
+            except asyncio.CancelledError:
+                self._step_down()
+                raise
+            else:
+                logger.info("%s leads epoch %d", self._name, result.epoch)
+                return
+
+    async def append(self, record: Record) -> None:
+        """Return once `record` is confirmed and in `state`. Concurrent calls run in order.
+
+        Raises `RecordError` without any effect, or `LeadershipLostError`, after which the next
+        leader may or may not confirm the record. Waits for as long as `stall_cause` is set.
+        """
+        await self._get_replicator().append(record)
+
+    async def run_replication(self) -> None:
+        """Lead until `LeadershipLostError`. Cancelling this call gives up the lead."""
+        replicator = self._get_replicator()
+        try:
+            raise await replicator.wait_until_stopped()
+        finally:
+            replicator.stop(LeadershipLostError("it stepped down"))
+
+    def _get_replicator(self) -> Replicator:
+        if self._replicator is None:
+            raise LeadershipLostError(f"{self._name} does not lead")
+        return self._replicator
+
+    def _step_down(self) -> None:
+        if self._replicator is not None:
+            self._replicator.stop(LeadershipLostError("it stepped down"))
+            if isinstance(cause := self._replicator.stopped.result(), LogDamagedError):
+                self._damage = cause
+        self._replicator, self._is_loaded = None, False
+
+    async def _wait_for_election(self) -> ElectionResult:
+        election = Election(
+            self._config.cluster, self._name, self._peers, self._chain, self._shared_log
+        )
+        while True:
+            try:
+                await self._load_chain()
+                result = await election.run_round()
+                self._set_stall_cause(None)
+                if result is not None:
+                    return result
+            except ElectionBlockedError as error:
+                self._set_stall_cause(str(error))
+            except LogDamagedError as error:
+                self._damage = error
+            except OSError as error:
+                self._is_loaded = False
+                self._set_stall_cause(str(error))
+            await self._sleep_between_rounds()
+
+    async def _load_chain(self) -> None:
+        if self._damage is not None:
+            await self._chain.discard(self._damage)
+            self._damage = None
+        if not self._is_loaded:
+            await self._chain.load()
+            self._is_loaded = True
+
+    async def _sleep_between_rounds(self) -> None:
+        # The jitter separates candidates that split the promises.
+        mean_seconds = POLL_FACTOR * self._config.cluster.failover_seconds
+        await asyncio.sleep(mean_seconds * self._host.random.uniform(0.5, 1.5))
+
+    def _set_stall_cause(self, cause: str | None) -> None:
+        if cause is not None and cause != self._election_stall_cause:
+            logger.warning("%s cannot lead: %s", self._name, cause)
+        self._election_stall_cause = cause

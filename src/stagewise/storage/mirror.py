@@ -1,0 +1,216 @@
+"""A verifier's mirror of the ledger.
+
+A mirror stores what the leader sends, promises epochs, and serves its entries to a coordinator
+that lacks them. After a start it is not current: its disk may be empty or an old copy, so its
+acknowledgements do not count until a leader has accepted it (see `replication`).
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+import msgspec
+
+from stagewise.config import RunConfig
+from stagewise.protocol.base import Message, RequestError
+from stagewise.protocol.storage import (
+    AppendEntries,
+    AppendResult,
+    Entries,
+    GetMirrorStatus,
+    MirrorStatus,
+    ReadEntries,
+    RequestPromise,
+)
+from stagewise.storage.chain import Chain
+from stagewise.storage.entry import decode_checked, encode_checked, parse_entries
+from stagewise.storage.errors import LedgerConflictError, LogDamagedError
+from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.log import LocalLog
+from stagewise.transport.host import Host
+
+PROMISE_KEY = "promise"
+STALE_EPOCH_CODE = "stale_epoch"
+
+logger = logging.getLogger(__name__)
+
+
+class Promise(msgspec.Struct, frozen=True):
+    """The durable voting state of a mirror."""
+
+    epoch: int = 0
+    coordinator: str | None = None
+    is_voter: bool = False
+
+
+class LedgerMirror:
+    """Call `open`, then pass every message in `MIRROR_REQUESTS` to `handle`."""
+
+    def __init__(self, host: Host, config: RunConfig, local_log: LocalLog) -> None:
+        self.on_change: Callable[[], None] = lambda: None
+        """Called after `state` advances, and when the mirror becomes current."""
+        self._host = host
+        self._failover_seconds = config.cluster.failover_seconds
+        self._chain = Chain(local_log, lambda record: None)
+        self._promise = Promise()
+        self._incarnation = host.random.getrandbits(63)
+        self._is_current = False
+        self._is_loaded = False
+        self._leader: str | None = None
+        self._leader_contact_time = 0.0
+        self._lock = asyncio.Lock()
+        self._changed = asyncio.Event()
+        self._reported = (0, False)
+        self._last_failure = ""
+
+    @property
+    def state(self) -> LedgerState:
+        """The fold of the confirmed records. It never moves backward."""
+        return self._chain.state
+
+    async def open(self) -> None:
+        """Load the log. A damaged log is set aside; an unusable disk is retried on each request."""
+        try:
+            await self._load()
+        except OSError as error:
+            logger.error("The ledger mirror cannot use its disk: %s", error)
+        # The last leader gets one failover period to reconnect before a standby may replace it.
+        self._leader = self._promise.coordinator if self._promise.is_voter else None
+        self._leader_contact_time = asyncio.get_running_loop().time()
+
+    async def wait_for_length(self, length: int) -> None:
+        """Return once `state` includes the first `length` records."""
+        while self.state.length < length:
+            await self._changed.wait()
+
+    async def wait_until_current(self) -> None:
+        """Return once `state` is as recent as that of a leader that a quorum still follows."""
+        while not self._is_current:
+            await self._changed.wait()
+
+    async def handle(self, message: Message) -> Message:
+        """Return the reply to `message`, or raise `RequestError`."""
+        # A closed connection must not cancel a write between the disk and the state in memory.
+        return await asyncio.shield(self._handle_exclusively(message))
+
+    async def _handle_exclusively(self, message: Message) -> Message:
+        async with self._lock:
+            try:
+                return await self._handle_with_repair(message)
+            except LedgerConflictError as error:
+                raise self._report_failure("ledger_conflict", error) from None
+            except OSError as error:
+                self._is_loaded = False
+                raise self._report_failure("disk_error", error) from None
+            finally:
+                self._report_change()
+
+    async def _handle_with_repair(self, message: Message) -> Message:
+        if not self._is_loaded:
+            await self._load()
+        try:
+            match message:
+                case AppendEntries():
+                    return await self._append_entries(message)
+                case GetMirrorStatus():
+                    return self._get_status()
+                case RequestPromise():
+                    return await self._grant_promise(message)
+                case ReadEntries():
+                    entries = await self._chain.read(message.start)
+                    return Entries(tuple(entry.data for entry in entries))
+        except LogDamagedError as error:
+            await self._discard_log(error)
+            raise RequestError("ledger_damaged", str(error)) from None
+        raise RequestError("unexpected_message", f"a mirror cannot handle {type(message).__name__}")
+
+    async def _load(self) -> None:
+        try:
+            data = await self._chain.log.read_metadata(PROMISE_KEY)
+            stored = decode_checked(data, Promise, "the epoch promise") if data else Promise()
+            if stored.epoch >= self._promise.epoch:
+                self._promise = stored
+            await self._chain.load()
+        except LogDamagedError as error:
+            await self._discard_log(error)
+        self._is_loaded = True
+
+    async def _discard_log(self, cause: LogDamagedError) -> None:
+        self._promise = msgspec.structs.replace(self._promise, is_voter=False)
+        self._incarnation = self._host.random.getrandbits(63)
+        self._is_current = False
+        await self._chain.discard(cause)
+
+    async def _save_promise(self, promise: Promise) -> None:
+        await self._chain.log.write_metadata(PROMISE_KEY, encode_checked(promise), True)
+        self._promise = promise
+
+    def _get_live_leader(self) -> str | None:
+        silent_seconds = asyncio.get_running_loop().time() - self._leader_contact_time
+        return self._leader if silent_seconds < self._failover_seconds else None
+
+    def _get_status(self) -> MirrorStatus:
+        return MirrorStatus(
+            incarnation=self._incarnation,
+            promised_epoch=self._promise.epoch,
+            live_leader=self._get_live_leader(),
+            is_voter=self._promise.is_voter,
+            is_current=self._is_current,
+            last_epoch=self._chain.last_epoch,
+            length=self._chain.length,
+            confirmed_length=self.state.length,
+            confirmed_hash=self.state.head_hash,
+        )
+
+    def _check_epoch(self, epoch: int, min_epoch: int) -> None:
+        if epoch < min_epoch:
+            detail = f"epoch {self._promise.epoch} is promised to {self._promise.coordinator}"
+            raise RequestError(STALE_EPOCH_CODE, f"epoch {epoch} is stale: {detail}")
+
+    async def _grant_promise(self, request: RequestPromise) -> MirrorStatus:
+        self._check_epoch(request.epoch, self._promise.epoch + 1)
+        if self._get_live_leader() not in (None, request.coordinator):
+            raise RequestError("leader_is_live", f"{self._leader} still leads")
+        await self._save_promise(
+            Promise(request.epoch, request.coordinator, self._promise.is_voter)
+        )
+        return self._get_status()
+
+    async def _append_entries(self, request: AppendEntries) -> AppendResult:
+        self._check_epoch(request.epoch, self._promise.epoch)
+        promise = Promise(request.epoch, request.coordinator, self._promise.is_voter)
+        if promise != self._promise:
+            await self._save_promise(promise)
+        matched_length = self._chain.confirmed_length
+        if await self._chain.has_prefix(request.start, request.previous_hash):
+            await self._chain.extend(parse_entries(request.start, request.entries))
+            matched_length = request.start + len(request.entries)
+            self._chain.confirm(min(request.confirmed_length, matched_length))
+            self._report_change()
+            await self._chain.save_confirmation()
+            has_caught_up = matched_length >= max(request.leader_length, self.state.length)
+            if has_caught_up and request.accepted_incarnation == self._incarnation:
+                await self._become_current()
+        self._leader = request.coordinator
+        self._leader_contact_time = asyncio.get_running_loop().time()
+        return AppendResult(
+            matched_length, self._incarnation, self._promise.is_voter, self._is_current
+        )
+
+    async def _become_current(self) -> None:
+        if not self._promise.is_voter:
+            await self._save_promise(msgspec.structs.replace(self._promise, is_voter=True))
+        self._is_current = True
+
+    def _report_change(self) -> None:
+        if self._reported != (self.state.length, self._is_current):
+            self._reported = (self.state.length, self._is_current)
+            self._changed.set()
+            self._changed.clear()
+            self.on_change()
+
+    def _report_failure(self, code: str, error: Exception) -> RequestError:
+        if str(error) != self._last_failure:
+            self._last_failure = str(error)
+            logger.error("The ledger mirror refuses a request: %s", error)
+        return RequestError(code, str(error))

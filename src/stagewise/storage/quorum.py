@@ -1,0 +1,48 @@
+"""Which sets of mirrors suffice to confirm a record, and to know every confirmed record."""
+
+from collections.abc import Collection
+from typing import Protocol
+
+from stagewise.config import ClusterConfig
+
+LEDGER_CHANNEL = "ledger"
+
+
+class MirrorReply(Protocol):
+    """What a mirror reports about the history of its disk."""
+
+    @property
+    def is_voter(self) -> bool: ...
+
+    @property
+    def is_current(self) -> bool: ...
+
+
+class Quorum:
+    """The quorum rules of one cluster."""
+
+    def __init__(self, cluster: ClusterConfig) -> None:
+        self.names = [f"verifier-{index}" for index in range(len(cluster.verifiers))]
+        self.majority = len(self.names) // 2 + 1
+        self.read_count = len(self.names) - self.majority + 1
+        """This many mirrors intersect every majority."""
+        self.grace_seconds = 2 * cluster.failover_seconds
+        """The wait for more replies when `is_sufficient` holds and `is_certain` does not."""
+
+    def is_sufficient(self, replies: Collection[MirrorReply]) -> bool:
+        """Return whether `replies` cover every confirmed record and promise, if no disk is old.
+
+        An empty mirror proves nothing, unless every mirror has replied.
+        """
+        voter_count = sum(reply.is_voter for reply in replies)
+        return len(replies) == len(self.names) or (
+            len(replies) >= self.majority and voter_count >= self.read_count
+        )
+
+    def is_certain(self, replies: Collection[MirrorReply]) -> bool:
+        """Return whether `replies` suffice even if one mirror restarted from an old disk."""
+        return self.is_sufficient(replies) and (
+            len(replies) == len(self.names)
+            or sum(reply.is_current for reply in replies) >= self.read_count
+            or sum(reply.is_voter for reply in replies) > self.read_count
+        )

@@ -1,0 +1,299 @@
+"""The leader's side of the ledger, for one epoch.
+
+An entry goes to the local log, the shared log and all mirrors concurrently. It is confirmed when
+the first two and a majority of current mirrors have synced it. One task a mirror sends entries,
+confirmations and heartbeats.
+
+A restarted mirror may have lost a promise to a newer leader along with its disk. It therefore
+becomes current only after a quorum has accepted messages of this epoch that were sent after the
+restart was seen: if a newer leader exists, that quorum includes a mirror that knows of it.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Coroutine
+from dataclasses import dataclass
+
+from stagewise.config import ClusterConfig
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.records import Record
+from stagewise.protocol.storage import AppendEntries, AppendResult
+from stagewise.storage.chain import Chain
+from stagewise.storage.election import ElectionResult
+from stagewise.storage.entry import Entry, create_entry
+from stagewise.storage.errors import LeadershipLostError, RecordError, StorageError
+from stagewise.storage.log import MAX_BATCH_BYTES, Log
+from stagewise.storage.mirror import STALE_EPOCH_CODE
+from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum
+from stagewise.transport.peers import Peers
+
+HEARTBEAT_FACTOR = 0.25
+RETRY_FACTOR = 0.1
+STEP_DOWN_FACTOR = 2.5
+"""The intervals of heartbeats and retries, and the time without a majority or without etcd after
+which a leader steps down for a standby; all in units of `failover_seconds`."""
+
+
+@dataclass
+class _Follower:
+    """The leader's view of one mirror."""
+
+    name: str
+    next_index: int
+    reply_time: float
+    incarnation: int | None
+    """The last incarnation seen."""
+    is_accepted: bool
+    """Whether `incarnation` may become current."""
+    is_voter: bool = False
+    is_current: bool = False
+    matched_length: int = 0
+    sent_confirmed_length: int = 0
+    acknowledged_round: int = -1
+    restart_round: int = 0
+    restart_time: float = 0.0
+    error: str | None = None
+
+
+class Replicator:
+    """Appends and replicates until it stops. A stopped replicator never writes again."""
+
+    def __init__(
+        self,
+        cluster: ClusterConfig,
+        name: str,
+        peers: Peers,
+        chain: Chain,
+        shared_log: Log | None,
+        election: ElectionResult,
+    ) -> None:
+        self._loop = asyncio.get_running_loop()
+        self.stopped: asyncio.Future[Exception] = self._loop.create_future()
+        """Resolves to the cause."""
+        self._name = name
+        self._peers = peers
+        self._chain = chain
+        self._shared_log = shared_log
+        self._epoch = election.epoch
+        self._quorum = Quorum(cluster)
+        self._failover_seconds = cluster.failover_seconds
+        self._has_standby = len(cluster.coordinators) > 1
+        self._last_entry: Entry | None = None
+        self._round = 0
+        """Increases when a restart is seen, which orders messages relative to that restart."""
+        self._shared_log_error: str | None = None
+        self._shared_append_time: float | None = None
+        self._append_lock = asyncio.Lock()
+        self._work_available = asyncio.Event()
+        self._reply_received = asyncio.Event()
+        self._tasks: dict[asyncio.Task, None] = {}
+        self._followers = [
+            _Follower(
+                mirror_name,
+                next_index=chain.length,
+                reply_time=self._loop.time(),
+                incarnation=election.incarnations.get(mirror_name),
+                is_accepted=mirror_name in election.incarnations,
+            )
+            for mirror_name in self._quorum.names
+        ]
+        for follower in self._followers:
+            self._start_task(self._run_follower(follower))
+        if self._has_standby:
+            self._start_task(self._monitor_leadership())
+
+    async def append(self, record: Record) -> None:
+        """Return once `record` is confirmed. Cancelling the caller does not cancel the append."""
+        if not self.stopped.done():
+            task = self._start_task(self._append_exclusively(record))
+            await asyncio.wait([task])
+            if not task.cancelled() and task.exception() is None:
+                return
+            if not task.cancelled() and isinstance(error := task.exception(), RecordError):
+                raise error
+        raise await self.wait_until_stopped()
+
+    async def wait_until_stopped(self) -> Exception:
+        """Return the exception that reports the end of the epoch."""
+        cause = await asyncio.shield(self.stopped)
+        if isinstance(cause, StorageError | OSError):
+            return LeadershipLostError(f"{self._name} no longer leads epoch {self._epoch}: {cause}")
+        return cause
+
+    def stop(self, cause: Exception) -> None:
+        """Cancel all tasks. Only the first call has an effect."""
+        if not self.stopped.done():
+            self.stopped.set_result(cause)
+            for task in self._tasks:
+                task.cancel()
+
+    def get_stall_cause(self) -> str | None:
+        """Return why no record can be confirmed now, if that is the case."""
+        if self._shared_log_error is not None:
+            return self._shared_log_error
+        problems = [
+            f"{follower.name}: {problem}"
+            for follower in self._followers
+            if (problem := self._describe_problem(follower))
+        ]
+        ready_count = len(self._followers) - len(problems)
+        if ready_count >= self._quorum.majority:
+            return None
+        return (
+            f"the ledger needs {self._quorum.majority} mirrors and has {ready_count} "
+            f"({'; '.join(problems)})"
+        )
+
+    def _describe_problem(self, follower: _Follower) -> str | None:
+        if follower.error is not None:
+            return follower.error
+        if self._loop.time() - follower.reply_time > self._failover_seconds:
+            return "no reply"
+        return None if follower.is_current else "catching up"
+
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task:
+        task = asyncio.create_task(coroutine)
+        self._tasks[task] = None
+        task.add_done_callback(self._finish_task)
+        return task
+
+    def _finish_task(self, task: asyncio.Task) -> None:
+        del self._tasks[task]
+        error = None if task.cancelled() else task.exception()
+        if isinstance(error, Exception) and not isinstance(error, RecordError):
+            self.stop(error)
+
+    async def _append_exclusively(self, record: Record) -> None:
+        async with self._append_lock:
+            # The `Epoch` record follows adopted entries that only its own majority confirms.
+            if self._last_entry is not None:
+                self._chain.state.validate(record)
+            entry = create_entry(self._chain.length, self._epoch, self._chain.head_hash, record)
+            if len(entry.data) > MAX_BATCH_BYTES:
+                raise RecordError(f"a record of {len(entry.data)} bytes exceeds {MAX_BATCH_BYTES}")
+            try:
+                await self._replicate_entry(entry)
+            except (StorageError, OSError) as error:
+                # Stop before the lock is released, so that no other entry gets the same index.
+                self.stop(error)
+                raise
+
+    async def _replicate_entry(self, entry: Entry) -> None:
+        self._last_entry = entry
+        _notify_waiters(self._work_available)
+        shared_append = None
+        if self._shared_log is not None:
+            shared_append = self._start_task(self._append_to_shared_log(self._shared_log, entry))
+        await self._chain.extend([entry])
+        if shared_append is not None:
+            await shared_append
+        while self._count_copies(entry.index) < self._quorum.majority:
+            await self._reply_received.wait()
+        self._chain.confirm(entry.index + 1)
+        _notify_waiters(self._work_available)
+        await self._chain.save_confirmation()
+
+    def _count_copies(self, index: int) -> int:
+        return sum(item.is_current and item.matched_length > index for item in self._followers)
+
+    async def _append_to_shared_log(self, log: Log, entry: Entry) -> None:
+        self._shared_append_time = self._loop.time()
+        while True:
+            try:
+                is_appended = await log.append(entry.index, [entry.data])
+                break
+            except OSError as error:
+                self._shared_log_error = str(error)
+                await asyncio.sleep(RETRY_FACTOR * self._failover_seconds)
+        self._shared_log_error = self._shared_append_time = None
+        if not is_appended:
+            raise LeadershipLostError(f"index {entry.index} is not the first free index in etcd")
+
+    async def _monitor_leadership(self) -> None:
+        while True:
+            await asyncio.sleep(HEARTBEAT_FACTOR * self._failover_seconds)
+            min_time = self._loop.time() - STEP_DOWN_FACTOR * self._failover_seconds
+            if self._shared_append_time is not None and self._shared_append_time < min_time:
+                raise LeadershipLostError(self._shared_log_error or "etcd does not reply")
+            if sum(item.reply_time >= min_time for item in self._followers) < self._quorum.majority:
+                raise LeadershipLostError(self.get_stall_cause())
+
+    async def _run_follower(self, follower: _Follower) -> None:
+        while True:
+            request, round_number = await self._create_request(follower), self._round
+            try:
+                result = await self._peers.call(
+                    follower.name, request, AppendResult, LEDGER_CHANNEL
+                )
+            except (OSError, RequestError) as error:
+                if isinstance(error, RequestError) and error.code == STALE_EPOCH_CODE:
+                    raise LeadershipLostError(f"{follower.name} replied that {error}") from None
+                follower.error = str(error)
+                await asyncio.sleep(RETRY_FACTOR * self._failover_seconds)
+                continue
+            follower.sent_confirmed_length = request.confirmed_length
+            self._process_result(follower, result, round_number)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(HEARTBEAT_FACTOR * self._failover_seconds):
+                    while not self._has_work(follower, request):
+                        await self._work_available.wait()
+
+    def _get_length(self) -> int:
+        return self._last_entry.index + 1 if self._last_entry else self._chain.length
+
+    def _has_work(self, follower: _Follower, last_request: AppendEntries) -> bool:
+        return (
+            follower.next_index < self._get_length()
+            or follower.sent_confirmed_length < self._chain.state.length
+            or follower.acknowledged_round < self._round
+            or (follower.is_accepted and last_request.accepted_incarnation != follower.incarnation)
+        )
+
+    async def _create_request(self, follower: _Follower) -> AppendEntries:
+        start, last_entry = follower.next_index, self._last_entry
+        head_hash = last_entry.hash if last_entry else self._chain.head_hash
+        if last_entry is not None and start == last_entry.index:
+            entries = [last_entry]
+        else:
+            entries = await self._chain.read(start)
+        return AppendEntries(
+            epoch=self._epoch,
+            coordinator=self._name,
+            start=start,
+            previous_hash=entries[0].previous_hash if entries else head_hash,
+            entries=tuple(entry.data for entry in entries),
+            confirmed_length=self._chain.state.length,
+            leader_length=self._get_length(),
+            accepted_incarnation=follower.incarnation if follower.is_accepted else None,
+        )
+
+    def _process_result(self, follower: _Follower, result: AppendResult, round_number: int) -> None:
+        follower.next_index = follower.matched_length = result.matched_length
+        follower.is_voter, follower.is_current = result.is_voter, result.is_current
+        follower.acknowledged_round = round_number
+        follower.reply_time, follower.error = self._loop.time(), None
+        if result.incarnation != follower.incarnation:
+            self._round += 1
+            follower.incarnation, follower.is_accepted = result.incarnation, result.is_current
+            follower.restart_round, follower.restart_time = self._round, self._loop.time()
+            _notify_waiters(self._work_available)
+        for other in self._followers:
+            if not other.is_accepted and self._can_accept(other):
+                other.is_accepted = True
+                _notify_waiters(self._work_available)
+        _notify_waiters(self._reply_received)
+
+    def _can_accept(self, follower: _Follower) -> bool:
+        if follower.incarnation is None:
+            return False
+        replies = [
+            other for other in self._followers if other.acknowledged_round >= follower.restart_round
+        ]
+        if self._loop.time() - follower.restart_time >= self._quorum.grace_seconds:
+            return self._quorum.is_sufficient(replies)
+        return self._quorum.is_certain(replies)
+
+
+def _notify_waiters(event: asyncio.Event) -> None:
+    event.set()
+    event.clear()

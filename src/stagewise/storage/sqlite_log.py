@@ -1,0 +1,166 @@
+"""The local log: one SQLite file in WAL mode, synced on every durable write."""
+
+import asyncio
+import sqlite3
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TypeVar
+
+from stagewise.storage.errors import LogDamagedError
+
+LEDGER_FILE_NAME = "ledger.sqlite"
+
+# SQLITE_ERROR is the code for a missing table or column.
+_DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+_SCHEMA = """
+PRAGMA journal_mode = WAL;
+PRAGMA journal_size_limit = 8388608;
+PRAGMA fullfsync = ON;
+BEGIN;
+CREATE TABLE IF NOT EXISTS entries (entry_index INTEGER PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS metadata (key TEXT PRIMARY KEY, value BLOB NOT NULL);
+COMMIT;
+"""
+
+Result = TypeVar("Result")
+
+
+class LedgerFile:
+    """Blocking access to the ledger file of a node's directory. The methods are `LocalLog`'s."""
+
+    def __init__(self, directory: Path, is_read_only: bool = False) -> None:
+        self.path = Path(directory).absolute() / LEDGER_FILE_NAME
+        self._is_read_only = is_read_only
+        self._connection: sqlite3.Connection | None = None
+        self._inode = 0
+
+    def get_length(self) -> int:
+        with self._connect() as connection:
+            return _query_length(connection)
+
+    def read(self, start: int, count: int) -> list[bytes]:
+        with self._connect() as connection:
+            return _query_entries(connection, start, count)
+
+    def append(self, index: int, entries: Sequence[bytes]) -> bool:
+        with self._begin_write(is_durable=True) as connection:
+            if index != _query_length(connection):
+                return _query_entries(connection, index, len(entries)) == list(entries)
+            connection.executemany("INSERT INTO entries VALUES (?, ?)", enumerate(entries, index))
+        return True
+
+    def truncate(self, index: int, entry: bytes) -> None:
+        with self._begin_write(is_durable=True) as connection:
+            if _query_entries(connection, index, 1) == [entry]:
+                connection.execute("DELETE FROM entries WHERE entry_index >= ?", (index,))
+
+    def read_metadata(self, key: str) -> bytes | None:
+        with self._connect() as connection:
+            query = "SELECT CAST(value AS BLOB) FROM metadata WHERE key = ?"
+            rows = connection.execute(query, (key,)).fetchall()
+        return rows[0][0] if rows else None
+
+    def write_metadata(self, key: str, value: bytes, is_durable: bool) -> None:
+        with self._begin_write(is_durable) as connection:
+            connection.execute("INSERT OR REPLACE INTO metadata VALUES (?, ?)", (key, value))
+
+    def set_aside(self) -> None:
+        self.close()
+        # The WAL goes first: SQLite would apply a leftover WAL to the new file.
+        for suffix in ("-wal", "-shm", ""):
+            path = Path(f"{self.path}{suffix}")
+            if path.exists():
+                path.replace(f"{self.path}.damaged{suffix}")
+
+    def close(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+            self._connection = None
+
+    @contextmanager
+    def _connect(self) -> Iterator[sqlite3.Connection]:
+        try:
+            if self._connection is None:
+                self._connection = self._open_connection()
+            yield self._connection
+        except UnicodeDecodeError:
+            raise LogDamagedError(f"{self.path} is damaged: its schema is not text") from None
+        except sqlite3.Error as error:
+            if getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF in _DAMAGE_CODES:
+                raise LogDamagedError(f"{self.path} is damaged: {error}") from None
+            raise OSError(f"{self.path}: {error}") from None
+
+    def _open_connection(self) -> sqlite3.Connection:
+        if self._is_read_only:
+            return sqlite3.connect(f"{self.path.as_uri()}?mode=ro", uri=True)
+        self.path.parent.mkdir(parents=True, exist_ok=True)
+        connection = sqlite3.connect(self.path)
+        try:
+            connection.executescript(_SCHEMA)
+        except BaseException:
+            connection.close()
+            raise
+        self._inode = self.path.stat().st_ino
+        return connection
+
+    @contextmanager
+    def _begin_write(self, is_durable: bool) -> Iterator[sqlite3.Connection]:
+        with self._connect() as connection:
+            # SQLite would continue to write to an unlinked file and report success.
+            if not self.path.exists() or self.path.stat().st_ino != self._inode:
+                raise LogDamagedError(f"{self.path} was deleted or replaced while it was open")
+            connection.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
+            with connection:
+                connection.execute("BEGIN IMMEDIATE")
+                yield connection
+
+
+def _query_length(connection: sqlite3.Connection) -> int:
+    query = "SELECT coalesce(max(entry_index) + 1, 0) FROM entries"
+    return connection.execute(query).fetchall()[0][0]
+
+
+def _query_entries(connection: sqlite3.Connection, start: int, count: int) -> list[bytes]:
+    query = (
+        "SELECT CAST(data AS BLOB) FROM entries"
+        " WHERE entry_index >= ? AND entry_index < ? ORDER BY entry_index"
+    )
+    return [data or b"" for (data,) in connection.execute(query, (start, start + count))]
+
+
+class SqliteLog:
+    """A `LocalLog` that runs the operations of a `LedgerFile` in order on its own thread."""
+
+    def __init__(self, directory: Path) -> None:
+        self._file = LedgerFile(directory)
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="ledger")
+
+    async def get_length(self) -> int:
+        return await self._run_in_thread(self._file.get_length)
+
+    async def read(self, start: int, count: int) -> list[bytes]:
+        return await self._run_in_thread(self._file.read, start, count)
+
+    async def append(self, index: int, entries: Sequence[bytes]) -> bool:
+        return await self._run_in_thread(self._file.append, index, entries)
+
+    async def truncate(self, index: int, entry: bytes) -> None:
+        await self._run_in_thread(self._file.truncate, index, entry)
+
+    async def read_metadata(self, key: str) -> bytes | None:
+        return await self._run_in_thread(self._file.read_metadata, key)
+
+    async def write_metadata(self, key: str, value: bytes, is_durable: bool) -> None:
+        await self._run_in_thread(self._file.write_metadata, key, value, is_durable)
+
+    async def set_aside(self) -> None:
+        await self._run_in_thread(self._file.set_aside)
+
+    async def close(self) -> None:
+        await self._run_in_thread(self._file.close)
+        self._executor.shutdown()
+
+    async def _run_in_thread(self, function: Callable[..., Result], *args: object) -> Result:
+        return await asyncio.get_running_loop().run_in_executor(self._executor, function, *args)
