@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Iterable, Sequence
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -224,7 +224,8 @@ class Attempt:
         watching = asyncio.ensure_future(self._watch_holders(requests))
         replies = asyncio.gather(*calls)
         try:
-            await asyncio.wait([replies, watching], return_when=asyncio.FIRST_COMPLETED)
+            outcomes: list[asyncio.Future[Any]] = [replies, watching]
+            await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
             if not replies.done():
                 raise watching.result()
             return replies.result()

@@ -97,9 +97,9 @@ class Roster:
         required_count = self._config.scheduling.min_workers_per_stage
         if is_first_attempt and joined_count < required_count:
             return f"waiting for workers: {joined_count} of {required_count} have joined"
-        if ready_count < (selected_count if is_first_attempt else (selected_count + 1) // 2):
-            if any(link.is_busy for link in self.pool.selected.values()):
-                return f"{ready_count} of {selected_count} workers have downloaded the weights"
+        quorum = selected_count if is_first_attempt else (selected_count + 1) // 2
+        if ready_count < quorum and any(link.is_busy for link in self.pool.selected.values()):
+            return f"{ready_count} of {selected_count} workers have downloaded the weights"
         if ready_count == 0:
             return NO_WORKER_CAUSE
         is_new = asyncio.get_running_loop().time() - self._start_time < RECONNECT_SECONDS

@@ -34,11 +34,11 @@ MAX_BATCH_SIZE = 16
 
 def can_batch(batch: Sequence[Message], request: Message) -> bool:
     """Return whether `request` can run in one executor call with the requests in `batch`."""
-    first = batch[0]
-    if not isinstance(first, Forward | Backward) or not isinstance(request, type(first)):
+    if not isinstance(request, Forward | Backward) or type(batch[0]) is not type(request):
         return False
-    row_count = sum(len(task.microbatches) for task in (*batch, request))  # type: ignore[attr-defined]
-    return request.attempt == first.attempt and row_count <= MAX_BATCH_SIZE
+    tasks = [task for task in batch if isinstance(task, Forward | Backward)]
+    row_count = sum(len(task.microbatches) for task in (*tasks, request))
+    return request.attempt == tasks[0].attempt and row_count <= MAX_BATCH_SIZE
 
 
 class Engine:
