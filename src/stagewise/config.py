@@ -125,6 +125,21 @@ class ClusterConfig(Section, frozen=True, kw_only=True):
     """A trusted node that is silent for this long is replaced."""
 
 
+class MonitoringConfig(Section, frozen=True, kw_only=True):
+    """The dashboard, metrics and event log of each coordinator."""
+
+    dashboard: bool = True
+    """Serve the read-only dashboard and the Prometheus metrics."""
+    dashboard_address: Annotated[str, msgspec.Meta(pattern=r"^\S+:\d{1,5}$")] = "127.0.0.1:8470"
+    """`host:port`. There is no authentication: anyone who can connect sees the run's status."""
+    event_log_megabytes: PositiveInt = 256
+    """The total size of the JSON Lines event log. The oldest events are deleted beyond it."""
+    tensorboard: bool = False
+    """Write TensorBoard event files. Needs the package `tensorboard`."""
+    wandb_project: str | None = None
+    """If set, log each step to this Weights & Biases project. Needs the package `wandb`."""
+
+
 class LocalConfig(Section, frozen=True, kw_only=True):
     """The cluster that `stagewise local` starts. Other commands ignore this section."""
 
@@ -164,4 +179,5 @@ class RunConfig(Section, frozen=True, kw_only=True):
     scheduling: SchedulingConfig = SchedulingConfig()
     storage: StorageConfig = StorageConfig()
     cluster: ClusterConfig = ClusterConfig()
+    monitoring: MonitoringConfig = MonitoringConfig()
     local: LocalConfig = LocalConfig()
