@@ -121,6 +121,12 @@ class ClusterConfig(Section, frozen=True, kw_only=True):
     verifiers: tuple[str, ...] = ()
     etcd_endpoints: tuple[str, ...] = ()
     """If set, etcd holds the ledger. Default: SQLite on the coordinator."""
+    etcd_authority_file: str | None = None
+    """The PEM file that verifies `https` endpoints. Default: the system's authorities."""
+    etcd_certificate_file: str | None = None
+    """The PEM file with the client certificate, if etcd requires one."""
+    etcd_key_file: str | None = None
+    """The PEM file with the key of `etcd_certificate_file`. Default: that file itself."""
     failover_seconds: PositiveFloat = 2.0
     """A trusted node that is silent for this long is replaced."""
 

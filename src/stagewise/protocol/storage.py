@@ -69,6 +69,16 @@ class Entries(Message, frozen=True):
     entries: tuple[bytes, ...]
 
 
+class GetLedgerState(Message, frozen=True):
+    """Operator to mirror. The reply is `EncodedLedgerState`."""
+
+
+class EncodedLedgerState(Message, frozen=True):
+    """The mirror's confirmed `LedgerState`, as MessagePack."""
+
+    data: bytes
+
+
 class StoreBlobs(Message, frozen=True):
     """Owner to backup. The reply follows when `inline` and `required` are all durable."""
 
@@ -91,5 +101,5 @@ class BlobChunk(Message, frozen=True):
     data: bytes
 
 
-MIRROR_REQUESTS = (GetMirrorStatus, RequestPromise, AppendEntries, ReadEntries)
+MIRROR_REQUESTS = (GetMirrorStatus, RequestPromise, AppendEntries, ReadEntries, GetLedgerState)
 BLOB_REQUESTS = (StoreBlobs, ReadBlobChunk)

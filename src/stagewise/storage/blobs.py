@@ -8,7 +8,6 @@ anything else that it lacks, in chunks and on a separate connection.
 import asyncio
 import io
 import logging
-import re
 from collections import deque
 from collections.abc import Awaitable, Iterable, Mapping, Sequence
 from itertools import count
@@ -19,19 +18,25 @@ from stagewise.config import RunConfig
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import BlobId
 from stagewise.protocol.storage import BlobChunk, ReadBlobChunk, StoreBlobs
+from stagewise.storage.blob_id import (
+    BLOB_DIRECTORY,
+    get_blob_expiry,
+    get_blob_path,
+    is_blob_id,
+    is_blob_intact,
+)
 from stagewise.storage.errors import BlobUnavailableError
-from stagewise.storage.ledger_state import LedgerState, get_blob_expiry
+from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.quorum import Quorum
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers
 
-BLOB_DIRECTORY = "blobs"
+BLOB_MISSING_CODE = "blob_missing"
 CHUNK_BYTES = 4 << 20
 CHUNK_WINDOW = 4
 """Chunk requests in flight: 16 MiB fills 1 Gbit/s at a round trip of 130 ms."""
 MAX_INLINE_BYTES = 8 << 20
 MAX_CONCURRENT_REPAIRS = 4
-_BLOB_ID_PATTERN = re.compile(r"[0-9]{1,18}-[0-9a-f]{64}")
 
 logger = logging.getLogger(__name__)
 
@@ -39,21 +44,6 @@ logger = logging.getLogger(__name__)
 def create_blob_id(expiry: int, data: bytes) -> BlobId:
     """Return the ID of `data`, which the record that ends attempt `expiry` may still introduce."""
     return f"{expiry}-{blake3(data).hexdigest()}"
-
-
-def is_blob_id(name: str) -> bool:
-    """Return whether `name` has the form of a blob ID."""
-    return _BLOB_ID_PATTERN.fullmatch(name) is not None
-
-
-def is_blob_intact(blob_id: BlobId, data: bytes) -> bool:
-    """Return whether `data` has the hash in `blob_id`."""
-    return create_blob_id(get_blob_expiry(blob_id), data) == blob_id
-
-
-def get_blob_path(blob_id: BlobId) -> str:
-    """Return the path of a blob relative to its node's directory."""
-    return f"{BLOB_DIRECTORY}/{blob_id}"
 
 
 class BlobStore:
@@ -80,7 +70,7 @@ class BlobStore:
                 case ReadBlobChunk():
                     return await self._read_chunk(message)
         except BlobUnavailableError as error:
-            raise RequestError("blob_missing", str(error)) from None
+            raise RequestError(BLOB_MISSING_CODE, str(error)) from None
         except OSError as error:
             raise RequestError("disk_error", f"{self._name}: {error}") from None
         raise RequestError("unexpected_message", f"no handler for {type(message).__name__}")
@@ -198,6 +188,10 @@ class BlobStore:
         try:
             request = StoreBlobs(self._name, inline, (*pulled, *old))
             await self._peers.call(backup, request, Done, "blobs")
+        except RequestError as error:
+            if error.code == BLOB_MISSING_CODE:
+                raise BlobUnavailableError(f"{backup}: {error}") from None
+            raise
         finally:
             for blob_id in pulled:
                 self._outgoing.pop(blob_id, None)

@@ -4,7 +4,8 @@ from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 
-from stagewise.protocol.records import AnyRecord, Genesis
+from stagewise.protocol.records import AnyRecord, BlobId, Genesis
+from stagewise.storage.blob_id import get_blob_path, is_blob_intact
 from stagewise.storage.chain import CHECKPOINT_KEY, CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import Entry, check_link, create_entry, decode_checked, parse_entries
 from stagewise.storage.errors import LogDamagedError, StorageError
@@ -40,6 +41,15 @@ def read_records(directory: Path, start: int = 0) -> Iterator[AnyRecord]:
     with closing(LedgerFile(directory, is_read_only=True)) as file:
         for entry in iterate_entries(file, start, read_confirmed_length(file)):
             yield entry.decode_record()
+
+
+def read_blob(directory: Path, blob_id: BlobId) -> bytes | None:
+    """Return the blob in a node's directory, or None if it is missing or damaged."""
+    try:
+        data = (Path(directory) / get_blob_path(blob_id)).read_bytes()
+    except FileNotFoundError:
+        return None
+    return data if is_blob_intact(blob_id, data) else None
 
 
 def read_checkpoint(file: LedgerFile) -> LedgerState:

@@ -30,6 +30,7 @@ from stagewise.protocol.records import (
     WorkerIdentity,
 )
 from stagewise.protocol.status import StepSummary
+from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.errors import RecordError
 
 RECENT_STEP_COUNT = 200
@@ -53,11 +54,6 @@ class StoredStage(msgspec.Struct, frozen=True):
     snapshot_version: int
     updates: tuple[BlobId, ...]
     """The updates from `snapshot_version` to `version`, in order."""
-
-
-def get_blob_expiry(blob_id: BlobId) -> int:
-    """Return the attempt number in `blob_id`. Raises `ValueError` if there is none."""
-    return int(blob_id.partition("-")[0])
 
 
 class LedgerState(msgspec.Struct):

@@ -16,7 +16,9 @@ from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.storage import (
     AppendEntries,
     AppendResult,
+    EncodedLedgerState,
     Entries,
+    GetLedgerState,
     GetMirrorStatus,
     MirrorStatus,
     ReadEntries,
@@ -55,6 +57,7 @@ class LedgerMirror:
         self._promise = Promise()
         self._incarnation = host.random.getrandbits(63)
         self._is_current = False
+        self._accepted_epoch = 0
         self._is_loaded = False
         self._leader: str | None = None
         self._leader_contact_time = 0.0
@@ -85,15 +88,11 @@ class LedgerMirror:
 
     async def wait_until_current(self) -> None:
         """Return once `state` is as recent as that of a leader that a quorum still follows."""
-        while not self._is_current:
+        while not self._is_current or self.state.epoch < self._accepted_epoch:
             await self._changed.wait()
 
     async def handle(self, message: Message) -> Message:
         """Return the reply to `message`, or raise `RequestError`."""
-        # A closed connection must not cancel a write between the disk and the state in memory.
-        return await asyncio.shield(self._handle_exclusively(message))
-
-    async def _handle_exclusively(self, message: Message) -> Message:
         async with self._lock:
             try:
                 return await self._handle_with_repair(message)
@@ -119,6 +118,8 @@ class LedgerMirror:
                 case ReadEntries():
                     entries = await self._chain.read(message.start)
                     return Entries(tuple(entry.data for entry in entries))
+                case GetLedgerState():
+                    return EncodedLedgerState(msgspec.msgpack.encode(self.state))
         except LogDamagedError as error:
             await self._discard_log(error)
             raise RequestError("ledger_damaged", str(error)) from None
@@ -200,7 +201,8 @@ class LedgerMirror:
     async def _become_current(self) -> None:
         if not self._promise.is_voter:
             await self._save_promise(msgspec.structs.replace(self._promise, is_voter=True))
-        self._is_current = True
+        if not self._is_current:
+            self._is_current, self._accepted_epoch = True, self._promise.epoch
 
     def _report_change(self) -> None:
         if self._reported != (self.state.length, self._is_current):
