@@ -10,6 +10,15 @@ import click
 from stagewise.deployment.run_directory import RunDirectory
 
 EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
+EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+
+override_option = click.option(
+    "--set",
+    "overrides",
+    multiple=True,
+    metavar="SECTION.KEY=VALUE",
+    help="Override one setting of the run file.",
+)
 
 
 def pass_run_directory(function: Callable[..., None]) -> Callable[..., None]:

@@ -1,4 +1,7 @@
-"""The error that commands report without a traceback."""
+"""How commands and node processes report a failure."""
+
+EXIT_EVICTED = 3
+"""The exit status of an evicted worker, which a service manager must not restart."""
 
 
 class DeploymentError(Exception):

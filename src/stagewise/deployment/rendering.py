@@ -13,6 +13,7 @@ import msgspec
 import tomlkit
 
 from stagewise.config import RunConfig, Section
+from stagewise.deployment.settings import flatten_config
 
 FORMAT_HEADER = "# A stagewise run file. docs/configuration.md describes every key."
 
@@ -24,8 +25,26 @@ def render_run_file(config: RunConfig) -> str:
         lines += ["", *_format_comment(section.__doc__), f"[{section_name}]"]
         for key, value in msgspec.to_builtins(section).items():
             lines += _format_comment(descriptions.get(key, ""))
-            lines.append(f"# {key} =" if value is None else f"{key} = {_format_toml(value)}")
+            if value is None:
+                lines.append(f"# {key} =")
+            else:
+                lines.append(f"{key} = {_create_toml_item(value).as_string()}")
     return "\n".join(lines) + "\n"
+
+
+def update_run_file(text: str, stored: RunConfig, config: RunConfig) -> str:
+    """Change the values of `text`, which holds `stored`, to `config`. Comments are preserved."""
+    document = tomlkit.parse(text)
+    stored_values = flatten_config(stored)
+    for key, value in flatten_config(config).items():
+        if value != stored_values[key]:
+            section_name, _, name = key.partition(".")
+            section = document.setdefault(section_name, {})
+            if value is None:
+                del section[name]
+            else:
+                section[name] = _create_toml_item(msgspec.to_builtins(value))
+    return tomlkit.dumps(document)
 
 
 def get_field_descriptions(section_type: type[Section]) -> dict[str, str]:
@@ -43,9 +62,9 @@ def _format_comment(text: str) -> list[str]:
     return textwrap.wrap(" ".join(text.split()), 100, initial_indent="# ", subsequent_indent="# ")
 
 
-def _format_toml(value: Any) -> str:
+def _create_toml_item(value: Any) -> tomlkit.items.Item:
     if not isinstance(value, tuple):
-        return tomlkit.item(value).as_string()
+        return tomlkit.item(value)
     array = tomlkit.array()
     array.extend(value)
-    return array.multiline(len(value) > 1).as_string()
+    return array.multiline(len(value) > 1)

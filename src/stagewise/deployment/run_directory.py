@@ -4,6 +4,7 @@
     credentials/NAME/   keys and certificates of `operator`, `coordinator-I` and `verifier-I`
     nodes/NAME/         the data directory of one node: its ledger or mirror, and its blobs
     bundles/NAME/       `init` only: a run directory for the machine of one trusted node
+    new-run             present until the first coordinator has created the ledger
     logs/NAME.log       `local` only, as are `nodes.json`, `summary.json` and `launcher/`
 
 Credentials are outside `nodes/`, so a node whose data directory is lost can restart and catch up.
@@ -16,6 +17,8 @@ from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_file import read_settings
 from stagewise.deployment.settings import convert_settings
+from stagewise.storage.sqlite_log import LEDGER_FILE_NAME
+from stagewise.transport.identity import Credentials, CredentialsError
 
 OPERATOR_NAME = "operator"
 
@@ -42,6 +45,11 @@ class RunDirectory:
     def launcher_directory(self) -> Path:
         return self.path / "launcher"
 
+    @property
+    def new_run_marker(self) -> Path:
+        """Permits `coordinator-0` to create the ledger, once. Any other empty disk is a loss."""
+        return self.path / "new-run"
+
     def get_credentials_directory(self, name: str) -> Path:
         return self.path / "credentials" / name
 
@@ -61,6 +69,15 @@ class RunDirectory:
 
     def list_credential_names(self) -> list[str]:
         return sorted(directory.name for directory in self.path.glob("credentials/*"))
+
+    def load_credentials(self, name: str) -> Credentials:
+        try:
+            return Credentials.load(self.get_credentials_directory(name))
+        except CredentialsError as error:
+            raise DeploymentError(f"the credentials of {name} are required: {error}") from error
+
+    def has_ledger(self) -> bool:
+        return any(self.path.glob(f"nodes/*/{LEDGER_FILE_NAME}"))
 
     def read_config(self) -> RunConfig:
         if not self.run_file.is_file():

@@ -59,7 +59,7 @@ def read_settings(path: Path) -> Settings:
         line = text.split("\n")[int(position[1]) - 1 if position else -1]
         raise DeploymentError(
             f"{path} is not valid TOML: {error}: {line.strip()!r}. Write each key once, as "
-            '`key = value`, with a value such as 1000, 0.5, true, "text" or \'C:\\data\'.'
+            "`key = value`, with a value such as 1000, 0.5, true, \"text\" or 'C:\\data'."
         ) from None
 
 

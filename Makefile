@@ -1,0 +1,37 @@
+# Every target first installs the project into .venv. PYTHON selects the interpreter for a new one.
+PYTHON ?= python3
+BIN := .venv/bin
+
+.PHONY: demo test lint install
+
+demo: .venv/.installed
+	rm -rf runs/demo
+	$(BIN)/stagewise local --preset tiny --run-dir runs/demo --steps 60 \
+		--workers-per-stage 4 --microbatches 32 \
+		--attack zeros --attack noise,start_step=5 --attack stale,start_step=10 \
+		--attack scale,target=input_gradient,start_step=15 \
+		--attack noise,target=weight_gradient,start_step=20
+	$(BIN)/stagewise audit runs/demo
+
+test: .venv/.installed-dev
+	OMP_NUM_THREADS=1 $(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist loadfile
+
+lint: .venv/.installed-dev
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+
+install: .venv/.installed
+
+$(BIN)/python:
+	$(PYTHON) -m venv .venv
+
+# The tested PyTorch release is installed first; the project's own requirement admits any newer one.
+.venv/.installed: pyproject.toml | $(BIN)/python
+	$(BIN)/python -m pip install --quiet torch==2.13.0
+	$(BIN)/python -m pip install --quiet --editable .
+	touch $@
+
+.venv/.installed-dev: .venv/.installed
+	$(BIN)/python -m pip install --quiet --editable '.[dev]'
+	touch $@

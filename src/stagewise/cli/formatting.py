@@ -1,0 +1,32 @@
+"""Text that several commands print. Volunteers' text never acts as markup or as an escape code."""
+
+from rich.console import Console
+
+from stagewise.protocol.status import Stall, WorkerStatus
+
+
+def create_console(stderr: bool = False) -> Console:
+    return Console(stderr=stderr, markup=False, emoji=False, highlight=False)
+
+
+def escape_text(text: str) -> str:
+    """Replace each control character with its escape sequence."""
+    return "".join(char if char.isprintable() else ascii(char)[1:-1] for char in text)
+
+
+def format_stall(stall: Stall) -> str:
+    location = "" if stall.stage_index is None else f"stage {stall.stage_index}: "
+    return escape_text(location + stall.cause)
+
+
+def format_eviction(worker: WorkerStatus) -> str:
+    name = f"{worker.name}, " if worker.name else ""
+    text = f"evicted worker {worker.worker_id} ({name}stage {worker.stage_index})"
+    text += f" at step {worker.evicted_step}"
+    if worker.evidence is not None:
+        text += f": {worker.evidence.check}: {worker.evidence.detail}"
+    return escape_text(text)
+
+
+def format_goodput(goodput: float | None) -> str:
+    return "-" if goodput is None else f"{goodput:.1f} microbatches/s"

@@ -1,0 +1,131 @@
+"""`stagewise local`."""
+
+import signal
+import time
+from pathlib import Path
+
+import click
+
+from stagewise.cli.formatting import create_console, format_goodput
+from stagewise.cli.options import EXISTING_FILE, override_option
+from stagewise.cli.progress import ProgressDisplay
+from stagewise.deployment.files import write_json
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.run_file import load_config
+from stagewise.deployment.stored_status import read_stored_status
+from stagewise.launcher.cluster import POLL_INTERVAL_SECONDS, LocalCluster, read_existing_config
+from stagewise.launcher.summary import Summary, create_summary
+
+SHORTHAND_KEYS = {
+    "steps": "training.step_count",
+    "workers_per_stage": "local.workers_per_stage",
+    "microbatches": "training.microbatch_count",
+    "seed": "training.seed",
+}
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+
+
+@click.command("local")
+@click.argument("run_file", metavar="[RUN.toml]", required=False, type=EXISTING_FILE)
+@click.option(
+    "--preset",
+    type=click.Choice(["tiny", "home"], case_sensitive=False),
+    help="Base settings. A new run without RUN.toml uses tiny.",
+)
+@click.option(
+    "--run-dir",
+    "directory",
+    required=True,
+    type=click.Path(file_okay=False, path_type=Path),
+    help="Holds all state. An existing run resumes.",
+)
+@click.option("--steps", type=int, metavar="N", help="Stop when N steps are committed in total.")
+@click.option("--workers-per-stage", type=int, metavar="K", help="Default: 30.")
+@click.option("--microbatches", type=int, metavar="M", help="Microbatches a step. Default: 256.")
+@click.option("--seed", type=int, metavar="S", help="Seeds weights, data, links and attackers.")
+@override_option
+@click.option(
+    "--attack",
+    "attacks",
+    multiple=True,
+    metavar="SPEC",
+    help="Make workers attack: NAME[,key=value]..., such as noise,count=4,start_step=10.",
+)
+def command(
+    run_file: Path | None,
+    preset: str | None,
+    directory: Path,
+    overrides: tuple[str, ...],
+    attacks: tuple[str, ...],
+    **shorthands: int | None,
+) -> None:
+    """Train on this machine, with every node in its own process."""
+    run_directory = RunDirectory(directory)
+    existing = read_existing_config(run_directory)
+    if not (run_file or preset or existing):
+        preset = "tiny"
+    overrides += tuple(
+        f"{SHORTHAND_KEYS[name]}={value}" for name, value in shorthands.items() if value is not None
+    )
+    config = load_config(run_file, preset, overrides, base=existing)
+    for signal_number in STOP_SIGNALS:
+        # An inherited SIG_IGN for SIGHUP means `nohup`.
+        if signal_number != signal.SIGHUP or signal.getsignal(signal_number) != signal.SIG_IGN:
+            signal.signal(signal_number, signal.default_int_handler)
+    with LocalCluster(directory, config, attacks) as cluster:
+        is_finished = _follow_progress(cluster)
+    summary = create_summary(cluster.run_directory)
+    write_json(run_directory.summary_file, summary)
+    click.echo(f"{_format_summary(summary)}\nWrote {run_directory.summary_file}")
+    if not is_finished:
+        click.echo("Interrupted. The same command resumes the run.", err=True)
+        raise SystemExit(128 + signal.SIGINT)
+
+
+def _follow_progress(cluster: LocalCluster) -> bool:
+    """Show progress until the last step commits. Return False after an interruption."""
+    config, status = cluster.config, read_stored_status(cluster.run_directory)
+    with ProgressDisplay(create_console(), status) as display:
+        display.print_line(
+            f"run {status.run_id}: {config.model.stage_count} stages x "
+            f"{config.local.workers_per_stage} workers, {config.training.microbatch_count} "
+            f"microbatches a step, {status.committed_step_count} of "
+            f"{config.training.step_count} steps committed"
+        )
+        try:
+            while True:
+                for event in cluster.take_exits():
+                    cause = _describe_exit(cluster, event.name, event.exit_code)
+                    display.print_line(f"restarting {event.name}: {cause}", style="red")
+                if (current := cluster.get_status()) is not None:
+                    display.show_status(current)
+                    if current.committed_step_count >= config.training.step_count:
+                        return True
+                time.sleep(POLL_INTERVAL_SECONDS)
+        except KeyboardInterrupt:
+            return False
+
+
+def _describe_exit(cluster: LocalCluster, name: str, exit_code: int) -> str:
+    if exit_code < 0:
+        return f"ended by signal {-exit_code} ({signal.strsignal(-exit_code)})"
+    return f"exit status {exit_code}: {cluster.read_log_tail(name, 1)}"
+
+
+def _format_summary(summary: Summary) -> str:
+    lines = [
+        f"{summary.committed_step_count} steps committed, goodput {format_goodput(summary.goodput)}"
+    ]
+    if summary.losses:
+        lines.append(f"training loss {summary.losses[0]:.4f} -> {summary.losses[-1]:.4f}")
+    if summary.validation_loss is not None:
+        lines[-1] += f", validation loss {summary.validation_loss:.4f}"
+    attackers = [worker for worker in summary.workers if worker.first_attack_step is not None]
+    attempt_counts = [w.attempts_to_evict for w in attackers if w.attempts_to_evict is not None]
+    if attackers:
+        slowest = f", the slowest in {max(attempt_counts)} attempts" if attempt_counts else ""
+        lines.append(f"attackers evicted: {len(attempt_counts)} of {len(attackers)}{slowest}")
+    honest = [worker for worker in summary.workers if worker.first_attack_step is None]
+    evicted_count = sum(worker.evicted_step is not None for worker in honest)
+    lines.append(f"honest workers evicted: {evicted_count} of {len(honest)}")
+    return "\n".join(lines)

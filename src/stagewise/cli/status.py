@@ -1,0 +1,90 @@
+"""`stagewise status`."""
+
+import collections
+
+import click
+import msgspec
+from rich.table import Table
+
+from stagewise.cli.formatting import (
+    create_console,
+    escape_text,
+    format_eviction,
+    format_goodput,
+    format_stall,
+)
+from stagewise.cli.options import pass_run_directory
+from stagewise.deployment.control import get_run_status
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.protocol.status import RunStatus
+
+RECENT_EVICTION_COUNT = 10
+
+
+@click.command("status")
+@click.option("--json", "as_json", is_flag=True, help="Print the complete status as JSON.")
+@click.option("--workers", "show_workers", is_flag=True, help="List every worker and eviction.")
+@pass_run_directory
+def command(run_directory: RunDirectory, as_json: bool, show_workers: bool) -> None:
+    """Show the progress of a run. If no coordinator leads, read the ledger in DIR instead."""
+    status = get_run_status(run_directory)
+    if as_json:
+        click.echo(msgspec.json.encode(status))
+        return
+    console = create_console()
+    click.echo(_format_overview(status))
+    for stall in status.stalls:
+        console.print(f"stalled: {format_stall(stall)}", style="bold red", soft_wrap=True)
+    console.print(_create_stage_table(status))
+    evicted = [worker for worker in status.workers if worker.state == "evicted"]
+    evicted.sort(key=lambda worker: worker.evicted_step or 0)
+    if show_workers:
+        click.echo(_format_workers(status))
+    elif len(evicted) > RECENT_EVICTION_COUNT:
+        click.echo(f"The last {RECENT_EVICTION_COUNT} evictions; --workers lists all:")
+        del evicted[:-RECENT_EVICTION_COUNT]
+    for worker in evicted:
+        click.echo(format_eviction(worker))
+
+
+def _format_overview(status: RunStatus) -> str:
+    state_counts = collections.Counter(worker.state for worker in status.workers)
+    workers = ", ".join(f"{count} {state}" for state, count in sorted(state_counts.items()))
+    rows = {
+        "run": f"{status.run_id}, {status.state}",
+        "leader": f"{status.leader or 'none'}, epoch {status.epoch}",
+        "steps": f"{status.committed_step_count} of {status.target_step_count} committed, "
+        f"{status.refused_attempt_count} attempts refused",
+        "loss": f"{status.recent_steps[-1].loss:.4f}" if status.recent_steps else "-",
+        "goodput": format_goodput(status.goodput),
+        "workers": workers or "none",
+    }
+    return "\n".join(f"{label:<9}{value}" for label, value in rows.items())
+
+
+def _create_stage_table(status: RunStatus) -> Table:
+    table = Table("stage", "verifier", "backup", "live", "active", "weights", box=None)
+    for stage in status.stages:
+        table.add_row(
+            str(stage.stage_index),
+            stage.owner or "-",
+            stage.backup or "-",
+            str(stage.live_worker_count),
+            str(stage.active_worker_count),
+            (stage.weights_hash or "-")[:12],
+            style="red" if stage.stall_cause else None,
+        )
+    return table
+
+
+def _format_workers(status: RunStatus) -> str:
+    """Format plain rows, because a rich table of 2,048 rows takes longer than the whole command."""
+    lines = [f"{'worker':>7} {'stage':>6}  {'state':<12} {'steps':>6} {'Mbit/s up':>10}  name"]
+    for worker in status.workers:
+        rate = worker.uplink_bits_per_second
+        uplink = "-" if rate is None else f"{rate / 1e6:.1f}"
+        lines.append(
+            f"{worker.worker_id:>7} {worker.stage_index:>6}  {worker.state:<12} "
+            f"{worker.committed_step_count:>6} {uplink:>10}  {escape_text(worker.name)}"
+        )
+    return "\n".join(lines)

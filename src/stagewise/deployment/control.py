@@ -1,0 +1,94 @@
+"""The operator's requests to the leading coordinator."""
+
+import asyncio
+
+import msgspec
+
+from stagewise.config import RunConfig
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.deployment.stored_status import read_stored_status
+from stagewise.protocol.base import Message, RequestError
+from stagewise.protocol.status import GetStatus, RunStatus, Stall
+from stagewise.transport.connection import Reply
+from stagewise.transport.peers import Peers
+from stagewise.transport.system import create_host
+
+REQUEST_TIMEOUT_SECONDS = 60.0
+STATUS_TIMEOUT_SECONDS = 5.0
+
+
+class NoLeaderError(DeploymentError):
+    """No coordinator accepted a request."""
+
+    def __init__(self, causes: dict[str, str], is_stopped: bool) -> None:
+        details = "; ".join(f"{name}: {cause}" for name, cause in causes.items())
+        super().__init__(f"no coordinator leads the run ({details})")
+        self.is_stopped = is_stopped
+        """Whether every connection failed, as opposed to a timeout or the reply of a standby."""
+
+
+def call_leader(
+    run_directory: RunDirectory,
+    request: Message,
+    reply_type: type[Reply],
+    timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+    config: RunConfig | None = None,
+) -> Reply:
+    """Send `request` to all coordinators at once, and return the reply of the one that leads."""
+    cluster = (config or run_directory.read_config()).cluster
+    host = create_host(run_directory.path, run_directory.load_credentials(OPERATOR_NAME))
+    names = [f"coordinator-{index}" for index in range(len(cluster.coordinators))]
+    return asyncio.run(
+        _call_coordinators(Peers(host, cluster), names, request, reply_type, timeout_seconds)
+    )
+
+
+def get_run_status(run_directory: RunDirectory) -> RunStatus:
+    """Return the leader's status or, without a leader, the status that the stored ledger gives."""
+    try:
+        return call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS)
+    except NoLeaderError as error:
+        status = read_stored_status(run_directory)
+        if error.is_stopped and run_directory.has_ledger():
+            return status
+        state = "stopped" if error.is_stopped else "stalled"
+        return msgspec.structs.replace(status, state=state, stalls=(Stall(None, str(error)),))
+
+
+async def _call_coordinators(
+    peers: Peers,
+    names: list[str],
+    request: Message,
+    reply_type: type[Reply],
+    timeout_seconds: float,
+) -> Reply:
+    causes = dict.fromkeys(names, f"no reply within {timeout_seconds:g} s")
+    unreachable_names = set()
+
+    async def call_coordinator(name: str) -> Reply | None:
+        try:
+            return await peers.call(name, request, reply_type)
+        except ConnectionError as error:
+            causes[name] = str(error)
+            unreachable_names.add(name)
+        except RequestError as error:
+            if error.code != "not_leader":
+                raise DeploymentError(f"{name}: {error.detail}") from error
+            causes[name] = error.detail
+        return None
+
+    calls = [asyncio.create_task(call_coordinator(name)) for name in names]
+    try:
+        for call in asyncio.as_completed(calls, timeout=timeout_seconds):
+            if (reply := await call) is not None:
+                return reply
+    except TimeoutError:
+        pass
+    finally:
+        for call in calls:
+            call.cancel()
+        peers.close()
+        # Lets the transports send their last frames and release their sockets.
+        await asyncio.sleep(0.005)
+    raise NoLeaderError(causes, is_stopped=len(unreachable_names) == len(names))

@@ -1,0 +1,52 @@
+"""Writes the run file, the credentials and the bundles of a run. Each function is idempotent."""
+
+from stagewise.config import RunConfig
+from stagewise.deployment.files import replace_file
+from stagewise.deployment.rendering import render_run_file, update_run_file
+from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.transport.identity import Credentials
+from stagewise.transport.peers import get_node_addresses
+
+FIRST_COORDINATOR_NAME = "coordinator-0"
+
+
+def provision_run(run_directory: RunDirectory, config: RunConfig) -> Credentials:
+    """Prepare one directory for all trusted nodes. Return the operator's credentials."""
+    operator = _provision_operator(run_directory, config, run_directory)
+    for name in get_node_addresses(config.cluster):
+        operator.issue_credentials(name).save(run_directory.get_credentials_directory(name))
+    return operator
+
+
+def provision_bundles(run_directory: RunDirectory, config: RunConfig) -> Credentials:
+    """Prepare one bundle for each trusted node. Return the operator's credentials."""
+    first_bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
+    operator = _provision_operator(run_directory, config, first_bundle)
+    for name in get_node_addresses(config.cluster):
+        bundle = run_directory.get_bundle(name)
+        _write_run_file(bundle, config)
+        operator.issue_credentials(name).save(bundle.get_credentials_directory(name))
+        if name.startswith("coordinator-"):
+            operator.save(bundle.get_credentials_directory(OPERATOR_NAME))
+    return operator
+
+
+def _provision_operator(
+    run_directory: RunDirectory, config: RunConfig, ledger_directory: RunDirectory
+) -> Credentials:
+    _write_run_file(run_directory, config)
+    if run_directory.list_credential_names() or run_directory.get_bundle("").path.exists():
+        return run_directory.load_credentials(OPERATOR_NAME)
+    replace_file(ledger_directory.new_run_marker, b"")
+    operator = Credentials.generate(OPERATOR_NAME)
+    operator.save(run_directory.get_credentials_directory(OPERATOR_NAME))
+    return operator
+
+
+def _write_run_file(run_directory: RunDirectory, config: RunConfig) -> None:
+    if run_directory.run_file.exists():
+        text = run_directory.run_file.read_text(encoding="utf-8-sig")
+        text = update_run_file(text, run_directory.read_config(), config)
+    else:
+        text = render_run_file(config)
+    replace_file(run_directory.run_file, text.encode())

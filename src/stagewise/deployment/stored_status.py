@@ -1,0 +1,41 @@
+"""Reads the state of a run from the ledgers on this machine."""
+
+import contextlib
+from pathlib import Path
+
+from stagewise.coordinator.status import create_run_status
+from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.protocol.records import Genesis
+from stagewise.protocol.status import RunStatus
+from stagewise.storage.errors import LogDamagedError
+from stagewise.storage.files import read_confirmed_length, read_state
+from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.sqlite_log import LedgerFile
+
+
+def read_longest_ledger(run_directory: RunDirectory) -> tuple[Path | None, LedgerState]:
+    """Return the node directory with the longest intact confirmed ledger, and its state."""
+    lengths = {}
+    for role in ("coordinator", "verifier"):
+        for directory in run_directory.list_node_directories(role):
+            with (
+                contextlib.suppress(LogDamagedError),
+                contextlib.closing(LedgerFile(directory, is_read_only=True)) as file,
+            ):
+                lengths[directory] = read_confirmed_length(file)
+    for directory in sorted(lengths, key=lambda directory: -lengths[directory]):
+        with contextlib.suppress(LogDamagedError):
+            return directory, read_state(directory)
+    if run_directory.has_ledger():
+        raise LogDamagedError(f"every ledger in {run_directory.path} is damaged")
+    return None, LedgerState()
+
+
+def read_stored_status(run_directory: RunDirectory) -> RunStatus:
+    config = run_directory.read_config()
+    _, state = read_longest_ledger(run_directory)
+    if state.length == 0:
+        state.apply(Genesis(run_directory.load_credentials(OPERATOR_NAME).run_id, config.model))
+    is_finished = state.committed_step_count >= config.training.step_count
+    run_state = "finished" if is_finished else "stopped"
+    return create_run_status(state, config.training.step_count, run_state)

@@ -1,0 +1,99 @@
+"""Starts a coordinator or a verifier from a run directory, on the real machine."""
+
+import logging
+
+import msgspec
+
+from stagewise.config import RunConfig
+from stagewise.coordinator.node import Coordinator
+from stagewise.data.sampler import Sampler
+from stagewise.deployment.constraints import check_continuation, check_relations
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.files import write_json
+from stagewise.deployment.provisioning import FIRST_COORDINATOR_NAME
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.protocol.records import Genesis
+from stagewise.storage.files import create_ledger, open_local_log, read_state
+from stagewise.transport.identity import Credentials
+from stagewise.transport.link import LinkProfile
+from stagewise.transport.peers import get_node_addresses
+from stagewise.transport.system import create_host
+from stagewise.verifier.node import run_verifier
+
+logger = logging.getLogger(__name__)
+
+ORIGIN_FILE_NAME = "origin.json"
+
+
+class _Origin(msgspec.Struct, frozen=True):
+    """The run and the configuration with which a data directory was first used."""
+
+    run_id: str
+    config: RunConfig
+    format_version: int = 1
+
+
+async def serve_coordinator(
+    run_directory: RunDirectory,
+    name: str,
+    link: LinkProfile | None = None,
+    listen_address: str | None = None,
+) -> None:
+    """Run until cancelled."""
+    config, credentials = _load_node(run_directory, name)
+    directory = run_directory.get_node_directory(name)
+    sampler = Sampler(config)
+    _check_origin(run_directory, name, _Origin(credentials.run_id, config))
+    if name == FIRST_COORDINATOR_NAME and run_directory.new_run_marker.exists():
+        if read_state(directory).length == 0:
+            create_ledger(directory, Genesis(credentials.run_id, config.model))
+        run_directory.new_run_marker.unlink()
+    host = create_host(directory, credentials, link)
+    coordinator = Coordinator(host, config, name, sampler, open_local_log(directory))
+    await coordinator.run(listen_address=listen_address)
+
+
+async def serve_verifier(
+    run_directory: RunDirectory,
+    name: str,
+    link: LinkProfile | None = None,
+    listen_address: str | None = None,
+) -> None:
+    """Run until cancelled."""
+    config, credentials = _load_node(run_directory, name)
+    directory = run_directory.get_node_directory(name)
+    _check_origin(run_directory, name, _Origin(credentials.run_id, config))
+    await run_verifier(
+        create_host(directory, credentials, link),
+        config,
+        name,
+        credentials.run_secret,
+        open_local_log(directory),
+        listen_address=listen_address,
+    )
+
+
+def _load_node(run_directory: RunDirectory, name: str) -> tuple[RunConfig, Credentials]:
+    config, credentials = run_directory.read_config(), run_directory.load_credentials(name)
+    check_relations(config)
+    addresses = get_node_addresses(config.cluster)
+    if name not in addresses:
+        raise DeploymentError(f"[cluster] in {run_directory.run_file} has no address for {name}.")
+    logger.info("starting %s of run %s at %s", name, credentials.run_id, addresses[name])
+    return config, credentials
+
+
+def _check_origin(run_directory: RunDirectory, name: str, current: _Origin) -> None:
+    """Refuse the data of another run, and a change to a setting that the data depends on."""
+    path = run_directory.get_node_directory(name) / ORIGIN_FILE_NAME
+    try:
+        origin = msgspec.json.decode(path.read_bytes(), type=_Origin)
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        write_json(path, current)
+        return
+    if origin.run_id != current.run_id:
+        raise DeploymentError(
+            f"{path.parent} holds data of run {origin.run_id}, but the credentials are for run "
+            f"{current.run_id}. Copy the bundle of a new run into an empty directory."
+        )
+    check_continuation(origin.config, current.config)

@@ -1,0 +1,83 @@
+"""The launcher's private record of which workers attack, and of when each first did.
+
+It is in `DIR/launcher/`, which no trusted node reads, and it persists across a resume.
+"""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from stagewise.config import RunConfig
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.files import write_json
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.launcher.topology import format_worker_name
+from stagewise.testing.attack import AttackSpecError, parse_attack_spec, place_attacks
+
+
+class AttackPlan(msgspec.Struct, frozen=True):
+    """The `--attack` arguments of all launches so far, and the attack of each worker by name."""
+
+    format_version: int = 1
+    arguments: tuple[str, ...] = ()
+    attacks: dict[str, str] = {}
+
+
+class FirstAttack(msgspec.Struct, frozen=True):
+    """The attempt in which a worker first altered a value."""
+
+    step: int
+    attempt_number: int
+
+
+def extend_attack_plan(plan: AttackPlan, arguments: Sequence[str], config: RunConfig) -> AttackPlan:
+    """Place the arguments that `plan` does not have yet. Existing attackers keep their attacks."""
+    slot_count = config.local.workers_per_stage
+    try:
+        specs = [parse_attack_spec(argument) for argument in arguments]
+        specs = [spec for spec in specs if str(spec) not in plan.arguments]
+        placed = place_attacks(specs, config.model.stage_count, slot_count, config.training.seed)
+    except AttackSpecError as error:
+        raise DeploymentError(f"--attack: {error}") from error
+    attacks = dict(plan.attacks)
+    for (stage_index, slot), spec in placed.items():
+        names = (format_worker_name(stage_index, index) for index in (slot, *range(slot_count)))
+        free_name = next((name for name in names if name not in attacks), None)
+        if free_name is None:
+            raise DeploymentError(
+                f"--attack {spec}: every worker of stage {stage_index} already attacks in this "
+                "run. Raise --workers-per-stage."
+            )
+        attacks[free_name] = str(spec)
+    return AttackPlan(arguments=(*plan.arguments, *map(str, specs)), attacks=attacks)
+
+
+def read_attack_plan(run_directory: RunDirectory) -> AttackPlan:
+    path = _get_plan_file(run_directory)
+    return (
+        msgspec.json.decode(path.read_bytes(), type=AttackPlan) if path.exists() else AttackPlan()
+    )
+
+
+def write_attack_plan(run_directory: RunDirectory, plan: AttackPlan) -> None:
+    write_json(_get_plan_file(run_directory), plan)
+
+
+def read_first_attack(run_directory: RunDirectory, name: str) -> FirstAttack | None:
+    path = _get_first_attack_file(run_directory, name)
+    return msgspec.json.decode(path.read_bytes(), type=FirstAttack) if path.exists() else None
+
+
+def record_first_attack(run_directory: RunDirectory, name: str, attack: FirstAttack) -> None:
+    """Called by the attacker. The record of an earlier process of the same worker is kept."""
+    if read_first_attack(run_directory, name) is None:
+        write_json(_get_first_attack_file(run_directory, name), attack)
+
+
+def _get_plan_file(run_directory: RunDirectory) -> Path:
+    return run_directory.launcher_directory / "attacks.json"
+
+
+def _get_first_attack_file(run_directory: RunDirectory, name: str) -> Path:
+    return run_directory.launcher_directory / "first_attacks" / f"{name}.json"

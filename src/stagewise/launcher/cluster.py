@@ -1,0 +1,197 @@
+"""A local cluster as a Python object.
+
+    with LocalCluster(directory, load_config(preset="tiny"), attacks=["zeros,count=2"]) as cluster:
+        cluster.wait_for_steps(5)
+        cluster.signal_node("verifier-3", signal.SIGKILL)
+        cluster.wait_until_finished()
+    summary = create_summary(cluster.run_directory)
+
+Entering creates the run, or resumes the one in `directory`. Leaving kills every node, which is
+safe at any moment because only durable steps are reported.
+"""
+
+import contextlib
+import os
+import shutil
+import signal
+import time
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import Self
+
+from msgspec.structs import replace
+
+from stagewise.config import RunConfig
+from stagewise.data.checks import check_data
+from stagewise.deployment.constraints import check_continuation
+from stagewise.deployment.control import NoLeaderError, call_leader
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.provisioning import provision_run
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.launcher.attackers import extend_attack_plan, read_attack_plan, write_attack_plan
+from stagewise.launcher.messages import NodeExited, NodeSpec, Role
+from stagewise.launcher.resources import (
+    lock_run_directory,
+    raise_open_file_limit,
+    reserve_addresses,
+)
+from stagewise.launcher.supervisor import Supervisor
+from stagewise.launcher.topology import create_node_specs, get_verifier_count
+from stagewise.protocol.status import GetStatus, RunStatus
+
+POLL_INTERVAL_SECONDS = 0.2
+STATUS_TIMEOUT_SECONDS = 10.0
+MAX_STARTUP_FAILURE_COUNT = 4
+LOG_TAIL_BYTES = 4096
+
+
+def read_existing_config(run_directory: RunDirectory) -> RunConfig | None:
+    """Return the configuration of the run to resume, or None if the run has not started."""
+    if run_directory.has_ledger():
+        return run_directory.read_config()
+    if run_directory.list_credential_names() and not run_directory.new_run_marker.exists():
+        raise DeploymentError(
+            f"{run_directory.path} belongs to a run, but nodes/ has no copy of its ledger. "
+            "Restore nodes/, or use another --run-dir for a new run."
+        )
+    return None
+
+
+class LocalCluster:
+    """One launch of a run. Node names are `coordinator-I`, `verifier-I` and `worker-STAGE-SLOT`."""
+
+    def __init__(self, directory: Path, config: RunConfig, attacks: Sequence[str] = ()) -> None:
+        self.run_directory = RunDirectory(directory.resolve())
+        self.config = config
+        """After the start, includes the addresses of the nodes."""
+        self.nodes: dict[str, NodeSpec] = {}
+        self._attacks = attacks
+        self._stack = contextlib.ExitStack()
+        self._first_step_count: int | None = None
+        self._has_progressed = False
+
+    def __enter__(self) -> Self:
+        with contextlib.ExitStack() as stack:
+            lock_descriptor = stack.enter_context(lock_run_directory(self.run_directory))
+            self._prepare_run(stack)
+            raise_open_file_limit()
+            specs = list(self.nodes.values())
+            self._supervisor = Supervisor(self.run_directory, specs, lock_descriptor)
+            stack.callback(self._supervisor.close)
+            self._stack = stack.pop_all()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._stack.close()
+
+    def list_nodes(self, role: Role | None = None, stage_index: int | None = None) -> list[str]:
+        return [
+            name
+            for name, spec in self.nodes.items()
+            if role in (None, spec.role) and stage_index in (None, spec.stage_index)
+        ]
+
+    def get_pid(self, name: str) -> int | None:
+        return self._supervisor.get_pid(name)
+
+    def signal_node(self, name: str, signal_number: signal.Signals) -> None:
+        """Send a signal to a node, if it is running. A node that dies is restarted."""
+        if (pid := self.get_pid(name)) is not None:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+
+    def stop_node(self, name: str) -> None:
+        """Kill a node, and keep it down until `start_node`."""
+        self._supervisor.stop_node(name)
+
+    def start_node(self, name: str) -> None:
+        self._supervisor.start_node(name)
+
+    def erase_node(self, name: str) -> None:
+        """Kill a node, delete its data directory, and start it again."""
+        self.stop_node(name)
+        shutil.rmtree(self.run_directory.get_node_directory(name))
+        self.start_node(name)
+
+    def take_exits(self) -> Iterator[NodeExited]:
+        """Yield the exits since the previous call, other than evictions and `stop_node`."""
+        return self._supervisor.take_exits()
+
+    def read_log_tail(self, name: str, line_count: int) -> str:
+        with self.run_directory.get_log_file(name).open("rb") as log_file:
+            log_file.seek(max(0, log_file.seek(0, os.SEEK_END) - LOG_TAIL_BYTES))
+            return "\n".join(log_file.read().decode(errors="replace").splitlines()[-line_count:])
+
+    def get_status(self) -> RunStatus | None:
+        """Return the leader's status, or None while no coordinator leads."""
+        self._check_startup()
+        try:
+            status = call_leader(
+                self.run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS, self.config
+            )
+        except NoLeaderError:
+            return None
+        if self._first_step_count is None:
+            self._first_step_count = status.committed_step_count
+        self._has_progressed |= status.committed_step_count > self._first_step_count
+        return status
+
+    def wait_until(
+        self, condition: Callable[[RunStatus], object], timeout_seconds: float = 300.0
+    ) -> RunStatus:
+        """Return the first status that satisfies `condition`, or raise `TimeoutError`."""
+        deadline = time.monotonic() + timeout_seconds
+        while (status := self.get_status()) is None or not condition(status):
+            if time.monotonic() > deadline:
+                progress = status and (status.state, status.committed_step_count, status.stalls)
+                raise TimeoutError(f"after {timeout_seconds:g} s the status is {progress}")
+            time.sleep(POLL_INTERVAL_SECONDS)
+        return status
+
+    def wait_for_steps(self, step_count: int, timeout_seconds: float = 300.0) -> RunStatus:
+        """Wait until the run has `step_count` committed steps in total."""
+        return self.wait_until(
+            lambda status: status.committed_step_count >= step_count, timeout_seconds
+        )
+
+    def wait_until_finished(self, timeout_seconds: float = 300.0) -> RunStatus:
+        return self.wait_for_steps(self.config.training.step_count, timeout_seconds)
+
+    def _prepare_run(self, stack: contextlib.ExitStack) -> None:
+        config, run_directory = self.config, self.run_directory
+        previous = read_existing_config(run_directory) or config
+        check_continuation(previous, config)
+        if not run_directory.has_ledger():
+            check_data(config)
+        plan = extend_attack_plan(read_attack_plan(run_directory), self._attacks, config)
+        cluster = replace(
+            config.cluster,
+            coordinators=reserve_addresses(
+                previous.cluster.coordinators, config.local.coordinator_count, stack
+            ),
+            verifiers=reserve_addresses(
+                previous.cluster.verifiers, get_verifier_count(config), stack
+            ),
+        )
+        worker_count = config.local.workers_per_stage
+        scheduling = replace(config.scheduling, min_workers_per_stage=worker_count)
+        self.config = replace(config, cluster=cluster, scheduling=scheduling)
+        credentials = provision_run(run_directory, self.config)
+        write_attack_plan(run_directory, plan)
+        run_directory.nodes_file.unlink(missing_ok=True)
+        run_directory.summary_file.unlink(missing_ok=True)
+        specs = create_node_specs(self.config, credentials, plan.attacks)
+        self.nodes = {spec.name: spec for spec in specs}
+
+    def _check_startup(self) -> None:
+        """Raise if a node keeps failing before any step commits, since restarts will not help."""
+        if not self._supervisor.is_running:
+            raise DeploymentError("the parent process of the nodes ended. Run again to resume.")
+        if self._has_progressed:
+            return
+        for name in self.nodes:
+            if self._supervisor.get_failure_count(name) >= MAX_STARTUP_FAILURE_COUNT:
+                log_file = self.run_directory.get_log_file(name)
+                raise DeploymentError(
+                    f"{name} keeps failing. {log_file} ends with:\n{self.read_log_tail(name, 12)}"
+                )

@@ -1,0 +1,82 @@
+"""What a forked process does to become one node of a local cluster."""
+
+import functools
+import os
+import random
+
+import numpy as np
+import torch
+
+from stagewise.config import ModelConfig
+from stagewise.deployment.errors import EXIT_EVICTED
+from stagewise.deployment.logs import configure_logging
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.trusted_nodes import serve_coordinator, serve_verifier
+from stagewise.launcher.attackers import FirstAttack, record_first_attack
+from stagewise.launcher.messages import NodeSpec, WorkerSpec
+from stagewise.model.executor import StageExecutor
+from stagewise.model.layout import StageLayout, create_layout
+from stagewise.testing.attack import parse_attack_spec
+from stagewise.testing.attack_executor import AttackingExecutor
+from stagewise.transport.identity import WorkerKey
+from stagewise.transport.system import create_host, run_event_loop
+from stagewise.worker.device import create_tested_executor
+from stagewise.worker.errors import EvictedError
+from stagewise.worker.node import run_worker
+
+WORKER_NICENESS = 5
+"""Hundreds of workers share the cores with the trusted nodes, whose silence causes a failover."""
+
+
+def warm_up() -> None:
+    """Trigger the lazy imports and initializations that every node would otherwise repeat."""
+    import uvloop  # noqa: F401
+
+    torch.set_num_threads(1)
+    model = ModelConfig()
+    for stage_index in (0, model.stage_count - 1):
+        create_tested_executor(create_layout(model, stage_index), "cpu")
+
+
+def run_node_process(run_directory: RunDirectory, spec: NodeSpec) -> int:
+    """Run the node until it stops, and return its exit status."""
+    configure_logging()
+    run_directory.get_node_directory(spec.name).mkdir(parents=True, exist_ok=True)
+    if spec.worker is not None:
+        return _run_worker_process(run_directory, spec, spec.worker)
+    serve_node = serve_coordinator if spec.role == "coordinator" else serve_verifier
+    run_event_loop(serve_node(run_directory, spec.name, spec.link))
+    return 0
+
+
+def _run_worker_process(run_directory: RunDirectory, spec: NodeSpec, worker: WorkerSpec) -> int:
+    os.nice(WORKER_NICENESS)
+    # A fork copies the global generators, which a `module:Class` adversary may use.
+    for seed_generator in (random.seed, np.random.seed, torch.default_generator.manual_seed):
+        seed_generator(worker.seed)
+    directory = run_directory.get_node_directory(spec.name)
+    host = create_host(directory, worker.invitation.authority_certificate, spec.link)
+    key = WorkerKey(worker.private_key)
+    create_executor = functools.partial(_create_executor, run_directory, spec.name, worker)
+    try:
+        run_event_loop(run_worker(host, worker.invitation, key, create_executor, name=spec.name))
+    except EvictedError as error:
+        print(error)
+        return EXIT_EVICTED
+    return 0
+
+
+def _create_executor(
+    run_directory: RunDirectory, name: str, worker: WorkerSpec, layout: StageLayout
+) -> StageExecutor:
+    dtype = torch.bfloat16 if worker.uses_bfloat16 else torch.float32
+    if worker.attack is None:
+        return StageExecutor(layout, "cpu", dtype)
+
+    def record_attack() -> None:
+        attack = FirstAttack(executor.step, executor.attempt_number)
+        record_first_attack(run_directory, name, attack)
+
+    attack_spec = parse_attack_spec(worker.attack)
+    executor = AttackingExecutor(layout, "cpu", dtype, attack_spec, worker.seed, record_attack)
+    return executor

@@ -1,0 +1,68 @@
+"""The operating system resources that a launcher holds: its lock, its ports and file handles."""
+
+import contextlib
+import fcntl
+import resource
+import socket
+import sys
+import time
+from collections.abc import Iterator, Sequence
+
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.transport.peers import parse_address
+
+LOOPBACK_HOST = "127.0.0.1"
+LOCK_TIMEOUT_SECONDS = 10.0
+"""Covers the time that the nodes of a killed launcher take to end."""
+MAX_OPEN_FILE_COUNT = 10_240
+
+
+@contextlib.contextmanager
+def lock_run_directory(run_directory: RunDirectory) -> Iterator[int]:
+    """Yield the descriptor of the lock, which is held until all its duplicates are closed."""
+    run_directory.launcher_directory.mkdir(parents=True, exist_ok=True)
+    deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+    with (run_directory.launcher_directory / "lock").open("ab") as lock_file:
+        while True:
+            try:
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                if time.monotonic() > deadline:
+                    raise DeploymentError(
+                        f"another `stagewise local` is running in {run_directory.path}. Stop it, "
+                        "or use another --run-dir."
+                    ) from None
+                time.sleep(0.05)
+        yield lock_file.fileno()
+
+
+def reserve_addresses(
+    previous_addresses: Sequence[str], count: int, stack: contextlib.ExitStack
+) -> tuple[str, ...]:
+    """Return `count` loopback addresses: the previous ones where they are free, else new ones.
+
+    On Linux a node can listen on a port that a socket without `listen` keeps bound. That socket
+    keeps outgoing connections from taking the port while the node is down.
+    """
+    ports = [parse_address(address)[1] for address in previous_addresses] + [0] * count
+    reservations = [stack.enter_context(socket.socket()) for _ in range(count)]
+    for reservation, port in zip(reservations, ports, strict=False):
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        try:
+            reservation.bind((LOOPBACK_HOST, port))
+        except OSError:
+            reservation.bind((LOOPBACK_HOST, 0))
+    addresses = tuple(f"{LOOPBACK_HOST}:{each.getsockname()[1]}" for each in reservations)
+    if sys.platform != "linux":
+        for reservation in reservations:
+            reservation.close()
+    return addresses
+
+
+def raise_open_file_limit() -> None:
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if 0 <= soft_limit < MAX_OPEN_FILE_COUNT:
+        limit = min(MAX_OPEN_FILE_COUNT, hard_limit) if hard_limit >= 0 else MAX_OPEN_FILE_COUNT
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))

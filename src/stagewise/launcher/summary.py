@@ -1,0 +1,108 @@
+"""`summary.json`: the results of a local run, from its ledger and the attackers' own records."""
+
+import itertools
+
+import msgspec
+
+from stagewise.coordinator.status import compute_goodput
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.stored_status import read_longest_ledger
+from stagewise.launcher.attackers import read_attack_plan, read_first_attack
+from stagewise.protocol.records import Commit
+from stagewise.protocol.status import StepSummary
+from stagewise.storage.files import read_records
+from stagewise.storage.ledger_state import LedgerState
+
+
+class WorkerSummary(msgspec.Struct, frozen=True):
+    """One enrolled worker."""
+
+    id: int
+    stage_index: int
+    attack: str | None
+    first_attack_step: int | None
+    evicted_step: int | None
+    attempts_to_evict: int | None
+    """Includes refused attempts. The attempt of the first attack counts as 1."""
+
+
+class Summary(msgspec.Struct, frozen=True):
+    """The whole run, across all its launches."""
+
+    committed_step_count: int
+    goodput: float | None
+    """Committed microbatches per second, from the first commit to the last."""
+    step_seconds: list[float]
+    """By step, the time since the previous commit. For step 0, the duration of its attempt."""
+    losses: list[float]
+    validation_loss: float | None
+    stage_hashes: list[str]
+    dropped_microbatch_count: int
+    """Microbatches that a committed step planned and did not admit."""
+    workers: list[WorkerSummary]
+    format_version: int = 1
+
+
+def create_summary(run_directory: RunDirectory) -> Summary:
+    """Summarize a run whose nodes have stopped."""
+    directory, state = read_longest_ledger(run_directory)
+    records = read_records(directory, 0) if directory else []
+    steps, dropped_count = [], 0
+    for record in records:
+        if isinstance(record, Commit):
+            steps.append(
+                StepSummary(
+                    record.attempt.step,
+                    record.loss,
+                    record.admitted_count,
+                    record.unix_time,
+                    record.phase_seconds,
+                )
+            )
+            dropped_count += record.planned_count - record.admitted_count
+    step_seconds = [sum(step.phase_seconds.values()) for step in steps[:1]]
+    step_seconds += [end.unix_time - start.unix_time for start, end in itertools.pairwise(steps)]
+    return Summary(
+        committed_step_count=state.committed_step_count,
+        goodput=compute_goodput(steps),
+        step_seconds=step_seconds,
+        losses=[step.loss for step in steps],
+        validation_loss=_compute_validation_loss(run_directory) if steps else None,
+        stage_hashes=[stage.weights_hash for stage in state.stages if stage],
+        dropped_microbatch_count=dropped_count,
+        workers=_summarize_workers(run_directory, state),
+    )
+
+
+def _compute_validation_loss(run_directory: RunDirectory) -> float | None:
+    from stagewise.deployment.committed_model import open_committed_model
+
+    if run_directory.read_config().data.validation_fraction == 0:
+        return None
+    with open_committed_model(run_directory) as model:
+        return model.compute_validation_loss()
+
+
+def _summarize_workers(run_directory: RunDirectory, state: LedgerState) -> list[WorkerSummary]:
+    attacks = read_attack_plan(run_directory).attacks
+    summaries = []
+    for worker_id, worker in sorted(state.workers.items()):
+        # The launcher uses the name of each of its workers as the invitation ID.
+        attack = attacks.get(worker.invitation_id)
+        first = read_first_attack(run_directory, worker.invitation_id) if attack else None
+        eviction = state.evictions.get(worker_id)
+        summaries.append(
+            WorkerSummary(
+                id=worker_id,
+                stage_index=worker.stage_index,
+                attack=attack,
+                first_attack_step=first.step if first else None,
+                evicted_step=eviction.step if eviction else None,
+                attempts_to_evict=(
+                    eviction.attempt_number - first.attempt_number + 1
+                    if eviction and first
+                    else None
+                ),
+            )
+        )
+    return summaries

@@ -1,0 +1,72 @@
+"""Derives the nodes of a local cluster from the configuration, with links drawn from the seed."""
+
+import random
+from collections.abc import Mapping
+
+from stagewise.config import LocalConfig, RunConfig
+from stagewise.launcher.messages import NodeSpec, WorkerSpec
+from stagewise.transport.identity import Credentials, derive_secret
+from stagewise.transport.invitation import create_invitation
+from stagewise.transport.link import LinkProfile
+
+MEGABIT = 1e6
+
+
+def format_worker_name(stage_index: int, slot: int) -> str:
+    return f"worker-{stage_index}-{slot}"
+
+
+def get_verifier_count(config: RunConfig) -> int:
+    return config.local.verifier_count or max(config.model.stage_count, 2)
+
+
+def create_node_specs(
+    config: RunConfig, credentials: Credentials, attacks: Mapping[str, str]
+) -> list[NodeSpec]:
+    """Return the nodes in start order. `attacks` holds a specification by worker name."""
+    local, stage_count = config.local, config.model.stage_count
+    verifier_rate = local.verifier_mbit * MEGABIT * local.rate_scale
+    link = LinkProfile(verifier_rate, verifier_rate) if local.emulate_links else None
+    verifiers = [
+        NodeSpec(f"verifier-{index}", "verifier", index if index < stage_count else None, link)
+        for index in range(get_verifier_count(config))
+    ]
+    coordinators = [
+        NodeSpec(f"coordinator-{index}", "coordinator", None)
+        for index in range(local.coordinator_count)
+    ]
+    workers = [
+        _create_worker_spec(config, credentials, attacks, stage_index, slot)
+        for slot in range(local.workers_per_stage)
+        for stage_index in range(stage_count)
+    ]
+    return verifiers + coordinators + workers
+
+
+def _create_worker_spec(
+    config: RunConfig,
+    credentials: Credentials,
+    attacks: Mapping[str, str],
+    stage_index: int,
+    slot: int,
+) -> NodeSpec:
+    """The invitation ID is the name and the key is derived, so a worker needs nothing on disk."""
+    local, name = config.local, format_worker_name(stage_index, slot)
+    generator = random.Random(f"{config.training.seed}/{name}")
+    link = draw_worker_link(local, generator)
+    worker = WorkerSpec(
+        invitation=create_invitation(credentials, config.cluster, stage_index, invitation_id=name),
+        private_key=derive_secret(credentials.run_secret, f"local {name}"),
+        uses_bfloat16=slot < round(local.bfloat16_worker_fraction * local.workers_per_stage),
+        attack=attacks.get(name),
+        seed=generator.getrandbits(31),
+    )
+    return NodeSpec(name, "worker", stage_index, link if local.emulate_links else None, worker)
+
+
+def draw_worker_link(local: LocalConfig, generator: random.Random) -> LinkProfile:
+    scale = MEGABIT * local.rate_scale
+    uplink = local.uplink_median_mbit * generator.lognormvariate(0, local.uplink_sigma)
+    downlink = local.downlink_median_mbit * generator.lognormvariate(0, local.downlink_sigma)
+    round_trip_ms = generator.uniform(local.min_round_trip_ms, local.max_round_trip_ms)
+    return LinkProfile(uplink * scale, downlink * scale, round_trip_ms / 1000 * local.delay_scale)
