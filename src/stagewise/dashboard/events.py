@@ -1,0 +1,73 @@
+"""The events that monitoring outputs receive: flat, JSON-compatible summaries of ledger records."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+
+from stagewise.protocol.records import Commit, Enrolment, Eviction, Record, Refusal
+
+Event = dict[str, Any]
+
+
+def create_event(name: str, unix_time: float, /, **fields: Any) -> Event:
+    """Returns an event. A `unix_time` in `fields` takes precedence."""
+    return {"format_version": 1, "event": name, "unix_time": unix_time, **fields}
+
+
+def describe_record(record: Record, unix_time: float) -> Iterator[Event]:
+    """Yields the events of one record. Keys, invitation IDs and blob IDs are omitted."""
+    for fields in _get_record_fields(record):
+        yield create_event(type(record).__name__.lower(), unix_time, **fields)
+
+
+def get_scalars(commit_event: Event) -> dict[str, float]:
+    """Returns the values of a `commit` event that are plotted against the step."""
+    phase_seconds = commit_event["phase_seconds"]
+    return {
+        "train/loss": commit_event["loss"],
+        "train/gradient_norm": commit_event["gradient_norm"],
+        "microbatches/admitted": commit_event["admitted_count"],
+        "microbatches/requeued": commit_event["requeued_count"],
+        "microbatches/dropped": commit_event["dropped_count"],
+        "seconds/total": sum(phase_seconds.values()),
+        **{f"seconds/{phase}": seconds for phase, seconds in phase_seconds.items()},
+    }
+
+
+def _get_record_fields(record: Record) -> list[dict[str, Any]]:
+    match record:
+        case Commit():
+            return [
+                {
+                    "unix_time": record.unix_time,
+                    "step": record.attempt.step,
+                    "attempt_number": record.attempt.number,
+                    "loss": record.loss,
+                    "gradient_norm": record.gradient_norm,
+                    "admitted_count": record.admitted_count,
+                    "requeued_count": len(record.requeued),
+                    "dropped_count": len(record.dropped),
+                    "phase_seconds": record.phase_seconds,
+                }
+            ]
+        case Refusal():
+            return [
+                {
+                    "unix_time": record.unix_time,
+                    "step": record.attempt.step,
+                    "attempt_number": record.attempt.number,
+                    "stage_index": record.stage_index,
+                    "cause": record.cause,
+                }
+            ]
+        case Enrolment():
+            return [
+                {"worker_id": w.worker_id, "stage_index": w.stage_index, "name": w.name}
+                for w in record.workers
+            ]
+        case Eviction():
+            return [msgspec.to_builtins(conviction) for conviction in record.convictions]
+    fields = msgspec.to_builtins(record)
+    del fields["type"]
+    return [fields]

@@ -1,0 +1,114 @@
+"""Prometheus metrics, computed from the run's status at each scrape.
+
+No label holds a worker's ID or name, so the number of series depends only on the stage count.
+"""
+
+import collections
+import typing
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+
+from prometheus_client import generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+
+from stagewise.protocol.status import RunState, RunStatus, WorkerState
+
+
+def render_metrics(status: RunStatus | None, dropped_event_counts: Mapping[str, int]) -> bytes:
+    """Returns the text exposition format. `status` is None on a standby coordinator."""
+    dropped = _create_family(
+        CounterMetricFamily,
+        "dropped_events",
+        "Events that a monitoring output lost.",
+        ["output"],
+        {(name,): count for name, count in dropped_event_counts.items()},
+    )
+    metrics = [_create_gauge("leader", "1 if this coordinator leads.", status is not None), dropped]
+    if status is not None:
+        metrics += [*_collect_run(status), *_collect_stages(status), *_collect_last_step(status)]
+    return generate_latest(_FixedCollector(metrics))
+
+
+@dataclass
+class _FixedCollector:
+    metrics: list[Metric]
+
+    def collect(self) -> list[Metric]:
+        return self.metrics
+
+
+def _collect_run(status: RunStatus) -> Iterator[Metric]:
+    states = {(state,): state == status.state for state in typing.get_args(RunState)}
+    yield _create_family(
+        GaugeMetricFamily, "run_state", "1 for the run's state.", ["state"], states
+    )
+    yield _create_gauge("target_steps", "The step count of the full run.", status.target_step_count)
+    yield _create_gauge("epoch", "The leadership epoch.", status.epoch)
+    evicted_count = sum(worker.state == "evicted" for worker in status.workers)
+    for name, description, value in (
+        ("committed_steps", "Committed steps.", status.committed_step_count),
+        ("refused_attempts", "Attempts that ended without a commit.", status.refused_attempt_count),
+        ("evictions", "Evicted workers.", evicted_count),
+    ):
+        yield _create_family(CounterMetricFamily, name, description, [], {(): value})
+    if status.goodput is not None:
+        yield _create_gauge(
+            "goodput", "Recently committed microbatches per second.", status.goodput
+        )
+
+
+def _collect_stages(status: RunStatus) -> Iterator[Metric]:
+    indices = [stage.stage_index for stage in status.stages]
+    counts = collections.Counter((worker.stage_index, worker.state) for worker in status.workers)
+    yield _create_family(
+        GaugeMetricFamily,
+        "workers",
+        "Enrolled workers.",
+        ["stage", "state"],
+        {
+            (str(i), state): counts[i, state]
+            for i in indices
+            for state in typing.get_args(WorkerState)
+        },
+    )
+    stalled_indices = {stall.stage_index for stall in status.stalls}
+    yield _create_family(
+        GaugeMetricFamily,
+        "stage_stalled",
+        "1 if the stage prevents commits.",
+        ["stage"],
+        {(str(index),): index in stalled_indices for index in indices},
+    )
+
+
+def _collect_last_step(status: RunStatus) -> Iterator[Metric]:
+    if not status.recent_steps:
+        return
+    step = status.recent_steps[-1]
+    yield _create_gauge("loss", "The training loss of the last step.", step.loss)
+    yield _create_gauge("admitted_microbatches", "Admitted in the last step.", step.admitted_count)
+    yield _create_gauge("last_commit_timestamp_seconds", "Time of the last commit.", step.unix_time)
+    yield _create_family(
+        GaugeMetricFamily,
+        "phase_seconds",
+        "The duration of each phase of the last step.",
+        ["phase"],
+        {(phase,): seconds for phase, seconds in step.phase_seconds.items()},
+    )
+
+
+def _create_gauge(name: str, description: str, value: float) -> Metric:
+    return _create_family(GaugeMetricFamily, name, description, [], {(): value})
+
+
+def _create_family(
+    family_type: type[GaugeMetricFamily | CounterMetricFamily],
+    name: str,
+    description: str,
+    label_names: list[str],
+    values: Mapping[typing.Any, float],
+) -> Metric:
+    family = family_type(f"stagewise_{name}", description, labels=label_names)
+    for labels, value in values.items():
+        family.add_metric(labels, float(value))
+    return family

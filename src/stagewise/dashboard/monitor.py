@@ -1,0 +1,121 @@
+"""Runs all monitoring beside one coordinator. No monitoring failure stops or delays training.
+
+async with run_monitor(config.monitoring, output_directory, get_status) as monitor:
+    ledger.on_record = monitor.publish_record
+"""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import msgspec
+
+from stagewise.config import MonitoringConfig
+from stagewise.dashboard.events import Event, create_event, describe_record
+from stagewise.dashboard.history import LossHistory
+from stagewise.dashboard.server import GetStatus, serve_dashboard
+from stagewise.dashboard.sinks import (
+    OpenSink,
+    SinkThread,
+    open_event_log,
+    open_tensorboard,
+    open_wandb,
+)
+from stagewise.protocol.records import Commit, Record
+from stagewise.protocol.status import Stall
+
+EVENT_LOG_FILE_NAME = "events.jsonl"
+URL_FILE_NAME = "dashboard.url"
+STALL_POLL_SECONDS = 2.0
+STOP_TIMEOUT_SECONDS = 5.0
+
+logger = logging.getLogger(__name__)
+
+
+class Monitor:
+    """Passes a coordinator's records and stalls to the configured outputs."""
+
+    def __init__(self, config: MonitoringConfig, directory: Path, get_status: GetStatus) -> None:
+        self.url: str | None = None
+        """The dashboard's URL, or None if it is disabled or failed to start."""
+        self.history = LossHistory(directory / "loss-curve.json")
+        self._get_status = get_status
+        self._run_id = ""
+        sinks: dict[str, OpenSink] = {
+            "event_log": functools.partial(
+                open_event_log, directory / EVENT_LOG_FILE_NAME, config.event_log_megabytes * 10**6
+            ),
+            "loss_curve": self.history.open_sink,
+        }
+        if config.tensorboard:
+            sinks["tensorboard"] = functools.partial(open_tensorboard, directory / "tensorboard")
+        if config.wandb_project is not None:
+            sinks["wandb"] = functools.partial(
+                open_wandb, config.wandb_project, directory, lambda: self._run_id
+            )
+        self._sinks = [SinkThread(name, open_sink) for name, open_sink in sinks.items()]
+
+    def publish_record(self, record: Record) -> None:
+        """Queues a confirmed ledger record for every output. Does no I/O and never blocks."""
+        if not self._run_id and isinstance(record, Commit) and (status := self._get_status()):
+            self._run_id = status.run_id
+        for event in describe_record(record, time.time()):
+            self._publish_event(event)
+
+    def get_dropped_event_counts(self) -> dict[str, int]:
+        return {sink.name: sink.dropped_event_count for sink in self._sinks}
+
+    async def publish_stalls(self) -> None:
+        """Publishes each change of the stalls, which the ledger does not record. Runs forever."""
+        previous_stalls: tuple[Stall, ...] = ()
+        while True:
+            status = self._get_status()
+            if status is not None and status.stalls != previous_stalls:
+                previous_stalls = status.stalls
+                name = "stall" if status.stalls else "stall_end"
+                step, stalls = status.committed_step_count, msgspec.to_builtins(status.stalls)
+                self._publish_event(create_event(name, time.time(), step=step, stalls=stalls))
+            await asyncio.sleep(STALL_POLL_SECONDS)
+
+    def stop_sinks(self) -> None:
+        """Blocks until the queued events are written, for at most `STOP_TIMEOUT_SECONDS`."""
+        deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
+        for sink in self._sinks:
+            sink.request_stop()
+        for sink in self._sinks:
+            sink.wait_until_stopped(max(0.0, deadline - time.monotonic()))
+
+    def _publish_event(self, event: Event) -> None:
+        for sink in self._sinks:
+            sink.submit_event(event)
+
+
+@contextlib.asynccontextmanager
+async def run_monitor(
+    config: MonitoringConfig, output_directory: Path, get_status: GetStatus
+) -> AsyncIterator[Monitor]:
+    """Starts the outputs in `output_directory` and the dashboard, and stops them on exit."""
+    monitor = Monitor(config, output_directory, get_status)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(asyncio.to_thread, monitor.stop_sinks)
+        stack.callback(asyncio.create_task(monitor.publish_stalls()).cancel)
+        if config.dashboard:
+            server = serve_dashboard(
+                get_status,
+                config.dashboard_address,
+                lambda: monitor.history.curve,
+                monitor.get_dropped_event_counts,
+            )
+            try:
+                monitor.url = await stack.enter_async_context(server)
+                logger.info("the dashboard is at %s", monitor.url)
+                output_directory.mkdir(parents=True, exist_ok=True)
+                (output_directory / URL_FILE_NAME).write_text(f"{monitor.url}\n")
+                stack.callback((output_directory / URL_FILE_NAME).unlink, missing_ok=True)
+            except (OSError, OverflowError) as error:
+                logger.error("dashboard at %s: %s", config.dashboard_address, error)
+        yield monitor

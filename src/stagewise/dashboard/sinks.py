@@ -1,0 +1,156 @@
+"""The outputs for events: a JSON Lines log, TensorBoard, and Weights & Biases.
+
+Each sink is opened, written and closed on its own daemon thread, behind a bounded queue. A sink
+that hangs or fails loses its own events, and delays neither a commit nor another sink.
+"""
+
+import contextlib
+import logging
+import logging.handlers
+import queue
+import threading
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import msgspec
+
+from stagewise.dashboard.events import Event, get_scalars
+
+QUEUE_LENGTH = 8192
+"""Holds the enrolment of the largest supported run, 2,048 workers, with slack."""
+EVENT_LOG_FILE_COUNT = 4
+REOPEN_DELAY_SECONDS = 30.0
+
+WriteEvent = Callable[[Event], None]
+OpenSink = Callable[[], contextlib.AbstractContextManager[WriteEvent]]
+
+logger = logging.getLogger(__name__)
+
+
+class SinkThread:
+    """Feeds one sink. After an error, the sink is opened again following a delay."""
+
+    def __init__(self, name: str, open_sink: OpenSink) -> None:
+        self.name = name
+        self._open_sink = open_sink
+        self._queue: queue.Queue[Event | None] = queue.Queue(QUEUE_LENGTH)
+        self._is_stopping = threading.Event()
+        self._overflow_count = 0
+        self._failure_count = 0
+        self._thread = threading.Thread(target=self._run_sink, name=f"sink-{name}", daemon=True)
+        self._thread.start()
+
+    @property
+    def dropped_event_count(self) -> int:
+        return self._overflow_count + self._failure_count
+
+    def submit_event(self, event: Event) -> None:
+        """Never blocks. Drops the event if the queue is full."""
+        try:
+            self._queue.put_nowait(event)
+        except queue.Full:
+            self._overflow_count += 1
+
+    def request_stop(self) -> None:
+        """The thread writes the queued events, closes the sink and exits."""
+        self._is_stopping.set()
+        with contextlib.suppress(queue.Full):
+            self._queue.put_nowait(None)
+
+    def wait_until_stopped(self, timeout_seconds: float) -> None:
+        self._thread.join(timeout_seconds)
+
+    def _run_sink(self) -> None:
+        while True:
+            try:
+                with self._open_sink() as write_event:
+                    self._write_events(write_event)
+                return
+            except ImportError as error:
+                logger.error(
+                    "the %s output is disabled: %s. Install it with pip.", self.name, error
+                )
+                return
+            except Exception as error:
+                logger.warning("the %s output failed: %r", self.name, error)
+            if self._is_stopping.wait(REOPEN_DELAY_SECONDS):
+                return
+
+    def _write_events(self, write_event: WriteEvent) -> None:
+        while not (self._is_stopping.is_set() and self._queue.empty()):
+            if (event := self._queue.get()) is None:
+                return
+            try:
+                write_event(event)
+            except Exception:
+                self._failure_count += 1
+                raise
+
+
+class _EventLogHandler(logging.handlers.RotatingFileHandler):
+    def handleError(self, record: logging.LogRecord) -> None:
+        """Propagates the active exception. The base class prints a traceback for every event."""
+        raise
+
+
+@contextlib.contextmanager
+def open_event_log(path: Path, max_total_bytes: int) -> Iterator[WriteEvent]:
+    """Appends to `path`, and rotates it to `path.1`, `path.2` and so on."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    handler = _EventLogHandler(
+        path,
+        maxBytes=max_total_bytes // EVENT_LOG_FILE_COUNT,
+        backupCount=EVENT_LOG_FILE_COUNT - 1,
+        encoding="utf-8",
+    )
+    with contextlib.closing(handler):
+        yield lambda event: handler.emit(
+            logging.makeLogRecord({"msg": msgspec.json.encode(event).decode()})
+        )
+
+
+@contextlib.contextmanager
+def open_tensorboard(directory: Path) -> Iterator[WriteEvent]:
+    """Writes the scalars of each commit to an event file in `directory`."""
+    from tensorboard.summary import Writer
+
+    def write_event(event: Event) -> None:
+        if event["event"] == "commit":
+            for tag, value in get_scalars(event).items():
+                writer.add_scalar(tag, value, event["step"], wall_time=event["unix_time"])
+            writer.flush()
+
+    with contextlib.closing(Writer(str(directory))) as writer:
+        yield write_event
+
+
+@contextlib.contextmanager
+def open_wandb(
+    project: str, directory: Path, get_run_id: Callable[[], str]
+) -> Iterator[WriteEvent]:
+    """Logs the scalars of each commit.
+
+    The W&B run has the ID of the training run and opens at the first commit, so a standby
+    coordinator stays out of it until it leads, and then continues it.
+    """
+    import wandb
+
+    run = None
+
+    def write_event(event: Event) -> None:
+        nonlocal run
+        if event["event"] != "commit":
+            return
+        if run is None:
+            directory.mkdir(parents=True, exist_ok=True)
+            settings = wandb.Settings(console="off", silent=True)
+            run = wandb.init(
+                project=project, id=get_run_id(), resume="allow", dir=directory, settings=settings
+            )
+        run.log(get_scalars(event), step=event["step"], commit=True)
+
+    try:
+        yield write_event
+    finally:
+        if run is not None:
+            run.finish()

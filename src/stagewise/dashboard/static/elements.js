@@ -1,0 +1,45 @@
+// DOM construction and number formatting. Strings become text nodes or attribute values and are
+// never parsed as markup, so a volunteer's name cannot inject anything.
+
+function fillElement(element, { style = {}, ...attributes }, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  Object.assign(element.style, style);
+  element.append(...children);
+  return element;
+}
+
+export function createElement(tag, attributes = {}, ...children) {
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+export function createSvgElement(tag, attributes = {}, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  return fillElement(element, attributes, children);
+}
+
+// JSON has no NaN or infinity: the server sends null for both.
+export function formatNumber(value, significantDigits = 3) {
+  if (value === null || value === undefined) return "–";
+  const magnitude = Math.abs(value);
+  if (magnitude >= 1e9 || (magnitude > 0 && magnitude < 1e-4)) return value.toExponential(1);
+  if (magnitude >= 10 ** significantDigits) return formatCount(Math.round(value));
+  return value.toLocaleString("en", { maximumSignificantDigits: significantDigits });
+}
+
+export function formatCount(count) {
+  return count.toLocaleString("en");
+}
+
+export function formatDuration(seconds) {
+  if (seconds === null) return "–";
+  const units = [["d", 86400, 2], ["h", 3600, 2], ["min", 60, 2], ["s", 1, 1]];
+  const [unit, unitSeconds] = units.find(([, size, min]) => seconds >= size * min) ?? ["ms", 1e-3];
+  return `${formatNumber(seconds / unitSeconds, seconds < 120 ? 3 : 2)} ${unit}`;
+}
+
+export function formatBitRate(bitsPerSecond) {
+  if (bitsPerSecond === null) return "–";
+  if (bitsPerSecond >= 1e10) return "> 10 Gbit/s";
+  const [unit, unitBits] = bitsPerSecond >= 1e9 ? ["Gbit/s", 1e9] : ["Mbit/s", 1e6];
+  return `${formatNumber(bitsPerSecond / unitBits, 2)} ${unit}`;
+}
