@@ -64,7 +64,7 @@ def get_message_types() -> list[type[Message]]:
 
 @functools.cache
 def _get_decoder() -> "msgspec.msgpack.Decoder[Message]":
-    return msgspec.msgpack.Decoder(functools.reduce(operator.or_, get_message_types()))  # type: ignore[arg-type]
+    return msgspec.msgpack.Decoder(functools.reduce(operator.or_, get_message_types()))
 
 
 def encode_frame(kind: FrameKind, call_id: int, message: Message) -> bytearray:

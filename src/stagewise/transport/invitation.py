@@ -7,15 +7,16 @@ running node. The ledger records its ID at enrolment, which makes it single-use.
 import base64
 import hmac
 import secrets
+import ssl
 import zlib
 from typing import Annotated
 
 import msgspec
-from cryptography import x509
 
 from stagewise.config import ClusterConfig
 from stagewise.transport.identity import Credentials, derive_secret
 from stagewise.transport.peers import get_node_addresses, parse_address
+from stagewise.transport.tls import create_tls_context
 
 INVITATION_PREFIX = "stagewise1-"
 MAX_INVITATION_LENGTH = 65536
@@ -93,10 +94,10 @@ def parse_invitation(text: str) -> Invitation:
         raise InvitationError("the invitation is incomplete or altered; copy all of it again")
     try:
         invitation = msgspec.msgpack.decode(body, type=Invitation)
-        x509.load_der_x509_certificate(invitation.authority_certificate)
+        create_tls_context(invitation.authority_certificate, is_server=False)
         for address in invitation.entry_points.values():
             parse_address(address)
-    except (msgspec.DecodeError, ValueError, x509.InvalidVersion) as error:
+    except (msgspec.DecodeError, ValueError, ssl.SSLError) as error:
         raise InvitationError(f"the invitation is malformed: {error}") from None
     return invitation
 

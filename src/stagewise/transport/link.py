@@ -50,6 +50,8 @@ class _Flow:
         self.is_chunk_started = False
         self.queued_byte_count = 0
         self.service_tag = 0
+        self.is_discarded = False
+        """The connection has ended, so the remaining chunks take no time."""
 
 
 class _Shaper:
@@ -108,7 +110,8 @@ class _Shaper:
         if flow.chunks:
             heapq.heappush(self._backlog, (flow.service_tag, next(self._sequence), flow))
         self._slice = (flow, data)
-        self._slice_end_time += len(data) / self.bytes_per_second
+        if not flow.is_discarded:
+            self._slice_end_time += len(data) / self.bytes_per_second
         return True
 
     def _take_slice(self, flow: _Flow) -> memoryview:
@@ -173,7 +176,7 @@ class ShapedStream:
 
     def abort(self) -> None:
         self._is_open = False
-        _discard_backlog(self._incoming)
+        self._incoming.is_discarded = True
         self._transport.abort()
 
     def enqueue_incoming(self, chunk: bytes) -> None:
@@ -188,7 +191,7 @@ class ShapedStream:
         self._is_open = False
         self._link.uplink.flow_count -= 1
         self._link.downlink.flow_count -= 1
-        _discard_backlog(self._outgoing)
+        self._outgoing.is_discarded = True
         self._link.downlink.enqueue(self._incoming, memoryview(b""))
 
     def _is_window_full(self) -> bool:
@@ -208,9 +211,3 @@ class ShapedStream:
         if self._is_open and self._is_paused and not self._is_window_full():
             self._is_paused = False
             self._transport.resume_reading()
-
-
-def _discard_backlog(flow: _Flow) -> None:
-    """Stop spending the link on a dead flow. One byte stays, as the flow is still scheduled."""
-    if flow.chunks:
-        flow.chunks = deque([flow.chunks[-1][:1]])

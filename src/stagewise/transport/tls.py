@@ -143,14 +143,14 @@ class TlsListener:
         self._link = link
         self._accept = accept
         self._loop = asyncio.get_running_loop()
-        self._handshakes: dict[_Channel, asyncio.Task[object]] = {}
+        self._channels: dict[_Channel, asyncio.Task[object]] = {}
         self._anonymous_sources: dict[_Channel, str] = {}
         self._task = asyncio.create_task(self._accept_sockets())
         self._task.add_done_callback(lambda _: self._socket.close())
 
     def close(self) -> None:
         self._task.cancel()
-        for channel in list(self._handshakes):
+        for channel in list(self._channels):
             self._drop_channel(channel, "the node is shutting down")
 
     async def _accept_sockets(self) -> None:
@@ -175,7 +175,7 @@ class TlsListener:
             ssl_handshake_timeout=CONNECT_TIMEOUT_SECONDS,
         )
         self._anonymous_sources[channel] = source
-        self._handshakes[channel] = task = asyncio.create_task(handshake)
+        self._channels[channel] = task = asyncio.create_task(handshake)
         task.add_done_callback(functools.partial(self._finish_handshake, channel))
 
     def _finish_handshake(self, channel: _Channel, task: asyncio.Task[object]) -> None:
@@ -183,12 +183,12 @@ class TlsListener:
             self._release_channel(channel)
 
     def _release_channel(self, channel: _Channel) -> None:
-        self._handshakes.pop(channel, None)
+        self._channels.pop(channel, None)
         self._anonymous_sources.pop(channel, None)
 
     def _drop_channel(self, channel: _Channel, reason: str) -> None:
         if channel.connection is None:
-            self._handshakes[channel].cancel()
+            self._channels[channel].cancel()
         else:
             channel.connection.close(reason)
         self._anonymous_sources.pop(channel, None)

@@ -1,0 +1,1 @@
+"""A seeded, deterministic simulator that runs the production nodes on fake machines."""

@@ -1,0 +1,44 @@
+"""Properties of the frame parser, and a short run of the fuzzer."""
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from benchmarks.fuzz_parsers import TARGET_NAMES, run_fuzzer
+from stagewise.protocol.framing import FrameKind, FrameParser, decode_message, encode_frame
+from stagewise.protocol.worker import LinkSample, Tensors
+
+
+@settings(derandomize=True, deadline=None, database=None)
+@given(
+    st.lists(st.tuples(st.integers(0, 2**32 - 1), st.lists(st.binary(max_size=50), max_size=3))),
+    st.lists(st.integers(0, 600)),
+)
+def test_frames_do_not_depend_on_chunk_boundaries(calls, boundaries):
+    expected = [(FrameKind.REPLY, call_id, Tensors(payloads)) for call_id, payloads in calls]
+    stream = b"".join(encode_frame(*frame) for frame in expected)
+    parser = FrameParser(1000)
+    offsets = sorted(boundaries)
+    frames = [
+        (kind, call_id, decode_message(body))
+        for start, end in zip([0, *offsets], [*offsets, None], strict=True)
+        for kind, call_id, body in parser.parse_chunk(stream[start:end], 0.0)
+    ]
+    assert frames == expected
+
+
+def test_rate_estimate_ignores_a_pause_and_a_coalesced_frame():
+    parser = FrameParser(100_000)
+    assert parser.estimate_bytes_per_second() is None
+    frame = bytes(encode_frame(FrameKind.REPLY, 1, LinkSample(bytes(10_000))))
+    for seconds in [0.1, 0.1, 30.0, 0.1, 0.1]:
+        list(parser.parse_chunk(frame[:5], 0.0))
+        list(parser.parse_chunk(frame[5:], seconds))
+    list(parser.parse_chunk(frame, 0.0))
+    assert parser.estimate_bytes_per_second() == pytest.approx(100_000, rel=0.01)
+
+
+@pytest.mark.parametrize("target_name", TARGET_NAMES)
+def test_fuzzer_finds_no_unexpected_exception(target_name):
+    outcomes = run_fuzzer(target_name, seed=0, case_count=3000)
+    assert outcomes["accepted"] and outcomes["refused"]

@@ -1,0 +1,169 @@
+"""Real TLS connections on loopback, on uvloop and on the standard event loop."""
+
+import asyncio
+import ssl
+
+import pytest
+from cryptography import x509
+
+from stagewise.config import ClusterConfig
+from stagewise.protocol.base import Done
+from stagewise.protocol.worker import Challenge, Hello, LinkSample
+from stagewise.transport.identity import Credentials
+from stagewise.transport.link import LinkProfile
+from stagewise.transport.peers import Peers, parse_address
+from stagewise.transport.system import create_host, run_event_loop
+from stagewise.transport.tls import TlsNetwork, create_tls_context
+
+OPERATOR = Credentials("operator", bytes(32))
+OTHER_RUN = Credentials("operator", bytes(range(32)))
+
+
+class EchoServer:
+    """Replies to `Hello` with the peer's name, and echoes other requests."""
+
+    def __init__(self):
+        self.connections = []
+
+    async def start(self, address="127.0.0.1:0"):
+        network = TlsNetwork(OPERATOR.issue_credentials("verifier-0"), None)
+        self.listener = await network.listen(address, self.accept_connection)
+
+    def accept_connection(self, connection):
+        self.connections.append(connection)
+        name = Challenge(str(connection.peer_name).encode())
+        connection.handler = lambda message: name if isinstance(message, Hello) else message
+
+    async def connect(self, identity=OPERATOR.authority_certificate, name="verifier-0"):
+        return await TlsNetwork(identity, None).connect(self.listener.address, name)
+
+
+@pytest.fixture(params=[run_event_loop, asyncio.run], ids=["uvloop", "asyncio"])
+def run_with_server(request):
+    async def run_test(test):
+        server = EchoServer()
+        await server.start()
+        try:
+            await test(server)
+        finally:
+            server.listener.close()
+            await asyncio.sleep(0.05)
+
+    return lambda test: request.param(run_test(test))
+
+
+def test_one_port_serves_trusted_nodes_and_workers(run_with_server):
+    async def run_test(server):
+        for identity, name in [(OPERATOR, b"operator"), (OPERATOR.authority_certificate, b"None")]:
+            connection = await server.connect(identity)
+            assert connection.peer_name == "verifier-0"
+            assert await connection.call(Hello(1), Challenge) == Challenge(name)
+
+    run_with_server(run_test)
+
+
+def test_server_of_another_name_or_run_is_refused(run_with_server):
+    async def run_test(server):
+        for identity, name in [(OPERATOR, "verifier-1"), (OTHER_RUN, "verifier-0")]:
+            with pytest.raises(ConnectionError, match="another node or belongs to another run"):
+                await server.connect(identity, name)
+
+    run_with_server(run_test)
+
+
+def test_client_of_another_run_or_tls_version_is_refused(run_with_server):
+    foreign_context = create_tls_context(OTHER_RUN, is_server=False)
+    foreign_context.check_hostname = False
+    foreign_context.verify_mode = ssl.CERT_NONE
+    old_context = create_tls_context(OPERATOR, is_server=False)
+    old_context.minimum_version = old_context.maximum_version = ssl.TLSVersion.TLSv1_2
+
+    async def run_test(server):
+        for context in (foreign_context, old_context):
+            with pytest.raises((OSError, asyncio.IncompleteReadError)):
+                reader, _ = await asyncio.open_connection(
+                    *parse_address(server.listener.address),
+                    ssl=context,
+                    server_hostname="verifier-0",
+                )
+                await reader.readexactly(1)
+        assert not server.connections
+
+    run_with_server(run_test)
+
+
+def test_certificates_are_valid_at_any_date():
+    certificate = x509.load_pem_x509_certificate(OPERATOR.encode_certificate_and_key())
+    assert certificate.not_valid_before_utc.year < 1970
+    assert certificate.not_valid_after_utc.year == 9999
+
+
+def test_oversized_sender_receives_the_reason(run_with_server):
+    async def run_test(server):
+        bystander, sender = await server.connect(), await server.connect()
+        with pytest.raises(ConnectionError, match="exceeds the limit of 4096"):
+            await sender.call(LinkSample(bytes(20_000_000)), Done)
+        await bystander.call(Hello(1), Challenge)
+
+    run_with_server(run_test)
+
+
+@pytest.mark.parametrize("link", [None, LinkProfile(4e8, 2e8, 0.004)])
+def test_close_delivers_queued_messages_first(run_with_server, tmp_path, link):
+    async def run_test(server):
+        network = create_host(tmp_path, OPERATOR, link).network
+        connection = await network.connect(server.listener.address, "verifier-0")
+        message = LinkSample(bytes(range(256)) * 16384)
+        assert await connection.call(message, LinkSample) == message
+        received = []
+        server.connections[0].handler = received.append
+        for _ in range(3):
+            connection.notify(message)
+        connection.close("finished")
+        assert await server.connections[0].wait_closed() == "finished"
+        assert received == [message] * 3
+
+    run_with_server(run_test)
+
+
+def test_idle_anonymous_connections_do_not_lock_out_new_ones(run_with_server):
+    async def run_test(server):
+        server.listener.max_anonymous_count = 16
+        worker = await server.connect()
+        await worker.call(Hello(1), Challenge)
+        server.connections[0].max_frame_bytes = 10_000
+        idle = [await server.connect() for _ in range(20)]
+        address = parse_address(server.listener.address)
+        sockets = [await asyncio.open_connection(*address) for _ in range(40)]
+        assert "unauthenticated" in await idle[0].wait_closed()
+        assert await sockets[0][0].read() == b""
+        for connection in (worker, await server.connect()):
+            await connection.call(Hello(1), Challenge)
+        for _, writer in sockets:
+            writer.close()
+
+    run_with_server(run_test)
+
+
+def test_peers_share_a_dial_and_redial_after_a_restart(run_with_server, tmp_path):
+    async def run_test(server):
+        address = server.listener.address
+        peers = Peers(create_host(tmp_path, OPERATOR), ClusterConfig(verifiers=(address,)))
+        channels = ["control", "control", "bulk"]
+        await asyncio.gather(*(peers.call("verifier-0", Hello(1), Challenge, c) for c in channels))
+        assert len(server.connections) == 2
+        connection = await peers.get_connection("verifier-0")
+        server.listener.close()
+        await connection.wait_closed()
+        with pytest.raises(ConnectionError, match="cannot connect to verifier-0"):
+            await peers.call("verifier-0", Hello(1), Challenge)
+        await server.start(address)
+        await peers.call("verifier-0", Hello(1), Challenge)
+        dial = asyncio.create_task(peers.get_connection("verifier-0", "bulk"))
+        await asyncio.sleep(0)
+        peers.close()
+        for call in (dial, peers.get_connection("verifier-0")):
+            with pytest.raises(ConnectionError):
+                await call
+
+    run_with_server(run_test)
