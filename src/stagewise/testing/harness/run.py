@@ -114,27 +114,35 @@ class Harness:
         return [*requeued, *fresh]
 
     def _run_flow(self, microbatch_count: int) -> set[int]:
-        """Return the admitted set. Each seal trails the hand-offs by one hop."""
-        hops = [
-            *((s, SimulatedStage.run_forward, "forward") for s in self._stage_indices),
-            *((s, SimulatedStage.run_backward, "backward") for s in reversed(self._stage_indices)),
-        ]
+        """Return the admitted set.
+
+        Observation trails the arithmetic by one hop, and the seal by two, so that three processes
+        can work at once. A tensor that fails its gate therefore travels two more hops than in a
+        cluster. It is tainted there, so the cohorts and the verdicts are the same.
+        """
+        hops = [(index, "forward") for index in self._stage_indices]
+        hops += [(index, "backward") for index in reversed(self._stage_indices)]
         hand_offs = HandOffs(list(range(microbatch_count)), None, set())
         untainted = set(hand_offs.microbatches)
         convictions = {}
-        for sealed, running in zip([None, *hops], [*hops, None], strict=True):
+        for position in range(len(hops) + 2):
             calls: list[StageCall] = []
-            if sealed is not None:
+            if position >= 2:
+                sealed_index, sealed_phase = hops[position - 2]
+                seal = getattr(SimulatedStage, f"seal_{sealed_phase}")
+                calls.append((sealed_index, seal, (untainted,)))
+            if 1 <= position <= len(hops):
+                calls.append((hops[position - 1][0], SimulatedStage.observe_results, ()))
+            if position < len(hops):
+                index, phase = hops[position]
                 calls.append(
-                    (sealed[0], getattr(SimulatedStage, f"seal_{sealed[2]}"), (untainted,))
+                    (index, getattr(SimulatedStage, f"run_{phase}"), (hand_offs, untainted))
                 )
-            if running is not None:
-                calls.append((running[0], running[1], (hand_offs,)))
             results = self._host.run_calls(calls)
             hand_offs = results[-1]
-            if sealed is not None:
-                untainted = self._record_verdicts(results[0], f"{sealed[2]}/{sealed[0]}")
-                convictions[sealed[0]] = results[0].convictions
+            if position >= 2:
+                untainted = self._record_verdicts(results[0], f"{sealed_phase}/{sealed_index}")
+                convictions[sealed_index] = results[0].convictions
         return untainted - self._evict_workers(convictions)
 
     def _run_reduce(

@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from stagewise.testing.harness.tasks import TaskRunner, Upload, group_by_worker
+from stagewise.testing.harness.tasks import TaskRunner, Upload
 from stagewise.testing.harness.workers import WorkerPool
 from stagewise.verifier.maintenance import SHADOW_SHARE_SIZE, SHADOW_SOURCE_COUNT
 
@@ -30,7 +30,7 @@ class ShadowShares:
         if runner is None:
             return
         runner.inspector = inspector
-        busy = {upload.tasks[0].worker for _, _, upload in self._pending}
+        busy = {upload.worker for _, _, upload in self._pending}
         workers = [worker for worker in self._pool.shadows if worker not in busy]
         tasks = []
         for worker in workers:
@@ -38,7 +38,7 @@ class ShadowShares:
             tasks += runner.create_tasks(share, [worker] * len(share))
             worker.standing.record_shadow(attempt_number, has_passed=False)
         tasks, _ = runner.run_backward(runner.run_forward(tasks)[0])
-        for upload in runner.run_uploads(group_by_worker(tasks)):
+        for upload in runner.run_uploads(tasks):
             delay = int(generator.integers(MAX_DELAY_ATTEMPTS + 1))
             self._pending.append((attempt_number, attempt_number + delay, upload))
 
@@ -46,7 +46,7 @@ class ShadowShares:
         due = [item for item in self._pending if item[1] <= attempt_number]
         self._pending = [item for item in self._pending if item[1] > attempt_number]
         for issue_attempt, _, upload in due:
-            worker = upload.tasks[0].worker
+            worker = upload.worker
             if worker.worker_id in self._pool.enrolled:
                 has_passed = detector.judge_shadow(
                     [task.forward for task in upload.tasks],

@@ -20,7 +20,7 @@ from stagewise.testing.attack import AttackSpec
 from stagewise.testing.harness.report import WorkerRecord
 from stagewise.testing.harness.scenario import Scenario
 from stagewise.testing.harness.shadows import ShadowShares
-from stagewise.testing.harness.tasks import Task, TaskRunner, Upload, get_rows, group_by_worker
+from stagewise.testing.harness.tasks import Task, TaskRunner, Upload, get_rows, select_undelivered
 from stagewise.testing.harness.workers import WorkerPool
 from stagewise.training.state import apply_gradient, create_initial_state
 from stagewise.verification.agreement import do_results_agree
@@ -31,7 +31,7 @@ DetectorFactory = Callable[[StageLayout, RunConfig, bytes, bytes | None], Any]
 
 @dataclasses.dataclass
 class HandOffs:
-    """The tensors that passed a stage's gate."""
+    """The results of one stage in one direction."""
 
     microbatches: list[int]
     tensors: np.ndarray | None
@@ -109,31 +109,35 @@ class SimulatedStage:
         """By microbatch index, the outputs (key True) and the input gradients (key False)."""
         self._microbatch_count = len(sample_ids)
 
-    def run_forward(self, hand_offs: HandOffs) -> HandOffs:
+    def run_forward(self, hand_offs: HandOffs, untainted: set[int]) -> HandOffs:
         if hand_offs.tensors is not None:
             self._runner.inputs[hand_offs.microbatches] = torch.from_numpy(hand_offs.tensors)
         self._runner.victim_microbatches = hand_offs.victim_microbatches
-        for tasks, outputs in self._assign_forward(hand_offs.microbatches):
+        microbatches = [index for index in hand_offs.microbatches if index in untainted]
+        for tasks, outputs in self._assign_forward(microbatches):
             self._store_results(True, tasks, outputs)
             self._tasks.update((task.microbatch, task) for task in tasks)
         self._originals = dict(self._tasks)
-        passed = [task for task in self._tasks.values() if task.forward.passed_gate]
+        tasks = list(self._tasks.values())
         victim = next((worker for worker in self._pool.active if worker.attacker is None), None)
-        victim_microbatches = {task.microbatch for task in passed if task.worker is victim}
-        return self._create_hand_offs(passed, not self._layout.is_last, True, victim_microbatches)
+        victim_microbatches = {task.microbatch for task in tasks if task.worker is victim}
+        return self._create_hand_offs(tasks, not self._layout.is_last, True, victim_microbatches)
 
-    def run_backward(self, hand_offs: HandOffs) -> HandOffs:
+    def run_backward(self, hand_offs: HandOffs, untainted: set[int]) -> HandOffs:
         if self._runner.output_gradients is not None and hand_offs.tensors is not None:
             gradients = torch.from_numpy(hand_offs.tensors)
             self._runner.output_gradients[hand_offs.microbatches] = gradients
-        pending = [self._tasks[microbatch] for microbatch in hand_offs.microbatches]
-        passed = []
+        pending = [self._tasks[index] for index in hand_offs.microbatches if index in untainted]
+        delivered = []
         while pending:
             tasks, gradients = self._runner.run_backward(pending)
             self._store_results(False, tasks, gradients)
-            passed += [task for task in tasks if task.backward.passed_gate]
-            pending = self._redo_forward([task for task in pending if task.backward is None])
-        return self._create_hand_offs(passed, not self._layout.is_first, False, set())
+            delivered += tasks
+            pending = self._redo_forward(select_undelivered(pending, tasks))
+        return self._create_hand_offs(delivered, not self._layout.is_first, False, set())
+
+    def observe_results(self) -> None:
+        self._runner.observe_results()
 
     def seal_forward(self, untainted: set[int]) -> Verdicts:
         tasks = [self._originals[index] for index in sorted(untainted & self._originals.keys())]
@@ -171,10 +175,10 @@ class SimulatedStage:
         covered = {task.microbatch for upload in self._uploads for task in upload.tasks}
         pending = [self._tasks[microbatch] for microbatch in sorted(admitted - covered)]
         while pending:
-            uploads = self._runner.run_uploads(group_by_worker(pending))
+            uploads = self._runner.run_uploads(pending)
             self._uploads += uploads
-            delivered = {task for upload in uploads for task in upload.tasks}
-            pending = self._redo_share([task for task in pending if task not in delivered])
+            delivered = (task for upload in uploads for task in upload.tasks)
+            pending = self._redo_share(select_undelivered(pending, delivered))
         verdicts = self._detector.seal_uploads([upload.observation for upload in self._uploads])
         flagged: set[int] = set()
         self._gradient_sum = torch.zeros(self._layout.parameter_count)
@@ -183,7 +187,7 @@ class SimulatedStage:
                 self._gradient_sum += self._clip_gradient(upload.gradient, verdict.scales)
             else:
                 flagged.update(task.microbatch for task in upload.tasks)
-                upload.tasks[0].worker.standing.record_suspicion()
+                upload.worker.standing.record_suspicion()
         tasks = [task for upload in self._uploads for task in upload.tasks]
         result = self._create_verdicts(tasks, flagged)
         result.squared_norm = self._gradient_sum.double().square().sum().item()
@@ -195,7 +199,7 @@ class SimulatedStage:
         mean_gradient = self._gradient_sum / len(admitted)
         update = apply_gradient(self._state, self._layout, config, mean_gradient, gradient_norm)
         for upload in self._uploads:
-            record = self._get_record(upload.tasks[0].worker.worker_id)
+            record = self._get_record(upload.worker.worker_id)
             record.committed_count += len(upload.tasks)
             record.corrupted_upload_count += upload.is_corrupted
         for task in {*self._originals.values(), *self._tasks.values()}:
@@ -236,8 +240,9 @@ class SimulatedStage:
         while microbatches and self._pool.active:
             workers = self._pool.draw_workers(len(microbatches))
             tasks = self._runner.create_tasks(microbatches, workers)
-            yield self._runner.run_forward(tasks)
-            microbatches = [task.microbatch for task in tasks if task.forward is None]
+            delivered, outputs = self._runner.run_forward(tasks)
+            yield delivered, outputs
+            microbatches = [task.microbatch for task in select_undelivered(tasks, delivered)]
 
     def _redo_forward(self, undelivered: list[Task]) -> list[Task]:
         """Return new tasks whose outputs agree with the first worker's. The rest are dropped."""
@@ -252,7 +257,7 @@ class SimulatedStage:
         while pending := self._redo_forward(undelivered):
             tasks, gradients = self._runner.run_backward(pending)
             redone += self._select_agreeing(False, tasks, gradients)
-            undelivered = [task for task in pending if task.backward is None]
+            undelivered = select_undelivered(pending, tasks)
         return redone
 
     def _select_agreeing(self, is_forward: bool, tasks: list[Task], results: Tensor) -> list[Task]:

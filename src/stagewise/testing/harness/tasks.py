@@ -1,21 +1,27 @@
-"""Runs the tasks of one stage in one attempt: the workers' arithmetic, the codecs, the gate.
+"""Runs the tasks of one stage in one attempt: the workers' arithmetic, the codecs, the inspector.
 
 Tasks of workers that share an executor run as one batch, and the inspector sees the results of
 all workers as one batch. Every tensor passes through its wire encoding before it is observed.
+Observation is deferred, so that the next stage can compute meanwhile in another process.
 """
 
 import dataclasses
-from collections.abc import Callable, Sequence
-from typing import Any
+import functools
+import operator
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, TypeVar
 
 import torch
 from torch import Tensor
 
+from stagewise.codecs.gradient import GradientCodec
 from stagewise.codecs.stage import StageCodecs
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.testing.adversaries.base import WithheldResultError
 from stagewise.testing.harness.workers import Phase, SimulatedWorker, WorkerPool
+
+Item = TypeVar("Item")
 
 
 @dataclasses.dataclass(eq=False, slots=True)
@@ -37,12 +43,16 @@ class Task:
 
 @dataclasses.dataclass(eq=False)
 class Upload:
-    """The decoded weight gradient of `tasks`, which belong to one worker."""
+    """The weight gradient of `tasks`, which belong to one worker."""
 
     tasks: list[Task]
     gradient: Tensor
-    observation: Any
     is_corrupted: bool
+    observation: Any = None
+
+    @property
+    def worker(self) -> SimulatedWorker:
+        return self.tasks[0].worker
 
 
 class TaskRunner:
@@ -64,116 +74,165 @@ class TaskRunner:
         self.output_gradients = None if layout.is_last else torch.empty(shape)
         self.victim_microbatches: set[int] = set()
         """The microbatches that the adversaries' victim in the previous stage processed."""
+        self._unobserved: list[tuple[Phase, list[Task], Tensor, Tensor]] = []
 
     def create_tasks(
         self, microbatches: Sequence[int], workers: Sequence[SimulatedWorker]
     ) -> list[Task]:
-        pairs = zip(microbatches, workers, strict=True)
+        """Give each worker's share adjacent keys, which the executor reads without a copy."""
+        pairs = sorted(zip(microbatches, workers, strict=True), key=lambda pair: pair[1].worker_id)
         return [
             Task(microbatch, worker, next(self._pool.task_keys)) for microbatch, worker in pairs
         ]
 
     def run_forward(self, tasks: list[Task]) -> tuple[list[Task], Tensor]:
-        """Return the delivered tasks, with `forward` set, and their outputs."""
+        """Return the delivered tasks and their decoded outputs."""
 
         def compute_outputs(executor: StageExecutor, keys: list[int], rows: Tensor) -> Tensor:
-            return executor.run_forward(keys, self.inputs[rows], _select_rows(self.labels, rows))
+            inputs = self.inputs.index_select(0, rows)
+            return executor.run_forward(keys, inputs, _select_rows(self.labels, rows))
 
-        tasks, rows, outputs = self._run_batches(tasks, "forward", compute_outputs)
+        tasks, outputs = self._run_batches(tasks, "forward", compute_outputs)
         if tasks:
             outputs = self._codecs.decode_outputs(self._codecs.encode_outputs(outputs))
-            observations = self.inspector.observe_forward(
-                [task.worker.worker_id for task in tasks],
-                rows.tolist(),
-                self.inputs[rows],
-                outputs,
-                _select_rows(self.labels, rows),
-            )
-            for task, observation in zip(tasks, observations, strict=True):
-                task.forward = observation
+            self._unobserved.append(("forward", tasks, get_rows(tasks), outputs))
         return tasks, outputs
 
     def run_backward(self, tasks: list[Task]) -> tuple[list[Task], Tensor]:
-        """Return the delivered tasks, with `backward` set, and their input gradients.
-
-        The input gradients of the first stage have no columns.
-        """
+        """Return the delivered tasks and their input gradients, of width 0 at the first stage."""
 
         def compute_gradients(executor: StageExecutor, keys: list[int], rows: Tensor) -> Tensor:
             gradients = executor.run_backward(keys, _select_rows(self.output_gradients, rows))
             return torch.empty(len(keys), 0) if gradients is None else gradients
 
-        tasks, rows, gradients = self._run_batches(tasks, "backward", compute_gradients)
+        tasks, gradients = self._run_batches(tasks, "backward", compute_gradients)
         if tasks:
-            decoded = None
-            if not self._layout.is_first:
-                payloads = self._codecs.encode_input_gradients(gradients, len(tasks))
-                decoded = self._codecs.decode_input_gradients(payloads)
-            observations = self.inspector.observe_backward(
-                [task.forward for task in tasks], _select_rows(self.output_gradients, rows), decoded
+            payloads = self._codecs.encode_input_gradients(
+                None if self._layout.is_first else gradients, len(tasks)
             )
-            for task, observation in zip(tasks, observations, strict=True):
-                task.backward = observation
+            decoded = self._codecs.decode_input_gradients(payloads)
             gradients = gradients if decoded is None else decoded
+            self._unobserved.append(("backward", tasks, get_rows(tasks), gradients))
         return tasks, gradients
 
-    def run_uploads(self, shares: Sequence[list[Task]]) -> list[Upload]:
-        """Return the uploads that are delivered. A share is a list of one worker's tasks."""
+    def observe_results(self) -> None:
+        """Set `forward` and `backward` of the tasks that were delivered since the last call."""
+        for phase, tasks, rows, results in self._unobserved:
+            if phase == "forward":
+                observations = self.inspector.observe_forward(
+                    [task.worker.worker_id for task in tasks],
+                    rows.tolist(),
+                    self.inputs.index_select(0, rows),
+                    results,
+                    _select_rows(self.labels, rows),
+                )
+            else:
+                observations = self.inspector.observe_backward(
+                    [task.forward for task in tasks],
+                    _select_rows(self.output_gradients, rows),
+                    None if self._layout.is_first else results,
+                )
+            for task, observation in zip(tasks, observations, strict=True):
+                setattr(task, phase, observation)
+        self._unobserved.clear()
+
+    def run_uploads(self, tasks: list[Task]) -> list[Upload]:
+        """Return one decoded and observed upload for each worker in `tasks` that delivers."""
+        self.observe_results()
         uploads = []
-        for tasks in shares:
-            worker = tasks[0].worker
+        for share in _group_items(_sort_tasks(tasks), lambda task: task.worker):
+            worker = share[0].worker
             try:
                 _check_deadline(worker, "upload")
-                gradient = worker.executor.compute_weight_gradient([task.key for task in tasks])
+                gradient = worker.executor.compute_weight_gradient([task.key for task in share])
             except WithheldResultError:
                 self._pool.record_miss(worker)
                 continue
-            codec = self._codecs.get_gradient_codec(worker.codec_name)
-            seed = int(self._pool.generator.integers(1 << 62))
-            gradient = codec.decode(codec.encode(gradient, seed), seed)
-            observation = self.inspector.observe_upload(
-                [task.backward for task in tasks], gradient, worker.codec_name
-            )
             is_corrupted = worker.attacker is not None and worker.attacker.is_gradient_corrupted
-            uploads.append(Upload(tasks, gradient, observation, is_corrupted))
+            uploads.append(Upload(share, gradient, is_corrupted))
+        for batch in _group_items(uploads, lambda u: (u.worker.codec_name, u.worker.attacker)):
+            self._apply_gradient_codec(batch)
+        if uploads:
+            observations = self.inspector.observe_uploads(
+                [[task.backward for task in upload.tasks] for upload in uploads],
+                torch.stack([upload.gradient for upload in uploads]),
+                [upload.worker.codec_name for upload in uploads],
+            )
+            for upload, observation in zip(uploads, observations, strict=True):
+                upload.observation = observation
         return uploads
+
+    def _apply_gradient_codec(self, uploads: list[Upload]) -> None:
+        """Encode and decode the gradients as one vector. No block spans two of them."""
+        codec = _create_batch_codec(self._layout, uploads[0].worker.codec_name, len(uploads))
+        seed = int(self._pool.generator.integers(1 << 62))
+        payload = codec.encode(torch.cat([upload.gradient for upload in uploads]), seed)
+        gradients = codec.decode(payload, seed).view(len(uploads), -1)
+        for upload, gradient in zip(uploads, gradients, strict=True):
+            upload.gradient = gradient
 
     def _run_batches(
         self,
         tasks: list[Task],
         phase: Phase,
         compute: Callable[[StageExecutor, list[int], Tensor], Tensor],
-    ) -> tuple[list[Task], Tensor, Tensor]:
-        """Return the delivered tasks, their microbatch indices and their results."""
-        batches: dict[StageExecutor, list[Task]] = {}
+    ) -> tuple[list[Task], Tensor]:
+        """Return the delivered tasks and their results."""
         for task in tasks:
             if task.worker.late_phase == phase:
                 self._pool.record_miss(task.worker)
-            else:
-                batches.setdefault(task.worker.executor, []).append(task)
+        punctual = _sort_tasks(task for task in tasks if task.worker.late_phase != phase)
         delivered, results = [], []
-        for executor, batch in batches.items():
-            if (attacker := batch[0].worker.attacker) is not None:
-                attacker.victim_keys = {
+        for batch in _group_items(punctual, lambda task: task.worker.executor):
+            worker = batch[0].worker
+            if worker.attacker is not None:
+                worker.attacker.victim_keys = {
                     task.key for task in batch if task.microbatch in self.victim_microbatches
                 }
             try:
-                results.append(compute(executor, [task.key for task in batch], get_rows(batch)))
+                keys = [task.key for task in batch]
+                results.append(compute(worker.executor, keys, get_rows(batch)))
                 delivered += batch
             except WithheldResultError:
-                self._pool.record_miss(batch[0].worker)
-        return delivered, get_rows(delivered), torch.cat(results) if results else torch.empty(0)
+                self._pool.record_miss(worker)
+        return delivered, torch.cat(results) if results else torch.empty(0)
 
 
-def group_by_worker(tasks: Sequence[Task]) -> list[list[Task]]:
-    shares: dict[int, list[Task]] = {}
-    for task in tasks:
-        shares.setdefault(task.worker.worker_id, []).append(task)
-    return list(shares.values())
+@dataclasses.dataclass(frozen=True)
+class _RepeatedLayout(StageLayout):
+    """The parameters of a stage, `repeat_count` times in a row."""
+
+    repeat_count: int
+
+    @functools.cached_property
+    def parameter_count(self) -> int:
+        return self.repeat_count * sum(self.sizes)
+
+
+@functools.cache
+def _create_batch_codec(layout: StageLayout, name: str, count: int) -> GradientCodec:
+    repeated = _RepeatedLayout(layout.model, layout.stage_index, layout.layer_indices, count)
+    return GradientCodec(repeated, name)
 
 
 def get_rows(tasks: Sequence[Task]) -> Tensor:
     return torch.tensor([task.microbatch for task in tasks], dtype=torch.int64)
+
+
+def select_undelivered(tasks: list[Task], delivered: Iterable[Task]) -> list[Task]:
+    delivered = set(delivered)
+    return [task for task in tasks if task not in delivered]
+
+
+def _sort_tasks(tasks: Iterable[Task]) -> list[Task]:
+    return sorted(tasks, key=operator.attrgetter("key"))
+
+
+def _group_items(items: Iterable[Item], get_key: Callable[[Item], object]) -> list[list[Item]]:
+    groups: dict[object, list[Item]] = {}
+    for item in items:
+        groups.setdefault(get_key(item), []).append(item)
+    return list(groups.values())
 
 
 def _select_rows(tensor: Tensor | None, rows: Tensor) -> Tensor | None:

@@ -55,8 +55,10 @@ class UncheckedDetector:
     ) -> list[Any]:
         return [PlainObservation(item.worker_id, item.microbatch) for item in forward]
 
-    def observe_upload(self, backward: list[Any], gradient: Tensor, codec_name: str) -> None:
-        return None
+    def observe_uploads(
+        self, backward: list[list[Any]], gradients: Tensor, codec_names: Sequence[str]
+    ) -> list[None]:
+        return [None] * len(backward)
 
     def seal_forward(self, observations: list[Any]) -> set[int]:
         return {item.microbatch for item in observations if not item.passed_gate}
