@@ -52,9 +52,16 @@ async def serve_dashboard(
     """Serves on `address` (`host:port`), or on a free port if that is taken. Yields the URL."""
 
     def encode_status() -> bytes:
-        curve = get_loss_curve()
-        content = {"unix_time": time.time(), "status": get_status(), "loss_curve": curve}
-        return msgspec.json.encode({"format_version": 1, **content})
+        status = get_status()
+        return msgspec.json.encode(
+            {
+                "format_version": 1,
+                "unix_time": time.time(),
+                # A message is encoded as an array, but this API has named fields.
+                "status": None if status is None else msgspec.structs.asdict(status),
+                "loss_curve": get_loss_curve(),
+            }
+        )
 
     def encode_metrics() -> bytes:
         return render_metrics(get_status(), get_dropped_event_counts())
