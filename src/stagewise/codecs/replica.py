@@ -10,7 +10,7 @@ import blake3
 import torch
 from torch import Tensor
 
-from stagewise.codecs.blocks import BlockPacking, select_block_size
+from stagewise.codecs.blocks import BlockPacking, encode_signs, select_block_size
 from stagewise.codecs.errors import check_payload_size
 from stagewise.codecs.floats import (
     allocate_floats,
@@ -35,14 +35,14 @@ def hash_weights(flat: Tensor) -> str:
     return blake3.blake3(data, max_threads=thread_count).hexdigest()
 
 
-def _quantize_difference(difference: Tensor, bit_count: int) -> tuple[Tensor, Tensor]:
-    """Return the uint8 codes and the scales of [blocks, block_size]. Overwrites `difference`."""
+def quantize_difference(difference: Tensor, bit_count: int) -> tuple[Tensor, Tensor]:
+    """Return the int8 codes and the scales of [blocks, block_size]. Overwrites `difference`."""
     if bit_count == 1:
-        codes = torch.signbit(difference).view(torch.uint8).bitwise_xor_(1)
+        codes = encode_signs(difference)
         return codes, difference.abs_().mean(dim=1)
     steps = torch.linalg.vector_norm(difference, dim=1) / difference.shape[1] ** 0.5
     levels = difference.div_(steps[:, None].clamp_min(MIN_SCALE)).floor_().clamp_(-2, 1)
-    return levels.to(torch.int8).add_(2).view(torch.uint8), steps / 2
+    return levels.to(torch.int8).add_(2), steps / 2
 
 
 class ReplicaCodec:
@@ -88,7 +88,7 @@ class ReplicaCodec:
         scales = weights.new_empty(packing.block_count)
         for blocks in packing.iterate_chunks():
             difference = weights[blocks] - replica[blocks]
-            codes, scales[blocks] = _quantize_difference(difference, packing.bit_count)
+            codes, scales[blocks] = quantize_difference(difference, packing.bit_count)
             packed[packing.get_byte_range(blocks)] = packing.pack_codes(codes)
         scales = torch.nn.functional.threshold(scales, MIN_SCALE, 0.0)
         return encode_floats(scales, "bfloat16") + view_bytes(packed)
@@ -105,7 +105,6 @@ class ReplicaCodec:
         replica = replica.view(packing.block_count, -1)
         output = allocate_floats(self._parameter_count).view_as(replica)
         for blocks in packing.iterate_chunks():
-            chunk = output[blocks]
-            packing.unpack_levels(packed[packing.get_byte_range(blocks)], chunk)
+            chunk = output[blocks].copy_(packing.unpack_levels(packed, blocks))
             torch.addcmul(replica[blocks], chunk, scales[blocks], out=chunk)
         return output.view(-1)

@@ -11,6 +11,8 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from stagewise.model.matmul import multiply_matrices
+
 
 def create_signs(label: str, count: int) -> Tensor:
     """Return `count` float32 values of +1 or -1 that are a function of `label`."""
@@ -35,4 +37,4 @@ def create_rotation(size: int, seed: int) -> Tensor:
     """
     signs = create_signs(f"rotation {seed}", 3 * size).view(3, size, 1)
     first, second, third = signs * _create_hartley_matrix(size)
-    return first @ second @ third
+    return multiply_matrices(multiply_matrices(first, second), third)

@@ -1,0 +1,111 @@
+import numpy as np
+import pytest
+import torch
+
+from stagewise.codecs import quantizer
+from stagewise.codecs.errors import CodecError
+from stagewise.codecs.gradient import INTEGER_CODECS, GradientCodec
+from stagewise.config import ModelConfig
+from stagewise.model.layout import EMBEDDING_NAME, create_layout
+
+ALL_CODECS = ("float32", "bfloat16", *INTEGER_CODECS)
+LAYOUT = create_layout(ModelConfig(), 0)
+
+
+def create_gradient(layout=LAYOUT):
+    return torch.randn(layout.parameter_count, generator=torch.Generator().manual_seed(0))
+
+
+def round_trip(codec, gradient, seed=0):
+    return codec.decode(codec.encode(gradient, seed), seed)
+
+
+def compute_relative_error(actual, expected):
+    return float((actual.double() - expected).norm() / expected.double().norm())
+
+
+@pytest.mark.parametrize("name", ALL_CODECS)
+@pytest.mark.parametrize("hidden_size", [64, 72, 256])
+@pytest.mark.parametrize("tail_exponent", [1, 3])
+def test_size_and_noise_match_the_declared_values(name, hidden_size, tail_exponent):
+    layout = create_layout(ModelConfig(hidden_size=hidden_size, intermediate_size=101), 15)
+    codec, gradient = GradientCodec(layout, name), create_gradient(layout) ** tail_exponent
+    original = gradient.clone()
+    payload = codec.encode(gradient, 7)
+    assert type(payload) is bytes and len(payload) == codec.payload_size
+    error = compute_relative_error(codec.decode(payload, 7), gradient)
+    assert error == pytest.approx(codec.relative_error, rel=0.15)
+    assert torch.equal(gradient, original)
+
+
+@pytest.mark.parametrize("name", INTEGER_CODECS)
+@pytest.mark.parametrize("is_sparse", [False, True])
+def test_noise_averages_out_over_seeds(name, is_sparse):
+    layout = create_layout(ModelConfig(intermediate_size=8), 1)
+    codec, gradient = GradientCodec(layout, name), create_gradient(layout)
+    if is_sparse:
+        gradient[torch.arange(len(gradient)) % 64 >= 2] = 0
+    seed_count = 200
+    mean = sum(round_trip(codec, gradient, seed) for seed in range(seed_count)) / seed_count
+    assert compute_relative_error(mean, gradient) < 1.3 * codec.relative_error / seed_count**0.5
+
+
+def test_identical_rows_get_independent_noise():
+    row = create_gradient()[:64]
+    gradient = row.repeat(LAYOUT.parameter_count // 64)
+    rows = round_trip(GradientCodec(LAYOUT, "int1"), gradient).view(-1, 64)
+    assert compute_relative_error(rows.mean(0), row) < 0.06
+
+
+@pytest.mark.parametrize("name", ALL_CODECS)
+def test_unused_embedding_rows_stay_zero(name):
+    gradient, codec = create_gradient(), GradientCodec(LAYOUT, name)
+    LAYOUT.split(gradient)[EMBEDDING_NAME][::2] = 0
+    assert not LAYOUT.split(round_trip(codec, gradient))[EMBEDDING_NAME][::2].any()
+    assert not round_trip(codec, torch.zeros_like(gradient)).any()
+
+
+@pytest.mark.parametrize("name", INTEGER_CODECS)
+@pytest.mark.parametrize("magnitude", [1e-9, 1.0, 1e12])
+def test_small_tensor_keeps_its_precision_beside_a_large_one(name, magnitude):
+    gradient, codec = create_gradient() * magnitude, GradientCodec(LAYOUT, name)
+    gradient[:4096] *= 1e-7
+    error = compute_relative_error(round_trip(codec, gradient)[:4096], gradient[:4096])
+    assert error < 1.2 * codec.relative_error
+
+
+@pytest.mark.parametrize("name", ALL_CODECS)
+@pytest.mark.parametrize("value", [float("nan"), float("inf"), -float("inf")])
+def test_non_finite_gradient_stays_non_finite(name, value):
+    gradient = create_gradient()
+    gradient[1000] = value
+    assert not round_trip(GradientCodec(LAYOUT, name), gradient).isfinite().all()
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("name", ALL_CODECS)
+def test_arbitrary_bytes_decode_and_a_wrong_size_is_refused(name):
+    codec = GradientCodec(LAYOUT, name)
+    for payload in (
+        np.random.default_rng(0).bytes(codec.payload_size),
+        b"\xff" * codec.payload_size,
+    ):
+        assert codec.decode(payload, 2**64 - 1).shape == (LAYOUT.parameter_count,)
+    for size in (0, codec.payload_size - 1, codec.payload_size + 1):
+        with pytest.raises(CodecError, match=f"has {size} bytes"):
+            codec.decode(bytes(size), 0)
+
+
+def test_payload_decodes_with_another_thread_count_and_kernel(monkeypatch):
+    layout = create_layout(ModelConfig(hidden_size=256), 1)
+    codec, gradient = GradientCodec(layout, "int4"), create_gradient(layout)
+    thread_count = torch.get_num_threads()
+    try:
+        torch.set_num_threads(1)
+        payload = codec.encode(gradient, 3)
+        expected = codec.decode(payload, 3)
+        torch.set_num_threads(2)
+        monkeypatch.setattr(quantizer, "_has_integer_kernel", False)
+        assert compute_relative_error(codec.decode(payload, 3), expected) < 0.015
+    finally:
+        torch.set_num_threads(thread_count)

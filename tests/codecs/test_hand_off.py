@@ -1,0 +1,86 @@
+import numpy as np
+import pytest
+import torch
+
+from stagewise.codecs.errors import CodecError
+from stagewise.codecs.hand_off import HandOffCodec
+
+NAMES = ("float32", "bfloat16", "int8")
+
+
+def create_tensors(token_count=32, hidden_size=256):
+    return torch.randn(3, token_count, hidden_size, generator=torch.Generator().manual_seed(0))
+
+
+def round_trip(name, tensors):
+    codec = HandOffCodec(name, *tensors.shape[1:])
+    return codec.decode(codec.encode(tensors))
+
+
+@pytest.mark.parametrize("name", NAMES)
+@pytest.mark.parametrize("shape", [(32, 256), (64, 64), (7, 576), (5, 38)])
+@pytest.mark.parametrize("magnitude", [1e-20, 1.0, 1e20])
+def test_size_and_noise_match_the_declared_values(name, shape, magnitude):
+    codec, tensors = HandOffCodec(name, *shape), create_tensors(*shape) * magnitude
+    original = tensors.clone()
+    payloads = codec.encode(tensors)
+    assert [len(payload) for payload in payloads] == [codec.payload_size] * 3
+    decoded = codec.decode(payloads)
+    assert decoded.dtype == torch.float32
+    error = (decoded - tensors).double().norm() / tensors.double().norm()
+    assert error == pytest.approx(codec.relative_error, rel=0.2)
+    assert torch.equal(tensors, original)
+
+
+def test_massive_activations_do_not_add_noise_to_their_neighbours():
+    tensors = create_tensors(32, 576)
+    tensors[:, 0, [100, 260, 507]] = 4800.0
+    assert (round_trip("int8", tensors) - tensors).abs().max() < 0.02
+
+
+def test_rounding_has_no_offset_and_no_shrinkage():
+    tensors = create_tensors(128, 576).abs()
+    errors = round_trip("int8", tensors) - tensors
+    assert errors.mean().abs() < 5e-5
+    assert (errors * tensors).mean().abs() < 5e-5
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_zeros_stay_zeros(name):
+    tensors = create_tensors()
+    tensors[0] = 0
+    tensors[1, :, ::3] = 0
+    assert not round_trip(name, tensors)[tensors == 0].any()
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("name", NAMES)
+@pytest.mark.parametrize("value", [float("nan"), float("inf"), -float("inf")])
+@pytest.mark.parametrize("token_count", [1, 32])
+def test_non_finite_values_affect_only_their_microbatch(name, value, token_count):
+    tensors = create_tensors()
+    tensors[1, :token_count, 10:20] = value
+    assert round_trip(name, tensors).isfinite().flatten(1).all(1).tolist() == [True, False, True]
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("name", NAMES)
+def test_arbitrary_bytes_decode_without_affecting_other_payloads(name):
+    codec = HandOffCodec(name, 32, 256)
+    valid = codec.encode(create_tensors())[0]
+    arbitrary = [np.random.default_rng(0).bytes(codec.payload_size), b"\xff" * codec.payload_size]
+    assert torch.equal(
+        codec.decode([arbitrary[0], valid, arbitrary[1]])[1], codec.decode([valid])[0]
+    )
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_wrong_sizes_are_refused_even_if_their_sum_is_right(name):
+    codec = HandOffCodec(name, 4, 8)
+    with pytest.raises(CodecError, match=f"expected {codec.payload_size}"):
+        codec.decode([bytes(codec.payload_size - 4), bytes(codec.payload_size + 4)])
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_empty_batch_round_trips(name):
+    assert round_trip(name, torch.empty(0, 4, 8)).shape == (0, 4, 8)

@@ -1,0 +1,74 @@
+import blake3
+import numpy as np
+import pytest
+import torch
+
+from stagewise.codecs.errors import CodecError
+from stagewise.codecs.replica import ReplicaCodec, hash_weights
+from stagewise.config import ModelConfig
+from stagewise.model.layout import create_layout
+
+NAMES = ("float32", "int2", "int1")
+LAYOUT = create_layout(ModelConfig(hidden_size=72), 0)
+
+
+def create_weights(seed):
+    return torch.randn(LAYOUT.parameter_count, generator=torch.Generator().manual_seed(seed))
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_replica_error_stays_bounded_while_the_master_moves(name):
+    codec, weights = ReplicaCodec(LAYOUT, name), create_weights(0)
+    replica = codec.create_replica(weights)
+    drift = create_weights(1).clamp(-2, 2)
+    for step in range(100):
+        weights = weights + 1e-3 * (0.5 * drift + create_weights(2 + step))
+        delta = codec.encode_delta(weights, replica)
+        assert len(delta) == codec.delta_size
+        replica = codec.apply_delta(replica, delta)
+    assert (weights - replica).std() < 2.5e-3
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_replica_converges_to_a_constant_master(name):
+    codec, weights, replica = ReplicaCodec(LAYOUT, name), create_weights(0), create_weights(1)
+    for _ in range(60):
+        replica = codec.apply_delta(replica, codec.encode_delta(weights, replica))
+    assert (weights - replica).std() < 0.05
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_equal_weights_give_a_delta_without_effect(name):
+    codec, weights = ReplicaCodec(LAYOUT, name), create_weights(0)
+    assert torch.equal(codec.apply_delta(weights, codec.encode_delta(weights, weights)), weights)
+
+
+@pytest.mark.parametrize("bit_count", [1, 2])
+def test_delta_is_applied_as_the_format_specifies(bit_count):
+    codec, replica = ReplicaCodec(LAYOUT, f"int{bit_count}"), create_weights(0)
+    delta = codec.encode_delta(create_weights(1), replica)
+    block_count, max_code = len(replica) // 72, 2**bit_count - 1
+    scales = (np.frombuffer(delta, "<u2", block_count).astype(np.uint32) << 16).view(np.float32)
+    groups = np.frombuffer(delta, np.uint8, offset=2 * block_count).reshape(-1, 1, 128 * bit_count)
+    codes = (groups >> np.arange(0, 8, bit_count)[:, None]) & max_code
+    levels = (2 * codes.ravel()[: len(replica)] - max_code).astype(np.float32)
+    expected = replica.numpy() + levels * scales.repeat(72)
+    assert codec.apply_delta(replica, delta).numpy().tobytes() == expected.tobytes()
+    assert torch.equal(replica, create_weights(0))
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_full_replica_is_lossless_and_sizes_are_checked(name):
+    codec, replica = ReplicaCodec(LAYOUT, name), create_weights(0)
+    payload = codec.encode_full(replica)
+    assert len(payload) == codec.full_size
+    assert torch.equal(codec.decode_full(payload), replica)
+    with pytest.raises(CodecError):
+        codec.decode_full(payload[:-4])
+    with pytest.raises(CodecError):
+        codec.apply_delta(replica, bytes(codec.delta_size + 1))
+
+
+def test_hash_is_blake3_of_the_float32_bytes():
+    weights = create_weights(0)
+    assert hash_weights(weights) == blake3.blake3(weights.numpy().tobytes()).hexdigest()

@@ -1,0 +1,23 @@
+import pytest
+
+from stagewise.config import OptimizerConfig
+from stagewise.training.schedule import compute_learning_rate
+
+
+@pytest.mark.parametrize(
+    ("step", "expected"), [(0, 0.1), (9, 1.0), (60, 0.6), (110, 0.2), (199, 0.2), (200, 0.1)]
+)
+def test_schedule_warms_up_decays_and_restarts(step, expected):
+    config = OptimizerConfig(
+        learning_rate=1.0,
+        warmup_steps=10,
+        decay_steps=110,
+        final_learning_rate_fraction=0.2,
+        restart_steps=200,
+    )
+    assert compute_learning_rate(config, step) == pytest.approx(expected)
+
+
+def test_schedule_without_warmup_starts_at_the_peak():
+    config = OptimizerConfig(learning_rate=1.0, warmup_steps=0)
+    assert compute_learning_rate(config, 0) == pytest.approx(1.0)

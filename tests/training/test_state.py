@@ -1,0 +1,128 @@
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+import torch
+
+from stagewise.codecs.replica import ReplicaCodec, hash_weights
+from stagewise.config import CompressionConfig, ModelConfig, OptimizerConfig, RunConfig
+from stagewise.model.layout import create_layout
+from stagewise.training import optimizer
+from stagewise.training.state import (
+    StateError,
+    apply_gradient,
+    create_initial_state,
+    decode_snapshot,
+    encode_snapshot,
+    rebuild_state,
+    replay_update,
+)
+
+LAYOUT = create_layout(ModelConfig(), 0)
+COMPRESSIONS = [
+    CompressionConfig(),
+    CompressionConfig(weights="int2"),
+    CompressionConfig(weight_gradient="float32", weights="float32"),
+]
+REPLAY_SCRIPT = """
+import pathlib, sys
+from stagewise.config import ModelConfig
+from stagewise.model.layout import create_layout
+from stagewise.training.state import encode_snapshot, rebuild_state
+snapshot, *logs = [path.read_bytes() for path in sorted(pathlib.Path(sys.argv[1]).iterdir())]
+state = rebuild_state(create_layout(ModelConfig(), 0), snapshot, logs)
+sys.stdout.buffer.write(encode_snapshot(state))
+"""
+
+
+def run_steps(config, step_count=4):
+    """Return the initial state and the updates of heavy-tailed, partly zero gradients."""
+    initial_state = state = create_initial_state(LAYOUT, config)
+    generator, updates = torch.Generator().manual_seed(0), []
+    for _ in range(step_count):
+        gradient = torch.randn(LAYOUT.parameter_count, generator=generator) ** 9 * 1e-5
+        gradient[:640] = 0
+        updates.append(apply_gradient(state, LAYOUT, config, gradient, float(gradient.norm())))
+        state = updates[-1].state
+    return initial_state, updates
+
+
+@pytest.mark.parametrize("compression", COMPRESSIONS)
+def test_snapshot_and_logs_rebuild_the_exact_state(compression):
+    initial_state, updates = run_steps(RunConfig(compression=compression))
+    for state in (initial_state, updates[1].state):
+        logs = [update.log for update in updates[state.version :]]
+        rebuilt = rebuild_state(LAYOUT, encode_snapshot(state), logs)
+        assert rebuilt.version == 4
+        assert encode_snapshot(rebuilt) == encode_snapshot(updates[-1].state)
+
+
+def test_replay_is_exact_without_vector_instructions(tmp_path):
+    initial_state, updates = run_steps(RunConfig())
+    for index, data in enumerate([encode_snapshot(initial_state), *(u.log for u in updates)]):
+        (tmp_path / str(index)).write_bytes(data)
+    optional_features = np.show_config("dicts")["SIMD Extensions"].get("found", [])
+    environment = os.environ | {
+        "ATEN_CPU_CAPABILITY": "default",
+        "NPY_DISABLE_CPU_FEATURES": " ".join(optional_features),
+    }
+    output = subprocess.check_output(
+        [sys.executable, "-c", REPLAY_SCRIPT, tmp_path], env=environment
+    )
+    assert output == encode_snapshot(updates[-1].state)
+
+
+def test_parallel_optimizer_gives_the_same_bits(monkeypatch):
+    expected = run_steps(RunConfig())[1][-1].state
+    monkeypatch.setattr(optimizer, "PARALLEL_MIN_ELEMENTS", 0)
+    monkeypatch.setattr(optimizer, "CHUNK_SIZE", 333)
+    assert encode_snapshot(run_steps(RunConfig())[1][-1].state) == encode_snapshot(expected)
+
+
+@pytest.mark.parametrize("compression", COMPRESSIONS)
+def test_worker_reaches_the_replica_hash_from_deltas(compression):
+    initial_state, updates = run_steps(RunConfig(compression=compression))
+    codec = ReplicaCodec(LAYOUT, compression.weights)
+    replica = codec.decode_full(codec.encode_full(initial_state.replica))
+    for update in updates:
+        replica = codec.apply_delta(replica, update.replica_delta)
+        assert hash_weights(replica) == update.state.replica_hash
+
+
+@pytest.mark.parametrize("compression", COMPRESSIONS)
+def test_update_does_not_modify_its_inputs(compression):
+    config = RunConfig(compression=compression)
+    state = run_steps(config, 1)[1][0].state
+    snapshot, gradient = encode_snapshot(state), torch.ones(LAYOUT.parameter_count)
+    apply_gradient(state, LAYOUT, config, gradient, 100.0)
+    assert encode_snapshot(state) == snapshot
+    assert (gradient == 1).all()
+
+
+def test_default_log_takes_little_more_than_two_bytes_per_parameter():
+    assert len(run_steps(RunConfig(), 1)[1][0].log) < 2.2 * LAYOUT.parameter_count
+
+
+def test_log_of_another_state_is_refused():
+    initial_state, updates = run_steps(RunConfig(), 2)
+    with pytest.raises(StateError, match="version 2, expected 1"):
+        replay_update(initial_state, LAYOUT, updates[1].log)
+    other_state = run_steps(RunConfig(optimizer=OptimizerConfig(learning_rate=0.5)), 1)[1][0].state
+    with pytest.raises(StateError, match="does not match"):
+        replay_update(other_state, LAYOUT, updates[1].log)
+
+
+def test_truncated_records_are_refused():
+    initial_state, updates = run_steps(RunConfig(), 1)
+    with pytest.raises(StateError, match="update log is malformed"):
+        replay_update(initial_state, LAYOUT, updates[0].log[:-1])
+    with pytest.raises(StateError, match="snapshot is malformed"):
+        decode_snapshot(encode_snapshot(initial_state)[:-1])
+
+
+def test_non_finite_norm_is_refused():
+    state = create_initial_state(LAYOUT, RunConfig())
+    with pytest.raises(StateError, match="global_norm is nan"):
+        apply_gradient(state, LAYOUT, RunConfig(), state.weights, float("nan"))
