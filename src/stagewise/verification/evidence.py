@@ -78,6 +78,14 @@ class EvidenceLog:
         """Return the worker's highest score."""
         return max(self.state.workers.get(worker_id, self._zero_scores).scores)
 
+    def get_peak_evidence(self) -> dict[int, tuple[str, float]]:
+        """Return each worker's highest check, and its score as a fraction of the threshold."""
+        peaks = {}
+        for worker_id, entry in self.state.workers.items():
+            score = max(entry.scores)
+            peaks[worker_id] = (self.checks[entry.scores.index(score)], score / self.threshold)
+        return peaks
+
     def get_convictions(self) -> list[Conviction]:
         return [Conviction(*item) for item in self.state.convictions.items()]
 

@@ -1,0 +1,72 @@
+"""The running average of clean traffic, and the linear predictor that is fitted to it."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+DECAY = 0.6
+RELATIVE_RIDGE = 0.02
+ABSOLUTE_RIDGE = 1e-4
+"""Rounding noise, as a fraction of a token's energy. No direction is whitened below this level."""
+
+
+@dataclass(frozen=True)
+class Predictor:
+    """Matrices that act on normalized rows `[reference, output]`, fixed for one attempt."""
+
+    update_whitener: np.ndarray
+    """[sketch, sketch]: whitens `output - reference`."""
+    reference_whitener: np.ndarray
+    """[sketch, sketch]: whitens the reference, mean included."""
+    residual_matrix: np.ndarray
+    """[2 * sketch, sketch]: maps a row to the output minus its linear prediction."""
+    error_matrix: np.ndarray
+    """[2 * sketch, sketch]: `residual_matrix`, followed by whitening."""
+    error_offset: np.ndarray
+    """[sketch]: the mean of `row @ error_matrix`."""
+    error_floor: float
+    """The energy of rounding noise after whitening."""
+
+
+def compute_whitener(covariance: np.ndarray, absolute_ridge: float = ABSOLUTE_RIDGE) -> np.ndarray:
+    """Return W such that `rows @ W` has about unit covariance."""
+    size = len(covariance)
+    ridge = (RELATIVE_RIDGE * abs(np.trace(covariance)) + absolute_ridge) / size
+    return np.linalg.inv(np.linalg.cholesky(covariance + ridge * np.eye(size))).T
+
+
+def update_moments(moments: np.ndarray | None, rows: np.ndarray) -> np.ndarray:
+    """Return the running mean of the outer product of `[reference, update, 1]`."""
+    size = rows.shape[1] // 2
+    extended = np.ones((len(rows), 2 * size + 1), np.float32)
+    extended[:, :-1] = rows
+    extended[:, size:-1] -= rows[:, :size]
+    current = extended.T @ extended / np.float32(len(rows))
+    if moments is None:
+        return current
+    # Few rows give a noisy estimate, and get less weight.
+    weight = (1 - DECAY) * len(rows) / (len(rows) + 2 * size)
+    return moments + np.float32(weight) * (current - moments)
+
+
+def fit_predictor(moments: np.ndarray | None, size: int) -> Predictor:
+    """Fit the update to the reference by ridge regression. Without moments, predict no update."""
+    if moments is None:
+        moments = np.diag([1 / size] * 2 * size + [1.0])
+    moments = moments.astype(np.float64)
+    means = moments[-1, :-1]
+    covariance = moments[:-1, :-1] - np.outer(means, means)
+    inverse_factor = compute_whitener(covariance[:size, :size])
+    coefficients = inverse_factor @ (inverse_factor.T @ covariance[:size, size:])
+    identity = np.eye(size)
+    update_to_residual = np.concatenate((-coefficients, identity))
+    error_whitener = compute_whitener(update_to_residual.T @ covariance @ update_to_residual)
+    residual_matrix = np.concatenate((-coefficients - identity, identity))
+    return Predictor(
+        update_whitener=compute_whitener(covariance[size:, size:]).astype(np.float32),
+        reference_whitener=compute_whitener(moments[:size, :size]).astype(np.float32),
+        residual_matrix=residual_matrix.astype(np.float32),
+        error_matrix=(residual_matrix @ error_whitener).astype(np.float32),
+        error_offset=(means @ update_to_residual @ error_whitener).astype(np.float32),
+        error_floor=float(ABSOLUTE_RIDGE * np.square(error_whitener).sum() / size),
+    )

@@ -1,0 +1,162 @@
+"""The verification of one stage: what a verifier calls, in the order of an attempt.
+
+    inspector = detector.begin_attempt(context)   # measures results as they arrive, on any thread
+    detector.seal_forward(observations)           # once, on the untainted cohort
+    detector.seal_backward(observations)
+    detector.seal_uploads(uploads)                # once for each round of the reduction
+    detector.end_attempt(clean_microbatches)
+    detector.encode_state()                       # named by the attempt's ledger record
+
+The detector does no I/O and draws no random numbers. docs/verification.md describes the method.
+"""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from stagewise.config import RunConfig
+from stagewise.model.layout import StageLayout
+from stagewise.protocol.records import Conviction
+from stagewise.verification.context import AttemptContext
+from stagewise.verification.evidence import EvidenceLog
+from stagewise.verification.inspector import Inspector
+from stagewise.verification.judge import DirectionJudge, JudgeState
+from stagewise.verification.observation import Observation
+from stagewise.verification.sketch import MAX_SKETCH_SIZE, Sketcher, create_projection
+from stagewise.verification.strikes import Tally
+from stagewise.verification.uploads import UploadJudge, UploadObservation, UploadVerdict
+
+FORMAT_VERSION = 1
+
+
+class _DetectorState(msgspec.Struct):
+    format_version: int
+    forward: JudgeState = msgspec.field(default_factory=JudgeState)
+    backward: JudgeState = msgspec.field(default_factory=JudgeState)
+    uploads: bytes | None = None
+
+
+class _StateHeader(msgspec.Struct):
+    format_version: int
+
+
+def _encode_array(array: np.ndarray) -> tuple[tuple[int, ...], bytes]:
+    return array.shape, array.astype("<f4", casting="equiv", copy=False).tobytes()
+
+
+def _decode_array(_: type, encoded: Any) -> np.ndarray:
+    shape, data = encoded
+    return np.frombuffer(data, "<f4").reshape(shape).copy()
+
+
+def _decode_state(data: bytes) -> _DetectorState:
+    try:
+        version = msgspec.msgpack.decode(data, type=_StateHeader).format_version
+        if version != FORMAT_VERSION:
+            raise ValueError(f"the detector state has version {version}, expected {FORMAT_VERSION}")
+        return msgspec.msgpack.decode(data, type=_DetectorState, dec_hook=_decode_array)
+    except msgspec.DecodeError as error:
+        raise ValueError(f"the detector state is malformed: {error}") from error
+
+
+class StageDetector:
+    """Flags microbatches and convicts workers. Only its inspectors are thread-safe."""
+
+    def __init__(
+        self, layout: StageLayout, config: RunConfig, secret: bytes, state: bytes | None
+    ) -> None:
+        """Start from `state`, a result of `encode_state`, or from nothing if it is None."""
+        self._layout = layout
+        self._projection = create_projection(layout, secret)
+        self._state = _DetectorState(FORMAT_VERSION) if state is None else _decode_state(state)
+        forward_name = "loss" if layout.is_last else "activation"
+        self._forward = DirectionJudge(forward_name, True, self._state.forward)
+        self._backward = DirectionJudge("input gradient", False, self._state.backward)
+        self._uploads = UploadJudge(layout, config, secret, self._state.uploads)
+        self._logs: tuple[EvidenceLog, ...] = (
+            self._forward.strikes,
+            self._backward.strikes,
+            self._forward.drift,
+            self._backward.drift,
+        )
+        self._context: AttemptContext | None = None
+
+    def begin_attempt(self, context: AttemptContext) -> Inspector:
+        """Freeze the baselines for one attempt. The previous attempt need not have ended."""
+        self._context = context
+        size = min(self._layout.model.hidden_size, MAX_SKETCH_SIZE)
+        return Inspector(
+            self._layout,
+            context.attempt_number,
+            Sketcher(self._layout, context.replica, self._projection),
+            (self._forward.begin_attempt(size), self._backward.begin_attempt(size)),
+            self._uploads.begin_attempt(context),
+        )
+
+    def seal_forward(self, observations: list[Observation]) -> set[int]:
+        """Return the flagged microbatches among the attempt's untainted forward results."""
+        return self._forward.seal_cohort(observations, self._get_context())
+
+    def seal_backward(self, observations: list[Observation]) -> set[int]:
+        """Return the flagged microbatches among the attempt's untainted backward results."""
+        return self._backward.seal_cohort(observations, self._get_context())
+
+    def seal_uploads(self, uploads: list[UploadObservation]) -> list[UploadVerdict]:
+        """Judge all current uploads. One that was passed before adds no more evidence."""
+        return self._uploads.seal_uploads(uploads)
+
+    def judge_shadow(
+        self, forward: list[Observation], backward: list[Observation], upload: UploadObservation
+    ) -> bool:
+        """Return whether one worker's shadow share passes, and add its evidence."""
+        context = self._get_context()
+        verdicts = (
+            self._forward.judge_shadow(forward, context),
+            self._backward.judge_shadow(backward, context),
+            self._uploads.judge_shadow(upload),
+        )
+        return all(verdicts)
+
+    def add_malformed_strike(self, worker_id: int, detail: str) -> None:
+        """Count a reply that could not be decoded as a violation."""
+        step = 0 if self._context is None else self._context.step
+        self._forward.strikes.add_tallies({worker_id: Tally(1, 1, 1, detail)}, 0, step)
+
+    def end_attempt(self, clean_microbatches: set[int]) -> None:
+        """Update the baselines from `clean_microbatches`, on a commit or a refusal."""
+        self._forward.end_attempt(clean_microbatches)
+        self._backward.end_attempt(clean_microbatches)
+        self._uploads.end_attempt(clean_microbatches)
+
+    def get_convictions(self) -> list[Conviction]:
+        """Return one conviction for each convicted worker, until `forget_worker` is called."""
+        convictions: dict[int, Conviction] = {}
+        for source in (*self._logs, self._uploads):
+            for conviction in source.get_convictions():
+                convictions.setdefault(conviction.worker_id, conviction)
+        return list(convictions.values())
+
+    def get_peak_evidence(self) -> dict[int, tuple[str, float]]:
+        """Return each worker's highest check, and its score as a fraction of the threshold."""
+        peaks: dict[int, tuple[str, float]] = {}
+        for source in (*self._logs, self._uploads):
+            for worker_id, peak in source.get_peak_evidence().items():
+                if worker_id not in peaks or peak[1] > peaks[worker_id][1]:
+                    peaks[worker_id] = peak
+        return peaks
+
+    def forget_worker(self, worker_id: int) -> None:
+        """Delete the evidence on a worker whose eviction is durable."""
+        for source in (*self._logs, self._uploads):
+            source.forget_worker(worker_id)
+
+    def encode_state(self) -> bytes:
+        """Return the baselines, the evidence and the pending convictions."""
+        self._state.uploads = self._uploads.encode_state()
+        return msgspec.msgpack.encode(self._state, enc_hook=_encode_array)
+
+    def _get_context(self) -> AttemptContext:
+        if self._context is None:
+            raise RuntimeError("begin_attempt must be called before the first verdict")
+        return self._context

@@ -1,0 +1,147 @@
+"""Reduces one hand-off to a few numbers, by comparing the output with its reference.
+
+Each token's reference and output are divided by their common norm first. No token then weighs more
+than another, whether it is a massive activation or was chosen by a hostile neighbour.
+"""
+
+from enum import IntEnum
+from typing import NamedTuple
+
+import numpy as np
+
+from stagewise.verification.baseline import Predictor
+
+RETAINED_TOKEN_COUNT = 64
+TINY = np.float32(1e-36)
+ROUNDING_ENERGY = 1e-4
+"""The squared relative error of int8 encoding plus bfloat16 arithmetic, rounded up."""
+
+
+class Feature(IntEnum):
+    """The columns of a feature row. The sketch of the mean prediction error follows them."""
+
+    SLOPE = 0
+    """The regression coefficient of the output on the reference; near 1 in a residual stage."""
+    GAIN = 1
+    """The mean over tokens of the log ratio of the output's norm to the reference's."""
+    UPDATE_SIZE = 2
+    """The log RMS of the output minus the reference."""
+    ERROR = 3
+    """The log RMS of the whitened error of the baseline's linear prediction."""
+    WORST_ERROR = 4
+    """As `ERROR`, for the worst token."""
+    TOTAL_GAIN = 5
+    """The log ratio of the tensors' norms, without the division by each token's norm."""
+    SLOPE_ERROR = 6
+    """The standard error of `SLOPE`."""
+    INVERSE_RANK = 7
+    """The reciprocal of the number of directions that the reference's tokens span."""
+    NOVELTY = 8
+    """The log RMS of the whitened reference."""
+    VARIATION = 9
+    """The variance of the output over tokens, relative to that of the reference."""
+
+
+SCORED_COUNT = Feature.SLOPE_ERROR.value
+"""The columns before this index have fences and rank tests. The others qualify them."""
+FEATURE_COUNT = len(Feature)
+
+
+class Measurements(NamedTuple):
+    """The features of a batch of hand-offs."""
+
+    features: np.ndarray
+    """[batch, FEATURE_COUNT + sketch]"""
+    rows: np.ndarray | None
+    """[batch, tokens, 2 * sketch]: normalized references and outputs of some of the tokens."""
+
+
+def measure_hand_offs(
+    references: np.ndarray, outputs: np.ndarray, predictor: Predictor
+) -> Measurements:
+    """Measure sketches [batch, tokens, sketch]. A non-finite tensor gives non-finite features."""
+    batch_size, token_count, size = outputs.shape
+    token_weights = np.full(token_count, 1 / token_count, np.float32)
+    rows = np.concatenate((references, outputs), 2)
+    pairs = rows.reshape(batch_size, token_count, 2, size)
+    energies = np.vecdot(pairs, pairs) + TINY
+    totals = energies[..., 0] + energies[..., 1]
+    rows *= np.sqrt(2 / totals)[..., None]
+
+    mean_rows = token_weights @ rows
+    centered = (rows - mean_rows[:, None]).reshape(batch_size, 2 * token_count, size)
+    whitened = (centered @ predictor.update_whitener).reshape(batch_size, token_count, 2 * size)
+    products = whitened[..., :size].mT @ whitened
+    errors = rows @ predictor.error_matrix - predictor.error_offset
+    error_energies = np.vecdot(errors, errors)
+    whitened_references = rows[..., :size] @ predictor.reference_whitener
+
+    features = np.empty((batch_size, FEATURE_COUNT + size), np.float32)
+    log_energies = token_weights @ np.log(energies)
+    total_energies = token_weights @ energies
+    cosines = np.vecdot(pairs[:, :, 0], pairs[:, :, 1]) @ token_weights
+    features[:, Feature.UPDATE_SIZE] = np.maximum(2 - 2 * cosines, 0) + ROUNDING_ENERGY
+    features[:, Feature.ERROR] = error_energies @ token_weights + predictor.error_floor
+    features[:, Feature.WORST_ERROR] = error_energies.max(1) + predictor.error_floor
+    features[:, Feature.TOTAL_GAIN] = total_energies[:, 1] / total_energies[:, 0]
+    logarithms = features[:, Feature.UPDATE_SIZE : Feature.TOTAL_GAIN + 1]
+    logarithms[:] = 0.5 * np.log(logarithms)
+    features[:, Feature.GAIN] = 0.5 * (log_energies[:, 1] - log_energies[:, 0])
+    features[:, Feature.NOVELTY] = 0.5 * np.log(_sum_squares(whitened_references) + TINY)
+    centered = centered.reshape(batch_size, token_count, 2, size)
+    variances = token_weights @ np.vecdot(centered, centered) + ROUNDING_ENERGY
+    features[:, Feature.VARIATION] = variances[:, 1] / variances[:, 0]
+    _measure_slopes(products, predictor.error_floor * token_count, features)
+    features[:, FEATURE_COUNT:] = mean_rows @ predictor.residual_matrix
+    stride = -(-token_count // RETAINED_TOKEN_COUNT)
+    return Measurements(features, np.ascontiguousarray(rows[:, ::stride]))
+
+
+def _sum_squares(matrices: np.ndarray) -> np.ndarray:
+    flat = matrices.reshape(len(matrices), -1)
+    return np.vecdot(flat, flat)
+
+
+def _measure_slopes(products: np.ndarray, noise_energy: float, features: np.ndarray) -> None:
+    """Fill the slope columns from `[X'X, X'Y]`, with X and Y whitened by the update's covariance.
+
+    That whitening weighs the directions that the stage changes least, where the slope is nearest
+    to 1. The standard error is that of the trace of `X'(Y - slope X)` under a random rotation,
+    which stays valid when tokens repeat.
+    """
+    size = products.shape[1]
+    gram, cross = products[..., :size], products[..., size:]
+    energies = np.trace(gram, axis1=1, axis2=2) + TINY
+    slopes = np.trace(cross, axis1=1, axis2=2) / energies
+    deviations = cross - slopes[:, None, None] * gram
+    features[:, Feature.SLOPE] = slopes
+    features[:, Feature.SLOPE_ERROR] = np.sqrt(_sum_squares(deviations) / size) / energies
+    features[:, Feature.INVERSE_RANK] = _sum_squares(gram) / energies**2 + noise_energy / energies
+
+
+def measure_losses(alignments: np.ndarray, losses: np.ndarray) -> Measurements:
+    """Measure token losses [batch, tokens] against the alignments of inputs and labels."""
+    token_count = losses.shape[1]
+    alignments, losses = alignments.astype(np.float64), losses.astype(np.float64)
+    mean_losses = losses.mean(1)
+    references = alignments.mean(1, keepdims=True) - alignments
+    centered = losses - mean_losses[:, None]
+    reference_variances = np.vecdot(references, references) / token_count + ROUNDING_ENERGY
+    loss_variances = np.vecdot(centered, centered) / token_count + ROUNDING_ENERGY
+    slopes = np.vecdot(references, centered) / token_count / reference_variances
+    error_energies = np.square(centered - slopes[:, None] * references) + ROUNDING_ENERGY
+    error_variances = error_energies.mean(1)
+    distinct_counts = 1 + (np.diff(np.sort(references), axis=1) > 1e-3).sum(1)
+    columns = {
+        Feature.SLOPE: slopes,
+        Feature.GAIN: np.log(mean_losses + 1),
+        Feature.UPDATE_SIZE: 0.5 * np.log(loss_variances / reference_variances),
+        Feature.ERROR: 0.5 * np.log(error_variances / loss_variances),
+        Feature.WORST_ERROR: np.log(losses.max(1) + 1),
+        Feature.TOTAL_GAIN: np.log(np.abs(mean_losses + alignments.mean(1)) + 1),
+        Feature.SLOPE_ERROR: np.sqrt(error_variances / reference_variances / distinct_counts),
+        Feature.INVERSE_RANK: 1 / distinct_counts,
+        Feature.NOVELTY: np.zeros(len(losses)),
+        Feature.VARIATION: loss_variances / reference_variances,
+    }
+    return Measurements(np.array(list(columns.values()), np.float32).T, None)

@@ -1,0 +1,131 @@
+"""Measures the results of one attempt as they arrive, and gates them.
+
+The gate rejects only what no honest result can be, because its decision is final and it cannot see
+how far the stage has drifted. The statistical verdict follows when the direction is sealed.
+"""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from torch import Tensor
+
+from stagewise.model.layout import StageLayout
+from stagewise.verification.baseline import Predictor
+from stagewise.verification.features import Measurements, measure_hand_offs, measure_losses
+from stagewise.verification.observation import Observation
+from stagewise.verification.sketch import Sketcher
+from stagewise.verification.uploads import UploadInspector, UploadObservation
+
+
+class Inspector:
+    """Immutable and thread-safe. It stays usable after later attempts have begun."""
+
+    def __init__(
+        self,
+        layout: StageLayout,
+        attempt_number: int,
+        sketcher: Sketcher,
+        predictors: tuple[Predictor, Predictor],
+        upload_inspector: UploadInspector,
+    ) -> None:
+        self._layout = layout
+        self._attempt_number = attempt_number
+        self._sketcher = sketcher
+        self._forward_predictor, self._backward_predictor = predictors
+        self._upload_inspector = upload_inspector
+
+    @np.errstate(all="ignore")
+    def observe_forward(
+        self,
+        worker_ids: Sequence[int],
+        microbatches: Sequence[int],
+        inputs: Tensor,
+        outputs: Tensor,
+        labels: Tensor | None,
+    ) -> list[Observation]:
+        """Measure a batch of activations, or of token losses at the last stage."""
+        sketcher = self._sketcher
+        references, results = inputs.numpy(), outputs.numpy()
+        if self._layout.is_first:
+            references = sketcher.get_embeddings(references)
+        sketches = self._upload_inspector.sketch_forward(inputs, outputs, labels)
+        if not self._layout.is_last:
+            measurements = measure_hand_offs(
+                sketcher.project_rows(references),
+                sketcher.project_rows(results),
+                self._forward_predictor,
+            )
+            return self._create_observations(worker_ids, microbatches, measurements, sketches)
+        if labels is None:
+            raise ValueError("labels are required at the last stage")
+        alignments, gradients = sketcher.compute_label_references(references, labels.numpy())
+        gradients *= -np.expm1(-results)[..., None]
+        measurements = measure_losses(alignments, results)
+        observations = self._create_observations(worker_ids, microbatches, measurements, sketches)
+        for observation, gradient in zip(observations, gradients, strict=True):
+            observation.gradient_reference = gradient
+        return observations
+
+    @np.errstate(all="ignore")
+    def observe_backward(
+        self,
+        forward: list[Observation],
+        output_gradients: Tensor | None,
+        input_gradients: Tensor | None,
+    ) -> list[Observation]:
+        """Measure the input gradients of the tasks that gave the `forward` observations."""
+        sketches = self._upload_inspector.sketch_backward(
+            [item.checksum_sketch for item in forward], output_gradients, input_gradients
+        )
+        measurements = None
+        if input_gradients is not None:
+            if output_gradients is None:
+                references = np.array([item.gradient_reference for item in forward])
+            else:
+                references = self._sketcher.project_rows(output_gradients.numpy())
+            results = self._sketcher.project_rows(input_gradients.numpy())
+            measurements = measure_hand_offs(references, results, self._backward_predictor)
+        worker_ids = [item.worker_id for item in forward]
+        microbatches = [item.microbatch for item in forward]
+        return self._create_observations(worker_ids, microbatches, measurements, sketches)
+
+    def observe_upload(
+        self, backward: list[Observation], gradient: Tensor, codec_name: str
+    ) -> UploadObservation:
+        """Measure one worker's decoded weight gradient, summed over the `backward` tasks."""
+        return self.observe_uploads([backward], gradient[None], [codec_name])[0]
+
+    def observe_uploads(
+        self, shares: Sequence[list[Observation]], gradients: Tensor, codec_names: Sequence[str]
+    ) -> list[UploadObservation]:
+        """Measure `gradients` [shares, parameters], as `observe_upload` does for each row."""
+        return self._upload_inspector.observe_uploads(
+            [share[0].worker_id for share in shares],
+            [[item.microbatch for item in share] for share in shares],
+            [[item.checksum_sketch for item in share] for share in shares],
+            gradients,
+            codec_names,
+        )
+
+    def _create_observations(
+        self,
+        worker_ids: Sequence[int],
+        microbatches: Sequence[int],
+        measurements: Measurements | None,
+        checksum_sketches: Sequence[Any],
+    ) -> list[Observation]:
+        observations = [
+            Observation(worker_id, microbatch, self._attempt_number, sketch)
+            for worker_id, microbatch, sketch in zip(
+                worker_ids, microbatches, checksum_sketches, strict=True
+            )
+        ]
+        if measurements is not None:
+            is_finite = np.isfinite(measurements.features).all(1).tolist()
+            for index, observation in enumerate(observations):
+                observation.features = measurements.features[index]
+                observation.rows = None if measurements.rows is None else measurements.rows[index]
+                if not is_finite[index]:
+                    observation.violation = "the result is not finite"
+        return observations

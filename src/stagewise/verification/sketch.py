@@ -1,0 +1,71 @@
+"""Turns a task into pairs of narrow tensors: what the verifier knows, and what the worker sent.
+
+A residual stage returns its input plus an update, in both directions, so the input is a reference
+for the output. The end stages have no such input in one direction. There the reference comes from
+a table lookup: the token's embedding at the first stage, and the label's row of the head at the
+last. No layer is evaluated.
+"""
+
+import blake3
+import numpy as np
+from torch import Tensor
+
+from stagewise.model.layout import StageLayout
+
+MAX_SKETCH_SIZE = 64
+
+
+def create_projection(layout: StageLayout, secret: bytes) -> np.ndarray | None:
+    """Return the stage's secret [hidden, MAX_SKETCH_SIZE] matrix, or None for a narrow model."""
+    hidden_size = layout.model.hidden_size
+    if hidden_size <= MAX_SKETCH_SIZE:
+        return None
+    stream = blake3.blake3(b"hand-off projection %d " % layout.stage_index + secret)
+    entries = np.frombuffer(stream.digest(hidden_size * MAX_SKETCH_SIZE), np.uint8) - 127.5
+    entries = entries.reshape(hidden_size, MAX_SKETCH_SIZE)
+    # Orthonormal columns; the Cholesky factor is unique, unlike the signs of a QR decomposition.
+    factor = np.linalg.cholesky(entries.T @ entries)
+    return np.ascontiguousarray(np.linalg.solve(factor, entries.T).T, np.float32)
+
+
+class Sketcher:
+    """Computes the sketches of one attempt. Instances are immutable."""
+
+    def __init__(self, layout: StageLayout, replica: Tensor, projection: np.ndarray | None) -> None:
+        self._model = layout.model
+        self._projection = projection
+        if layout.is_first or layout.is_last:
+            tensors = layout.split_fused(replica.detach())
+            if tensors.embedding is not None:
+                self._embedding = tensors.embedding.numpy()
+            if tensors.head is not None and tensors.final_norm is not None:
+                self._head = tensors.head.numpy()
+                self._mean_head_row = tensors.head.mean(0).numpy()
+                self._final_gain = tensors.final_norm.numpy()
+
+    def project_rows(self, rows: np.ndarray) -> np.ndarray:
+        """Map [batch, tokens, hidden] to [batch, tokens, sketch]. Non-finite rows stay so."""
+        return rows if self._projection is None else rows @ self._projection
+
+    def get_embeddings(self, token_ids: np.ndarray) -> np.ndarray:
+        return self._embedding[token_ids]
+
+    def compute_label_references(
+        self, inputs: np.ndarray, labels: np.ndarray
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """Return the alignment [batch, tokens] of each input with its label's row of the head.
+
+        Also return the sketch of the gradient of the negated mean alignment. The loss falls as the
+        alignment rises, and the input gradient is near that sketch times `1 - exp(-loss)`.
+        """
+        _, token_count, hidden_size = inputs.shape
+        label_rows = self._head[labels]
+        label_rows -= self._mean_head_row
+        label_rows *= self._final_gain
+        mean_squares = np.vecdot(inputs, inputs) / hidden_size + self._model.norm_epsilon
+        inverse_rms = mean_squares**-0.5
+        alignments = np.vecdot(label_rows, inputs) * inverse_rms
+        gradients = self.project_rows(inputs) * (alignments * inverse_rms / hidden_size)[..., None]
+        gradients -= self.project_rows(label_rows)
+        gradients *= (inverse_rms / token_count)[..., None]
+        return alignments, gradients
