@@ -12,7 +12,7 @@ from stagewise.protocol.records import Conviction, Eviction, Evidence, Pause, Re
 from stagewise.protocol.status import EvictWorker, GetStatus, RunStatus, SetPaused, Stall
 from stagewise.storage.errors import LeadershipLostError, RecordError
 from stagewise.storage.ledger import Ledger
-from stagewise.storage.log import Log
+from stagewise.storage.log import LocalLog, Log
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers, get_node_addresses
@@ -29,7 +29,7 @@ class Coordinator:
         config: RunConfig,
         name: str,
         sampler: Sampler,
-        local_log: Log,
+        local_log: LocalLog,
         shared_log: Log | None = None,
     ) -> None:
         self._host = host

@@ -12,9 +12,10 @@ from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import AttemptId, BlobId, StageCommit
+from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.blobs import BlobStore, create_blob_id
 from stagewise.storage.errors import BlobUnavailableError
-from stagewise.storage.ledger_state import LedgerState, StoredStage, get_blob_expiry
+from stagewise.storage.ledger_state import LedgerState, StoredStage
 from stagewise.training.state import (
     StageState,
     StateUpdate,

@@ -9,7 +9,7 @@ from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.storage import BLOB_REQUESTS, MIRROR_REQUESTS
 from stagewise.protocol.trusted import HandOff, Plan, Poll, Seal, StageMessage, VerifierReport
 from stagewise.storage.blobs import BlobStore
-from stagewise.storage.log import Log
+from stagewise.storage.log import LocalLog
 from stagewise.storage.mirror import LedgerMirror
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
@@ -32,7 +32,7 @@ async def run_verifier(
     config: RunConfig,
     name: str,
     run_secret: bytes,
-    local_log: Log,
+    local_log: LocalLog,
     *,
     listen_address: str | None = None,
 ) -> None:
@@ -45,7 +45,7 @@ class Verifier:
     """Dispatches each message to the mirror, the blob store or a hosted stage."""
 
     def __init__(
-        self, host: Host, config: RunConfig, name: str, run_secret: bytes, local_log: Log
+        self, host: Host, config: RunConfig, name: str, run_secret: bytes, local_log: LocalLog
     ) -> None:
         self._host = host
         self._config = config
