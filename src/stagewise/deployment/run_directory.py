@@ -5,6 +5,7 @@
     nodes/NAME/         the data directory of one node: its ledger or mirror, and its blobs
     bundles/NAME/       `init` only: a run directory for the machine of one trusted node
     new-run             present until the first coordinator has created the ledger
+    logs/NAME/          a coordinator's event log and other monitoring output
     logs/NAME.log       `local` only, as are `nodes.json`, `summary.json` and `launcher/`
 
 Credentials are outside `nodes/`, so a node whose data directory is lost can restart and catch up.
@@ -58,6 +59,9 @@ class RunDirectory:
 
     def get_log_file(self, name: str) -> Path:
         return self.path / "logs" / f"{name}.log"
+
+    def get_monitoring_directory(self, name: str) -> Path:
+        return self.path / "logs" / name
 
     def get_bundle(self, name: str) -> "RunDirectory":
         return RunDirectory(self.path / "bundles" / name)

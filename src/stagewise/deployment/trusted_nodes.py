@@ -6,6 +6,7 @@ import msgspec
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.node import Coordinator
+from stagewise.dashboard.monitor import run_monitor
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.constraints import check_continuation, check_relations
 from stagewise.deployment.errors import DeploymentError
@@ -50,7 +51,9 @@ async def serve_coordinator(
         run_directory.new_run_marker.unlink()
     host = create_host(directory, credentials, link)
     coordinator = Coordinator(host, config, name, sampler, open_local_log(directory))
-    await coordinator.run(listen_address=listen_address)
+    output_directory = run_directory.get_monitoring_directory(name)
+    async with run_monitor(config.monitoring, output_directory, coordinator.get_status) as monitor:
+        await coordinator.run(on_record=monitor.publish_record, listen_address=listen_address)
 
 
 async def serve_verifier(

@@ -1,0 +1,159 @@
+"""`stagewise init`."""
+
+import collections
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+
+import click
+from rich.filesize import decimal as format_bytes
+from rich.table import Table
+
+from stagewise.cli.formatting import create_console
+from stagewise.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, override_option
+from stagewise.config import RunConfig
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.provisioning import provision_bundles
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.run_file import load_config
+from stagewise.deployment.settings import format_value
+
+NEW_DIRECTORY = click.Path(file_okay=False, path_type=Path)
+FIRST_PORTS = {"coordinators": 7400, "verifiers": 7410}
+LOOPBACK_HOSTS = {"coordinators": ["127.0.0.1"], "verifiers": ["127.0.0.1"] * 2}
+
+
+@click.command("init")
+@click.argument("directory_argument", metavar="DIR", required=False, type=NEW_DIRECTORY)
+@click.option("--run-dir", "directory_option", type=NEW_DIRECTORY, help="An alternative to DIR.")
+@click.option("--preset", type=click.Choice(["7b", "home", "tiny"], case_sensitive=False))
+@click.option("--run-file", type=EXISTING_FILE, help="Take the settings from this run file.")
+@click.option(
+    "--coordinator",
+    "coordinators",
+    multiple=True,
+    metavar="HOST[:PORT]",
+    help="The address of a coordinator. Repeat it, or separate several with commas.",
+)
+@click.option(
+    "--verifier",
+    "verifiers",
+    multiple=True,
+    metavar="HOST[:PORT]",
+    help="The address of a verifier, which volunteers must be able to reach. Also repeatable.",
+)
+@override_option
+@click.option(
+    "--from-run",
+    type=EXISTING_DIRECTORY,
+    help="Start from the weights and settings of another run, with a new optimizer state.",
+)
+@click.option(
+    "--from-step",
+    type=click.IntRange(min=1),
+    help="A step count that --from-run retains. Default: its last committed step.",
+)
+def command(
+    directory_argument: Path | None,
+    directory_option: Path | None,
+    preset: str | None,
+    run_file: Path | None,
+    overrides: tuple[str, ...],
+    from_run: Path | None,
+    from_step: int | None,
+    **hosts: tuple[str, ...],
+) -> None:
+    """Write DIR/run.toml, the credentials, and a bundle for each coordinator and verifier.
+
+    After you edit DIR/run.toml, run `stagewise init DIR` again to update the bundles.
+    """
+    from stagewise.data.checks import check_data
+
+    directory = directory_argument or directory_option
+    if directory is None:
+        raise click.UsageError("Missing argument 'DIR'.")
+    if from_step and not from_run:
+        raise click.UsageError("--from-step needs --from-run.")
+    run_directory = RunDirectory(directory)
+    if run_directory.has_ledger():
+        raise DeploymentError(f"{directory} holds a run that has started. Use a new directory.")
+    base = run_directory.read_config() if run_directory.run_file.exists() else None
+    if from_run:
+        base = _export_initial_weights(RunDirectory(from_run), from_step, run_directory)
+    config = load_config(run_file, preset, overrides, base)
+    for key, arguments in hosts.items():
+        if arguments or not getattr(config.cluster, key):
+            addresses = _complete_addresses(arguments or LOOPBACK_HOSTS[key], FIRST_PORTS[key])
+            config = load_config(
+                overrides=[f"cluster.{key}={format_value(addresses)}"], base=config
+            )
+    check_data(config)
+    run_id = provision_bundles(run_directory, config).run_id
+    click.echo(f"Wrote {run_directory.run_file} and the bundles of run {run_id}.\n")
+    _print_requirements(config)
+    click.echo(_format_next_steps(run_directory, config))
+
+
+def _complete_addresses(arguments: Sequence[str], first_port: int) -> list[str]:
+    """Give consecutive ports to the nodes that share a host and have no port."""
+    node_counts: collections.Counter[str] = collections.Counter()
+    addresses = []
+    for host in ",".join(arguments).replace(",", " ").split():
+        has_port = ":" in host and not host.endswith("]")
+        addresses.append(host if has_port else f"{host}:{first_port + node_counts[host]}")
+        node_counts[host] += 1
+    return addresses
+
+
+def _export_initial_weights(
+    source: RunDirectory, step: int | None, run_directory: RunDirectory
+) -> RunConfig:
+    """Return the settings of `source`, with the export as the checkpoint."""
+    from stagewise.deployment.committed_model import open_committed_model
+
+    if run_directory.list_credential_names():
+        raise DeploymentError(f"{run_directory.path} already holds a run. Use a new directory.")
+    checkpoint = run_directory.path.resolve() / "initial-weights"
+    # Left by an earlier call whose settings were refused.
+    shutil.rmtree(checkpoint, ignore_errors=True)
+    with open_committed_model(source, step) as model:
+        model.export(checkpoint)
+    config = source.read_config()
+    # With the same seed, the new run would repeat the samples of the first steps.
+    overrides = [
+        f"model.checkpoint={format_value(str(checkpoint))}",
+        f"training.seed={config.training.seed + 1}",
+    ]
+    return load_config(overrides=overrides, base=config)
+
+
+def _print_requirements(config: RunConfig) -> None:
+    from stagewise.deployment.requirements import estimate_requirements
+
+    worker_count = config.local.workers_per_stage
+    table = Table("each", "memory", "disk", "sent a step", "received a step", box=None)
+    for role, needs in estimate_requirements(config, worker_count).items():
+        sizes = (needs.memory_bytes, needs.disk_bytes, needs.sent_bytes, needs.received_bytes)
+        table.add_row(role, *(format_bytes(round(size)) if size else "-" for size in sizes))
+    click.echo(
+        f"Estimated needs of {config.model.stage_count} stages on "
+        f"{len(config.cluster.verifiers)} verifiers, with {worker_count} workers a stage:"
+    )
+    create_console().print(table)
+    click.echo("A verifier that takes over a lost one's stages needs room for those as well.")
+
+
+def _format_next_steps(run_directory: RunDirectory, config: RunConfig) -> str:
+    directory, bundles = run_directory.path, run_directory.path / "bundles"
+    lines = ["", "Next:"]
+    lines.append(f"- To change a setting or an address, edit {run_directory.run_file} and run")
+    lines.append(f"  `stagewise init {directory}` again.")
+    lines.append(f"- Copy each directory in {bundles} to its machine. Each holds the run's secret.")
+    lines += [f"- Each coordinator must have {source.path}" for source in config.data.sources]
+    if config.model.checkpoint:
+        lines.append(f"- Each verifier must have access to {config.model.checkpoint}")
+    lines.append("- Run `stagewise coordinator BUNDLE` or `stagewise verifier BUNDLE` there.")
+    lines.append(f"- Run `stagewise invite {directory} --count N` for the volunteers.")
+    if any(address.startswith("127.") for address in config.cluster.verifiers):
+        lines.append("\nOnly this machine can reach a loopback address. See --verifier.")
+    return "\n".join(lines)
