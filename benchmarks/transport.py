@@ -9,14 +9,14 @@ import statistics
 import sys
 import time
 from multiprocessing.connection import Connection as Pipe
+from pathlib import Path
 
 from stagewise.protocol.base import Done, Message
 from stagewise.protocol.worker import Hello, LinkSample, MeasureLink
 from stagewise.transport.connection import Connection
 from stagewise.transport.identity import Credentials
-from stagewise.transport.link import Link, LinkProfile
-from stagewise.transport.system import run_event_loop
-from stagewise.transport.tls import TlsNetwork
+from stagewise.transport.link import LinkProfile
+from stagewise.transport.system import create_host, run_event_loop
 
 CREDENTIALS = Credentials.generate("verifier-0")
 
@@ -32,14 +32,15 @@ async def run_server(pipe: Pipe) -> None:
 
         connection.handler = handle_request
 
-    listener = await TlsNetwork(CREDENTIALS, None).listen("127.0.0.1:0", accept_connection)
+    listener = await create_host(Path(), CREDENTIALS).network.listen(
+        "127.0.0.1:0", accept_connection
+    )
     pipe.send(listener.address)
     await asyncio.Event().wait()
 
 
 async def connect(address: str, profile: LinkProfile | None = None) -> Connection:
-    link = None if profile is None else Link(profile, time.perf_counter)
-    return await TlsNetwork(CREDENTIALS, link).connect(address, "verifier-0")
+    return await create_host(Path(), CREDENTIALS, profile).network.connect(address, "verifier-0")
 
 
 async def measure_throughput(address: str) -> None:
@@ -61,7 +62,7 @@ async def measure_throughput(address: str) -> None:
 
 
 async def measure_join(address: str) -> None:
-    network = TlsNetwork(CREDENTIALS.authority_certificate, None)
+    network = create_host(Path(), CREDENTIALS.authority_certificate).network
 
     async def join_server() -> Connection:
         connection = await network.connect(address, "verifier-0")

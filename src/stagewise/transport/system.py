@@ -1,6 +1,8 @@
 """The `Host` of a real machine."""
 
 import asyncio
+import ctypes
+import platform
 import random
 import sys
 import time
@@ -13,6 +15,9 @@ from stagewise.transport.host import Arguments, Result
 from stagewise.transport.identity import Credentials
 from stagewise.transport.link import Link, LinkProfile
 from stagewise.transport.tls import TlsNetwork
+
+_M_TRIM_THRESHOLD = -1
+_M_MMAP_THRESHOLD = -3
 
 
 class SystemHost:
@@ -38,6 +43,8 @@ def create_host(
     directory: Path, identity: Credentials | bytes, link: LinkProfile | None = None
 ) -> SystemHost:
     """Create a host. `identity` is a trusted node's credentials or the authority's certificate."""
+    if isinstance(identity, Credentials):
+        _retain_freed_memory()
     return SystemHost(directory, identity, None if link is None else Link(link, time.perf_counter))
 
 
@@ -48,3 +55,11 @@ def run_event_loop(coroutine: Coroutine[Any, Any, Result]) -> Result:
     import uvloop
 
     return uvloop.run(coroutine)
+
+
+def _retain_freed_memory() -> None:
+    """Make glibc reuse the buffers of large frames, whose page faults cost as much as TLS."""
+    if platform.libc_ver()[0] == "glibc":
+        set_option = ctypes.CDLL(None).mallopt
+        set_option(_M_MMAP_THRESHOLD, 32 * 2**20)
+        set_option(_M_TRIM_THRESHOLD, 128 * 2**20)

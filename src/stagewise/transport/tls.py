@@ -29,6 +29,9 @@ MAX_ANONYMOUS_CONNECTIONS = 4096
 _PROTOCOL_NAME = "stagewise/1"
 _X509_V_FLAG_NO_CHECK_TIME = 0x200000
 _ACCEPT_RETRY_SECONDS = 0.1
+_BURST_GAP_SECONDS = 100e-6
+# OpenSSL keeps a buffer as large as the largest write. This size also stays in the CPU's cache.
+_WRITE_BYTES = 256 * 1024
 
 logger = logging.getLogger(__name__)
 
@@ -67,6 +70,8 @@ class _Channel(asyncio.Protocol):
         self._accept = accept
         self._release = release
         self._shaped_stream: ShapedStream | None = None
+        self._burst = bytearray()
+        self._last_write_time = 0.0
         self._end_reason = "the peer closed the connection"
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -101,14 +106,36 @@ class _Channel(asyncio.Protocol):
             self._shaped_stream.enqueue_end()
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
-        if not self._transport.is_closing():
-            self._transport.write(data)
+        """Send an isolated frame at once, and the rest of a burst in one system call."""
+        if not self._burst and time.perf_counter() - self._last_write_time > _BURST_GAP_SECONDS:
+            self._write_slices(data)
+            return
+        if len(data) >= _WRITE_BYTES:
+            self._flush_burst()
+            self._write_slices(data)
+            return
+        if not self._burst:
+            asyncio.get_running_loop().call_soon(self._flush_burst)
+        self._burst += data
+        if len(self._burst) >= _WRITE_BYTES:
+            self._flush_burst()
 
     def get_write_buffer_size(self) -> int:
         return 0 if self._transport.is_closing() else self._transport.get_write_buffer_size()
 
     def abort(self) -> None:
         self._transport.abort()
+
+    def _flush_burst(self) -> None:
+        burst, self._burst = self._burst, bytearray()
+        self._write_slices(burst)
+
+    def _write_slices(self, data: bytes | bytearray | memoryview) -> None:
+        view = memoryview(data)
+        while view and not self._transport.is_closing():
+            self._transport.write(view[:_WRITE_BYTES])
+            view = view[_WRITE_BYTES:]
+        self._last_write_time = time.perf_counter()
 
     def _deliver_bytes(self, data: bytes | memoryview) -> None:
         assert self.connection is not None
