@@ -92,12 +92,17 @@ def _follow_progress(cluster: LocalCluster) -> bool:
             f"microbatches a step, {status.committed_step_count} of "
             f"{config.training.step_count} steps committed"
         )
+        dashboard_url = None
         try:
             while True:
                 for event in cluster.take_exits():
                     cause = _describe_exit(cluster, event.name, event.exit_code)
                     display.print_line(f"restarting {event.name}: {cause}", style="red")
                 if (current := cluster.get_status()) is not None:
+                    url = cluster.get_dashboard_url(current.leader) if current.leader else None
+                    if url and url != dashboard_url:
+                        dashboard_url = url
+                        display.print_line(f"dashboard: {url}")
                     display.show_status(current)
                     if current.committed_step_count >= config.training.step_count:
                         return True

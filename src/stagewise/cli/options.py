@@ -41,3 +41,10 @@ def pass_run_directory(function: Callable[..., None]) -> Callable[..., None]:
         function(run_directory=RunDirectory(path), **parameters)
 
     return invoke_command
+
+
+step_option = click.option(
+    "--step",
+    type=click.IntRange(min=1),
+    help="Use the retained checkpoint after this many committed steps. Default: the last commit.",
+)

@@ -1,19 +1,13 @@
 """What `stagewise coordinator` and `stagewise verifier` have in common."""
 
-import asyncio
-import contextlib
-import signal
-from collections.abc import Callable, Coroutine
-from typing import Any
+from collections.abc import Callable
 
 import click
 
 from stagewise.cli.options import pass_run_directory
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.logs import configure_logging
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.transport.peers import parse_address
-from stagewise.transport.system import run_event_loop
 
 
 def add_node_parameters(function: Callable[..., None]) -> Callable[..., None]:
@@ -44,20 +38,6 @@ def select_node_name(run_directory: RunDirectory, role: str, index: int | None) 
             f"bundles/{role}-N that `stagewise init` wrote."
         )
     return names[0]
-
-
-def run_until_signal(node: Coroutine[Any, Any, None]) -> None:
-    """Run a node until SIGINT or SIGTERM cancels it."""
-
-    async def run_node() -> None:
-        task = asyncio.create_task(node)
-        for signal_number in (signal.SIGINT, signal.SIGTERM):
-            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
-        with contextlib.suppress(asyncio.CancelledError):
-            await task
-
-    configure_logging()
-    run_event_loop(run_node())
 
 
 def _check_address(address: str) -> str:

@@ -2,7 +2,8 @@
 
 import click
 
-from stagewise.cli.trusted_node import add_node_parameters, run_until_signal, select_node_name
+from stagewise.cli.trusted_node import add_node_parameters, select_node_name
+from stagewise.deployment.logs import configure_logging
 from stagewise.deployment.run_directory import RunDirectory
 
 
@@ -12,6 +13,7 @@ def command(run_directory: RunDirectory, index: int | None, listen_address: str 
     """Run the verifier of the bundle DIR until it is stopped."""
     name = select_node_name(run_directory, "verifier", index)
 
-    from stagewise.deployment.trusted_nodes import serve_verifier
+    from stagewise.deployment.trusted_nodes import run_until_signal, serve_verifier
 
+    configure_logging()
     run_until_signal(serve_verifier(run_directory, name, listen_address=listen_address))

@@ -1,6 +1,11 @@
 """Starts a coordinator or a verifier from a run directory, on the real machine."""
 
+import asyncio
+import contextlib
 import logging
+import signal
+from collections.abc import Coroutine
+from typing import Any
 
 import msgspec
 
@@ -14,11 +19,12 @@ from stagewise.deployment.files import write_json
 from stagewise.deployment.provisioning import FIRST_COORDINATOR_NAME
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Genesis
+from stagewise.storage.etcd_log import open_shared_log
 from stagewise.storage.files import create_ledger, open_local_log, read_state
 from stagewise.transport.identity import Credentials
 from stagewise.transport.link import LinkProfile
 from stagewise.transport.peers import get_node_addresses
-from stagewise.transport.system import create_host
+from stagewise.transport.system import create_host, run_event_loop
 from stagewise.verifier.node import run_verifier
 
 logger = logging.getLogger(__name__)
@@ -50,9 +56,16 @@ async def serve_coordinator(
             create_ledger(directory, Genesis(credentials.run_id, config.model))
         run_directory.new_run_marker.unlink()
     host = create_host(directory, credentials, link)
-    coordinator = Coordinator(host, config, name, sampler, open_local_log(directory))
-    output_directory = run_directory.get_monitoring_directory(name)
-    async with run_monitor(config.monitoring, output_directory, coordinator.get_status) as monitor:
+    async with contextlib.AsyncExitStack() as stack:
+        local_log = open_local_log(directory)
+        stack.push_async_callback(local_log.close)
+        if shared_log := open_shared_log(config.cluster, credentials.run_id):
+            stack.push_async_callback(shared_log.close)
+        coordinator = Coordinator(host, config, name, sampler, local_log, shared_log)
+        output_directory = run_directory.get_monitoring_directory(name)
+        monitor = await stack.enter_async_context(
+            run_monitor(config.monitoring, output_directory, coordinator.get_status)
+        )
         await coordinator.run(on_record=monitor.publish_record, listen_address=listen_address)
 
 
@@ -66,14 +79,26 @@ async def serve_verifier(
     config, credentials = _load_node(run_directory, name)
     directory = run_directory.get_node_directory(name)
     _check_origin(run_directory, name, _Origin(credentials.run_id, config))
-    await run_verifier(
-        create_host(directory, credentials, link),
-        config,
-        name,
-        credentials.run_secret,
-        open_local_log(directory),
-        listen_address=listen_address,
-    )
+    host, local_log = create_host(directory, credentials, link), open_local_log(directory)
+    try:
+        await run_verifier(
+            host, config, name, credentials.run_secret, local_log, listen_address=listen_address
+        )
+    finally:
+        await local_log.close()
+
+
+def run_until_signal(node: Coroutine[Any, Any, None]) -> None:
+    """Run a node until SIGINT or SIGTERM cancels it."""
+
+    async def run_node() -> None:
+        task = asyncio.create_task(node)
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    run_event_loop(run_node())
 
 
 def _load_node(run_directory: RunDirectory, name: str) -> tuple[RunConfig, Credentials]:

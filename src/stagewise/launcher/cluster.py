@@ -22,6 +22,7 @@ from typing import Self
 from msgspec.structs import replace
 
 from stagewise.config import RunConfig
+from stagewise.dashboard.monitor import URL_FILE_NAME
 from stagewise.data.checks import check_data
 from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import NoLeaderError, call_leader
@@ -96,9 +97,7 @@ class LocalCluster:
 
     def signal_node(self, name: str, signal_number: signal.Signals) -> None:
         """Send a signal to a node, if it is running. A node that dies is restarted."""
-        if (pid := self.get_pid(name)) is not None:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal_number)
+        self._supervisor.signal_node(name, signal_number)
 
     def stop_node(self, name: str) -> None:
         """Kill a node, and keep it down until `start_node`."""
@@ -135,6 +134,12 @@ class LocalCluster:
             self._first_step_count = status.committed_step_count
         self._has_progressed |= status.committed_step_count > self._first_step_count
         return status
+
+    def get_dashboard_url(self, coordinator_name: str) -> str | None:
+        path = self.run_directory.get_monitoring_directory(coordinator_name) / URL_FILE_NAME
+        with contextlib.suppress(FileNotFoundError):
+            return path.read_text().strip()
+        return None
 
     def wait_until(
         self, condition: Callable[[RunStatus], object], timeout_seconds: float = 300.0

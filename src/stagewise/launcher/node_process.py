@@ -11,7 +11,7 @@ from stagewise.config import ModelConfig
 from stagewise.deployment.errors import EXIT_EVICTED
 from stagewise.deployment.logs import configure_logging
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.trusted_nodes import serve_coordinator, serve_verifier
+from stagewise.deployment.trusted_nodes import run_until_signal, serve_coordinator, serve_verifier
 from stagewise.launcher.attackers import FirstAttack, record_first_attack
 from stagewise.launcher.messages import NodeSpec, WorkerSpec
 from stagewise.model.executor import StageExecutor
@@ -45,7 +45,7 @@ def run_node_process(run_directory: RunDirectory, spec: NodeSpec) -> int:
     if spec.worker is not None:
         return _run_worker_process(run_directory, spec, spec.worker)
     serve_node = serve_coordinator if spec.role == "coordinator" else serve_verifier
-    run_event_loop(serve_node(run_directory, spec.name, spec.link))
+    run_until_signal(serve_node(run_directory, spec.name, spec.link))
     return 0
 
 

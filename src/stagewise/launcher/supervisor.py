@@ -38,6 +38,7 @@ MAX_PENDING_START_COUNT = 16
 MIN_RESTART_DELAY_SECONDS = 0.1
 MAX_RESTART_DELAY_SECONDS = 5.0
 STABLE_UPTIME_SECONDS = 30.0
+SHUTDOWN_TIMEOUT_SECONDS = 3.0
 
 
 @dataclass
@@ -95,15 +96,18 @@ class Supervisor:
         while not self._exits.empty():
             yield self._exits.get()
 
+    def signal_node(self, name: str, signal_number: signal.Signals) -> None:
+        if (pid := self._nodes[name].pid) is not None:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+
     def stop_node(self, name: str) -> None:
         """Kill a node, wait until it has ended, and keep it down until `start_node`."""
         node = self._nodes[name]
         with self._changed:
             node.is_enabled = False
             self._changed.wait_for(lambda: not node.is_starting or self._is_closing)
-            if node.pid is not None:
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(node.pid, signal.SIGKILL)
+            self.signal_node(name, signal.SIGKILL)
             self._changed.wait_for(lambda: node.pid is None or self._is_closing)
 
     def start_node(self, name: str) -> None:
@@ -116,8 +120,18 @@ class Supervisor:
             )
 
     def close(self) -> None:
-        """Kill all nodes, and return once they have ended."""
-        self._is_closing = True
+        """End all nodes. The coordinators first get time to flush their monitoring output."""
+        coordinators = [node for node in self._nodes.values() if node.spec.role == "coordinator"]
+        with self._changed:
+            for node in self._nodes.values():
+                node.is_enabled = False
+            for node in coordinators:
+                self.signal_node(node.spec.name, signal.SIGTERM)
+            self._changed.wait_for(
+                lambda: self._is_closing or all(node.pid is None for node in coordinators),
+                SHUTDOWN_TIMEOUT_SECONDS,
+            )
+            self._is_closing = True
         self._thread.join()
         self._server.wait()
 
@@ -158,7 +172,7 @@ class Supervisor:
             return
         now = time.monotonic()
         is_crash_loop = now - node.start_time < STABLE_UPTIME_SECONDS
-        has_failed = event.exit_code not in (-signal.SIGKILL, -signal.SIGTERM)
+        has_failed = event.exit_code not in (0, -signal.SIGKILL, -signal.SIGTERM)
         node.failure_count = has_failed * (1 + is_crash_loop * node.failure_count)
         delay = MIN_RESTART_DELAY_SECONDS * (2 ** min(node.failure_count, 10) - 1)
         node.start_time = now + min(delay, MAX_RESTART_DELAY_SECONDS)
