@@ -59,9 +59,9 @@ class HandOffCodec:
             raise ValueError(f"tensors have shape {tuple(tensors.shape)}, expected {self._shape}")
         if self.name in FLOAT_TYPES:
             return [encode_floats(tensor, self.name) for tensor in tensors]
-        rows = tensors.detach().float().reshape(-1, self._element_count).numpy()
+        rows = tensors.detach().float().contiguous().view(-1, self._element_count).numpy()
         with np.errstate(all="ignore"):
-            return [self._encode_int8(row) for row in rows]
+            return [record.tobytes() for record in self._create_records(rows)]
 
     def decode(self, payloads: Sequence[bytes]) -> Tensor:
         """Decode any payloads of `payload_size` bytes. The result can be non-finite."""
@@ -81,21 +81,22 @@ class HandOffCodec:
         values.reshape(len(records), -1)[row_indices, outlier_indices] = records["outlier_values"]
         return output.view(-1, *self._shape)
 
-    def _encode_int8(self, values: np.ndarray) -> bytes:
+    def _create_records(self, rows: np.ndarray) -> np.ndarray:
+        """Return one int8 record for each row of [batch, elements]."""
         # The bit patterns of non-negative floats order as integers, with NaN above infinity.
-        magnitudes = np.abs(values).view(np.int32)
-        indices = np.argpartition(magnitudes, -self._outlier_count)[-self._outlier_count :]
-        magnitudes[indices] = 0
-        maxima = magnitudes.reshape(self._block_shape).max(axis=1).view(np.float32)
+        magnitudes = np.abs(rows).view(np.int32)
+        indices = np.argpartition(magnitudes, -self._outlier_count)[:, -self._outlier_count :]
+        outliers = (np.arange(len(rows))[:, None], indices)
+        magnitudes[outliers] = 0
+        blocks = torch.from_numpy(magnitudes.view(np.float32).reshape(-1, *self._block_shape))
         # Rounding a scale up to bfloat16 keeps every level within [-MAX_LEVEL, MAX_LEVEL].
-        scale_codes = ((maxima / MAX_LEVEL).view(np.uint32) + 0xFFFF) >> 16
+        scale_codes = ((blocks.amax(dim=2).numpy() / MAX_LEVEL).view(np.uint32) + 0xFFFF) >> 16
         scales = (np.maximum(scale_codes, 1) << 16).view(np.float32)
-        levels = values.reshape(self._block_shape) / scales[:, None]
-        levels.reshape(-1)[indices] = 0
-        fields = (
-            indices.astype("<u4"),
-            values[indices],
-            scale_codes.astype("<u2"),
-            np.rint(levels, out=levels).astype(np.int8),
-        )
-        return b"".join(field.data for field in fields)
+        levels = rows.reshape(blocks.shape) / scales[:, :, None]
+        levels.reshape(rows.shape)[outliers] = 0
+        records = np.empty(len(rows), self._record_type)
+        records["outlier_indices"] = indices
+        records["outlier_values"] = rows[outliers]
+        records["scales"] = scale_codes
+        records["levels"] = np.rint(levels, out=levels)
+        return records
