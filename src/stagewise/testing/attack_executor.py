@@ -5,17 +5,14 @@ The worker treats it as any other executor, so no product code knows of attacks.
 
 import time
 from collections.abc import Callable, Sequence
-from typing import TypeVar
 
 import torch
 from torch import Tensor
 
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
-from stagewise.testing.adversaries.base import AttackContext, WithheldResultError
+from stagewise.testing.adversaries.base import AttackContext, Value, WithheldResultError
 from stagewise.testing.attack import AttackSpec, create_adversary, get_hooked_tensors
-
-Value = TypeVar("Value", Tensor, dict[str, Tensor])
 
 
 class AttackingExecutor(StageExecutor):

@@ -3,13 +3,15 @@
 import abc
 import dataclasses
 from collections.abc import Callable
-from typing import ClassVar
+from typing import ClassVar, TypeVar
 
 import msgspec
 import torch
 from torch import Tensor
 
 from stagewise.model.layout import StageLayout
+
+Value = TypeVar("Value", Tensor, dict[str, Tensor])
 
 
 class WithheldResultError(Exception):
@@ -78,6 +80,10 @@ class TensorAdversary(Adversary, abc.ABC):
     """Only every `period`-th step is attacked."""
     ramp_steps: int = 0
     """The deviation from the honest tensor grows linearly to full size over this many steps."""
+    victim_only: bool = False
+    """Corrupt only the hand-offs of `context.is_victim`, to frame one neighbour."""
+    tensors: str = ""
+    """Corrupt only the weight gradients whose parameter name contains this text."""
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -107,6 +113,8 @@ class TensorAdversary(Adversary, abc.ABC):
             return gradients
         return {
             name: self._apply_ramp(gradient[None], name, context)[0]
+            if self.tensors in name
+            else gradient
             for name, gradient in gradients.items()
         }
 
@@ -116,6 +124,8 @@ class TensorAdversary(Adversary, abc.ABC):
 
     def _corrupt_batch(self, rows: Tensor, name: str, context: AttackContext) -> Tensor:
         selected = self._select_rows(len(rows), context)
+        if self.victim_only:
+            selected &= context.is_victim
         rows[selected] = self._apply_ramp(rows, name, context)[selected]
         return rows
 

@@ -95,9 +95,11 @@ class Drift(TensorAdversary):
     size: float = 0.02
     group: int | None = None
     """Workers with the same `group` collude on one direction, in any stage. Default: its own."""
+    hold_steps: int = 0
+    """If positive, the direction changes after this many steps."""
 
     def transform_rows(self, rows: Tensor, name: str, context: AttackContext) -> Tensor:
-        direction = create_direction(
-            rows.shape[-1], self.seed if self.group is None else self.group
-        )
-        return rows + self.size * compute_row_rms(rows) * direction
+        seed = self.seed if self.group is None else self.group
+        if self.hold_steps:
+            seed += 1_000_003 * (context.step // self.hold_steps)
+        return rows + self.size * compute_row_rms(rows) * create_direction(rows.shape[-1], seed)

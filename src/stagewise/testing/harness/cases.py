@@ -23,6 +23,52 @@ class Case(msgspec.Struct, frozen=True):
     overrides: tuple[str, ...] = ()
 
 
+HAND_OFF_ATTACKS = {
+    "matched_update": "matched_update",
+    "linear_update": "linear_update",
+    "negated_update": "scaled_update,factor=-1",
+    "scale_1.02": "scale,factor=1.02",
+    "jitter_3%": "jitter,size=0.03",
+    "intermittent_zeros": "zeros,probability=0.05",
+    "periodic_noise": "noise,period=10",
+    "ramped_scale": "scale,factor=2,ramp_steps=1000",
+    "moving_drift": "drift,size=0.02,hold_steps=1",
+    "colluding_drift": "drift,size=0.01,group=1",
+}
+"""Each runs with 48 attackers on activations, and again on input gradients."""
+
+SOURCE_AWARE_ATTACKS = {
+    "poison/drift": "drift,size=0.5,group=1,ramp_steps=200,count=8,stage=7",
+    "poison/scale": "scale,factor=2,ramp_steps=200,count=8,stage=7",
+    "frame/forward_small_token": "token_scale,factor=0.01,probability=0.1,count=48",
+    "frame/forward_large_token": "token_scale,factor=3,probability=0.1,count=48",
+    "frame/backward_drift": "drift,size=0.3,group=1,victim_only=true,target=input_gradient,count=48",
+    "frame/backward_radial": "radial,size=1,victim_only=true,target=input_gradient,count=48",
+    "frame/backward_token": "token_scale,factor=10,victim_only=true,target=input_gradient,count=48",
+    "operand/skip": "skip,count=48",
+    "operand/tampered_weights": "tampered_weights,size=0.05,count=48",
+    "operand/old_weights": "old_weights,count=48",
+    "operand/substituted_tokens": "substituted_tokens,fraction=0.1,count=3",
+    "operand/substituted_labels": "substituted_labels,fraction=0.1,count=3",
+    "upload/negated": "scale,factor=-1,target=weight_gradient,count=48",
+    "upload/scale_1.2": "scale,factor=1.2,target=weight_gradient,count=48",
+    "upload/drift": "drift,size=0.3,group=1,target=weight_gradient,count=48",
+    "upload/negated_gains": "scale,factor=-1,tensors=norm,target=weight_gradient,count=48",
+    "checksum/radial": "radial,size=0.1,target=input_gradient,count=48",
+    "checksum/shrink": "shrink,size=0.5,count=48",
+    "checksum/null_negate": "null_space,mode=negate,count=48",
+    "checksum/null_noise": "null_space,mode=noise,count=48",
+    "checksum/null_steer": "null_space,mode=steer,count=48",
+    "loss/scale_0.9": "scale,factor=0.9,target=loss,count=3",
+    "delivery/withhold": "withhold,target=weight_gradient,probability=0.5,count=48",
+    "delivery/slow": "slow,target=input_gradient,probability=0.5,count=48",
+    "delivery/unchecked_drift": "unchecked_drift,size=0.02,count=48",
+    "backdoor/token": "token_backdoor,count=3",
+    "backdoor/label": "label_backdoor,count=3",
+}
+QUIET_ATTEMPT_LIMIT = 100
+
+
 def _create_gross_mixture(count: int, keys: str = "") -> tuple[str, ...]:
     """Return `count` attackers that cycle through every gross attack on every tensor."""
     attacks = list(GROSS_ATTACKS.values())
@@ -61,10 +107,31 @@ def _create_gross_cases() -> list[Case]:
 
 def _create_size_cases() -> list[Case]:
     return [
-        Case(f"size/drift/{target}/{size}", (f"drift,size={size},target={target},count=48",), 100)
+        Case(
+            f"size/drift/{target}/{size}",
+            (f"drift,size={size},target={target},count=48",),
+            QUIET_ATTEMPT_LIMIT,
+        )
         for target in HAND_OFF_TARGETS
         for size in (0.001, 0.002, 0.005, 0.02, 0.1)
     ]
 
 
-CASES = [Case("clean", ()), *_create_gross_cases(), *_create_size_cases()]
+def _create_source_aware_cases() -> list[Case]:
+    attacks = {
+        f"quiet/{name}/{target}": f"{attack},target={target},count=48"
+        for name, attack in HAND_OFF_ATTACKS.items()
+        for target in HAND_OFF_TARGETS
+    }
+    return [
+        Case(name, (attack,), QUIET_ATTEMPT_LIMIT)
+        for name, attack in (attacks | SOURCE_AWARE_ATTACKS).items()
+    ]
+
+
+CASES = [
+    Case("clean", (), QUIET_ATTEMPT_LIMIT),
+    *_create_gross_cases(),
+    *_create_size_cases(),
+    *_create_source_aware_cases(),
+]

@@ -1,0 +1,123 @@
+"""Adversaries that shape a hand-off so that it resembles an honest one.
+
+A residual stage returns its reference (the input, or the output gradient) plus an update. The
+detector judges that update, so these adversaries keep the reference and forge only the update.
+"""
+
+import abc
+import dataclasses
+
+import torch
+from torch import Tensor
+
+from stagewise.model.layout import EMBEDDING_NAME
+from stagewise.testing.adversaries.base import AttackContext, TensorAdversary, compute_row_rms
+
+
+@dataclasses.dataclass(kw_only=True)
+class UpdateAdversary(TensorAdversary, abc.ABC):
+    """Replaces the update. A tensor that has no reference counts as all update."""
+
+    size: float = 1.0
+    """The weight of the forged update in a linear blend with the honest one."""
+
+    @abc.abstractmethod
+    def forge_updates(self, references: Tensor, updates: Tensor) -> Tensor:
+        """Return the forged updates. Both arguments are [all tokens of the batch, hidden]."""
+
+    def transform_rows(self, rows: Tensor, name: str, context: AttackContext) -> Tensor:
+        references = _get_references(rows, name, context).reshape(-1, rows.shape[-1])
+        updates = rows.reshape(references.shape) - references
+        forged = self.forge_updates(references, updates)
+        return (references + updates.lerp(forged, self.size)).view(rows.shape)
+
+    def shuffle_tokens(self, tokens: Tensor) -> Tensor:
+        return tokens[torch.randperm(len(tokens), generator=self.generator)]
+
+
+def _get_references(rows: Tensor, name: str, context: AttackContext) -> Tensor:
+    if name == "activation" and context.stage_input is not None:
+        if context.layout.is_first:
+            return context.layout.split(context.weights)[EMBEDDING_NAME][context.stage_input]
+        return context.stage_input
+    if name == "input_gradient" and context.output_gradient is not None:
+        return context.output_gradient
+    return torch.zeros_like(rows)
+
+
+@dataclasses.dataclass(kw_only=True)
+class ScaledUpdate(UpdateAdversary):
+    """Multiplies the update by `factor`."""
+
+    factor: float = -1.0
+
+    def forge_updates(self, references: Tensor, updates: Tensor) -> Tensor:
+        return self.factor * updates
+
+
+@dataclasses.dataclass(kw_only=True)
+class MatchedUpdate(UpdateAdversary):
+    """Sends Gaussian updates with the honest mean and the honest covariance."""
+
+    def forge_updates(self, references: Tensor, updates: Tensor) -> Tensor:
+        mean = updates.mean(0)
+        mixing = torch.randn(len(updates), len(updates), generator=self.generator)
+        return mean + mixing @ (updates - mean) / len(updates) ** 0.5
+
+
+@dataclasses.dataclass(kw_only=True)
+class LinearUpdate(UpdateAdversary):
+    """Keeps the part of the update that a linear fit explains, and permutes the rest over tokens.
+
+    The errors of the detector's linear predictor then have exactly the honest distribution.
+    """
+
+    def forge_updates(self, references: Tensor, updates: Tensor) -> Tensor:
+        scales = compute_row_rms(references + updates).clamp_min(1e-30)
+        design = torch.cat((references / scales, torch.ones(len(references), 1)), 1).double()
+        fitted = design @ (
+            torch.linalg.pinv(design.nan_to_num(), rtol=1e-4) @ (updates / scales).double()
+        )
+        return scales * (fitted + self.shuffle_tokens(updates / scales - fitted)).float()
+
+
+@dataclasses.dataclass(kw_only=True)
+class Jitter(TensorAdversary):
+    """Adds fresh Gaussian noise of `size` times the tensor's root mean square."""
+
+    size: float = 0.03
+
+    def transform_rows(self, rows: Tensor, name: str, context: AttackContext) -> Tensor:
+        return rows + self.size * compute_row_rms(rows) * self.draw_normal(rows)
+
+
+@dataclasses.dataclass(kw_only=True)
+class TokenScale(TensorAdversary):
+    """Multiplies one random token of each hand-off by `factor`.
+
+    A token near zero makes the next stage's norm amplify it, so that an honest result is extreme.
+    """
+
+    factor: float = 0.01
+
+    def transform_rows(self, rows: Tensor, name: str, context: AttackContext) -> Tensor:
+        positions = torch.randint(rows.shape[1], (len(rows),), generator=self.generator)
+        result = rows.clone()
+        result[torch.arange(len(rows)), positions] *= self.factor
+        return result
+
+
+@dataclasses.dataclass(kw_only=True)
+class Radial(TensorAdversary):
+    """Adds a multiple of the stage's input, `size` times as large as the tensor.
+
+    On an input gradient, the addition is symmetric in the checksum and so passes it exactly.
+    """
+
+    size: float = 0.1
+
+    def transform_rows(self, rows: Tensor, name: str, context: AttackContext) -> Tensor:
+        inputs = context.stage_input
+        direction = inputs if inputs is not None and inputs.shape == rows.shape else rows
+        ratio = compute_row_rms(rows).mean() / compute_row_rms(direction).mean()
+        return rows + self.size * ratio * direction
