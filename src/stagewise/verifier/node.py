@@ -6,6 +6,7 @@ from collections.abc import Awaitable
 
 from stagewise.config import RunConfig
 from stagewise.protocol.base import Done, Message, RequestError
+from stagewise.protocol.export import ExportWeights
 from stagewise.protocol.storage import BLOB_REQUESTS, MIRROR_REQUESTS
 from stagewise.protocol.trusted import HandOff, Plan, Poll, Seal, StageMessage, VerifierReport
 from stagewise.storage.blobs import BlobStore
@@ -15,6 +16,7 @@ from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers, get_node_addresses
 from stagewise.verifier.admission import Admissions
+from stagewise.verifier.export import WeightExporter
 from stagewise.verifier.flow import Sender
 from stagewise.verifier.hosting import HostedStage
 
@@ -57,6 +59,7 @@ class Verifier:
         self._stages: dict[int, HostedStage] = {}
         self._stage_tasks: dict[int, asyncio.Task[None]] = {}
         self._admissions = Admissions(host, config, name, run_secret, self._mirror, self._stages)
+        self._exporter = WeightExporter(host, config, self._blobs, self._stages)
         self._group = asyncio.TaskGroup()
         self._disk_error: str | None = None
 
@@ -94,6 +97,8 @@ class Verifier:
             return self._mirror.handle(message)
         if isinstance(message, BLOB_REQUESTS):
             return self._blobs.handle(message)
+        if isinstance(message, ExportWeights):
+            return self._exporter.export_weights(message, self._mirror.state.attempt_count)
         raise RequestError("unexpected_message", f"a verifier does not accept {type(message)}")
 
     def _follow_ledger(self) -> None:

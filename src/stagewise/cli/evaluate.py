@@ -1,0 +1,54 @@
+"""`stagewise evaluate`: computes the held-out loss of a committed step."""
+
+import json
+import math
+
+import click
+
+from stagewise.cli.options import pass_run_directory, step_option
+from stagewise.deployment.run_directory import RunDirectory
+
+
+@click.command()
+@pass_run_directory
+@step_option
+@click.option(
+    "--samples",
+    "sample_count",
+    type=click.IntRange(min=1),
+    default=256,
+    show_default=True,
+    help="The number of held-out sequences.",
+)
+@click.option(
+    "--device",
+    type=click.Choice(["cpu", "cuda", "mps"], case_sensitive=False),
+    default="cpu",
+    show_default=True,
+    help="The device that runs the model, one stage at a time, in float32.",
+)
+@click.option("--json", "is_json", is_flag=True, help="Print one JSON object.")
+def command(
+    run_directory: RunDirectory, step: int | None, sample_count: int, device: str, is_json: bool
+) -> None:
+    """Compute the loss of the committed weights on held-out data.
+
+    The model runs on this machine, so no worker influences the result. The run may be stopped or
+    running.
+    """
+    import torch
+
+    from stagewise.deployment.committed_model import open_committed_model
+
+    if not torch.get_device_module(device).is_available():
+        raise click.BadParameter(f"PyTorch finds no {device} device", param_hint="--device")
+    with open_committed_model(run_directory, step) as model:
+        loss = model.compute_validation_loss(sample_count, device)
+    if is_json:
+        result = {"step": model.step, "sample_count": sample_count, "validation_loss": loss}
+        click.echo(json.dumps(result))
+    else:
+        click.echo(
+            f"After {model.step:,} steps: validation loss {loss:.4f}, perplexity "
+            f"{math.exp(loss):,.2f}, on {sample_count:,} held-out samples."
+        )

@@ -1,0 +1,57 @@
+"""`stagewise export`: writes a committed step as a Hugging Face model."""
+
+from pathlib import Path
+
+import click
+
+from stagewise.cli.options import pass_run_directory, step_option
+from stagewise.deployment.run_directory import RunDirectory
+
+
+@click.command()
+@pass_run_directory
+@click.option(
+    "-o",
+    "--output",
+    "output_directory",
+    required=True,
+    type=click.Path(file_okay=False, path_type=Path),
+    help="The model directory to create.",
+)
+@step_option
+@click.option(
+    "--dtype",
+    "dtype_name",
+    type=click.Choice(["float32", "bfloat16"], case_sensitive=False),
+    default="float32",
+    show_default=True,
+    help="float32 is exact. bfloat16 halves the size.",
+)
+@click.option(
+    "--tokenizer",
+    "tokenizer_name",
+    help="The tokenizer to include. Default: that of model.checkpoint or of the data.",
+)
+def command(
+    run_directory: RunDirectory,
+    output_directory: Path,
+    step: int | None,
+    dtype_name: str,
+    tokenizer_name: str | None,
+) -> None:
+    """Write a committed step as a directory that `transformers` loads.
+
+    The run may be stopped or running. Weights that are not under DIR are downloaded from the
+    verifiers with the operator's credentials.
+    """
+    import torch
+
+    from stagewise.data.tokenizer import load_tokenizer
+    from stagewise.deployment.committed_model import open_committed_model
+    from stagewise.model.export import check_output_directory
+
+    check_output_directory(output_directory)
+    tokenizer = load_tokenizer(tokenizer_name) if tokenizer_name else None
+    with open_committed_model(run_directory, step) as model:
+        model.export(output_directory, getattr(torch, dtype_name), tokenizer)
+    click.echo(f"Exported the model after {model.step:,} steps to {output_directory}.")

@@ -1,0 +1,149 @@
+"""The model after a committed step, for export and evaluation, one stage in memory at a time.
+
+with open_committed_model(run_directory) as model:
+    print(model.step, model.compute_validation_loss())
+"""
+
+import asyncio
+import contextlib
+import json
+import logging
+import os
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+import torch
+from torch import Tensor
+
+from stagewise.config import RunConfig
+from stagewise.data.checks import find_run_tokenizer
+from stagewise.data.errors import DataError
+from stagewise.data.sampler import Sampler
+from stagewise.data.tokenizer import Tokenizer
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.deployment.weight_sources import (
+    NoVerifierError,
+    StagedWeights,
+    download_weights,
+    link_weights,
+)
+from stagewise.model.errors import CheckpointError
+from stagewise.model.export import export_model, read_inherited_config
+from stagewise.model.layout import create_layout
+from stagewise.model.reference import VALIDATION_BATCH_TOKENS, run_stage
+
+DEFAULT_SAMPLE_COUNT = 256
+PROVENANCE_FILE_NAME = "stagewise.json"
+
+logger = logging.getLogger(__name__)
+
+
+class CommittedModel:
+    """The master weights after `step` committed steps."""
+
+    def __init__(self, config: RunConfig, weights: StagedWeights) -> None:
+        self.config = msgspec.structs.replace(config, model=weights.model)
+        self.step = weights.stages[0].version
+        self._weights = weights
+
+    def load_stage_weights(self, stage_index: int) -> Tensor:
+        """Returns the stage's flat float32 weights, checked against the hash in the ledger."""
+        return self._weights.load_stage(stage_index)
+
+    @torch.no_grad()
+    def compute_validation_loss(
+        self, sample_count: int = DEFAULT_SAMPLE_COUNT, device: str = "cpu"
+    ) -> float:
+        """Returns the mean token loss of the first `sample_count` held-out samples, in nats."""
+        samples = torch.from_numpy(Sampler(self.config).get_validation_samples(sample_count))
+        batches = samples.split(max(1, VALIDATION_BATCH_TOKENS // samples.shape[1]))
+        outputs = [batch[:, :-1] for batch in batches]
+        for stage_index in range(self.config.model.stage_count):
+            layout = create_layout(self.config.model, stage_index)
+            parameters = layout.split(self.load_stage_weights(stage_index).to(device))
+            for index, batch in enumerate(batches):
+                inputs, labels = outputs[index].to(device), batch[:, 1:].to(device)
+                outputs[index] = run_stage(layout, parameters, inputs, labels).cpu()
+            del parameters  # Frees this stage before the next one is loaded.
+        return torch.cat(outputs).mean(1).mean().item()
+
+    def export(
+        self,
+        output_directory: Path,
+        dtype: torch.dtype = torch.float32,
+        tokenizer: Tokenizer | None = None,
+    ) -> None:
+        """Writes a Hugging Face model directory. `tokenizer` defaults to that of the run."""
+        model = self.config.model
+        if tokenizer is not None and tokenizer.vocabulary_size > model.vocabulary_size:
+            raise DeploymentError(
+                f"the tokenizer {tokenizer.name} has {tokenizer.vocabulary_size} tokens, but "
+                f"model.vocabulary_size = {model.vocabulary_size}"
+            )
+        tokenizer = tokenizer or self._find_tokenizer()
+        overrides = self._read_inherited_config()
+        if tokenizer is not None and overrides.get("eos_token_id") is None:
+            overrides["eos_token_id"] = tokenizer.end_token_id
+        provenance = {
+            "format_version": 1,
+            "run_id": self._weights.run_id,
+            "step": self.step,
+            "stage_hashes": [stage.weights_hash for stage in self._weights.stages],
+        }
+        files = tokenizer.get_files() if tokenizer else {}
+        export_model(
+            model,
+            map(self.load_stage_weights, range(model.stage_count)),
+            output_directory,
+            dtype=dtype,
+            config_overrides=overrides,
+            extra_files={**files, PROVENANCE_FILE_NAME: json.dumps(provenance, indent=2).encode()},
+        )
+
+    # The weights stay exportable after the initial checkpoint or the corpus has been deleted.
+
+    def _find_tokenizer(self) -> Tokenizer | None:
+        try:
+            if tokenizer := find_run_tokenizer(self.config):
+                return tokenizer
+            cause = "the token files do not name one"
+        except (CheckpointError, DataError) as error:
+            cause = str(error)
+        logger.warning("The export has no tokenizer (%s). Give --tokenizer to include one.", cause)
+        return None
+
+    def _read_inherited_config(self) -> dict[str, int]:
+        try:
+            return read_inherited_config(self.config.model)
+        except CheckpointError as error:
+            logger.warning("The export lacks the context length of model.checkpoint (%s).", error)
+            return {}
+
+
+@contextlib.contextmanager
+def open_committed_model(
+    run_directory: RunDirectory, step: int | None = None
+) -> Iterator[CommittedModel]:
+    """Opens the last committed step or a retained checkpoint, of a stopped or a running run."""
+    config = run_directory.read_config()
+    # Hard links need the file system of the nodes, and /tmp may be too small for a download.
+    parent = run_directory.path if os.access(run_directory.path, os.W_OK) else None
+    with tempfile.TemporaryDirectory(prefix=".staging-", dir=parent) as staging:
+        yield CommittedModel(config, _stage_weights(run_directory, config, step, Path(staging)))
+
+
+def _stage_weights(
+    run_directory: RunDirectory, config: RunConfig, step: int | None, staging: Path
+) -> StagedWeights:
+    local_count = len(run_directory.list_node_directories("verifier"))
+    is_operator = run_directory.get_credentials_directory(OPERATOR_NAME).is_dir()
+    if local_count < len(config.cluster.verifiers) and (is_operator or not local_count):
+        try:
+            return asyncio.run(download_weights(run_directory, config, step, staging))
+        except NoVerifierError:
+            if not local_count:
+                raise
+    return link_weights(run_directory, step, staging)

@@ -1,0 +1,177 @@
+"""Collects the files of one committed step into a staging directory, from disk or from verifiers.
+
+A running verifier deletes a step's files soon after later steps replace them. All stages are
+therefore linked or downloaded first, and the slower work of loading them comes afterwards.
+"""
+
+import asyncio
+import contextlib
+import os
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+from torch import Tensor
+
+from stagewise.codecs.floats import decode_floats
+from stagewise.config import ModelConfig, RunConfig
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.deployment.stored_status import read_longest_ledger
+from stagewise.model.layout import create_layout
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.export import ExportedWeights, ExportWeights
+from stagewise.protocol.records import BlobId
+from stagewise.protocol.storage import EncodedLedgerState, GetLedgerState
+from stagewise.storage.blob_id import BLOB_DIRECTORY, get_blob_path
+from stagewise.storage.blobs import BlobStore
+from stagewise.storage.errors import BlobUnavailableError
+from stagewise.storage.files import read_blob
+from stagewise.storage.ledger_state import LedgerState, StoredStage
+from stagewise.storage.quorum import Quorum
+from stagewise.training.state import StateError, rebuild_state
+from stagewise.transport.peers import Peers
+from stagewise.transport.system import create_host
+
+LEDGER_TIMEOUT_SECONDS = 5.0
+DOWNLOAD_CONCURRENCY = 2
+"""Each download holds one stage's weights in memory."""
+
+
+@dataclass(frozen=True)
+class StagedWeights:
+    """One version of every stage. `load_stage` checks its result against the ledger's hash."""
+
+    model: ModelConfig
+    run_id: str
+    stages: list[StoredStage]
+    load_stage: Callable[[int], Tensor]
+
+
+class NoVerifierError(DeploymentError):
+    """No verifier answered."""
+
+
+def select_stages(state: LedgerState, step: int | None) -> list[StoredStage]:
+    """Returns the stages after `step` committed steps, or after the last one."""
+    if state.committed_step_count == 0:
+        raise DeploymentError("the run has not committed a step yet")
+    if step is None or step == state.committed_step_count:
+        return [stage for stage in state.stages if stage is not None]
+    if step not in state.checkpoints:
+        available = sorted({*state.checkpoints, state.committed_step_count})
+        raise DeploymentError(
+            f"step {step} is not retained. Available steps: {', '.join(map(str, available))}. "
+            "storage.checkpoint_interval_steps and storage.checkpoint_count set the retention."
+        )
+    return state.checkpoints[step]
+
+
+def link_weights(run_directory: RunDirectory, step: int | None, staging: Path) -> StagedWeights:
+    """Uses the node directories on this machine. Hard links keep the files while a run goes on."""
+    _, state = read_longest_ledger(run_directory)
+    stages = select_stages(state, step)
+    node_directories = run_directory.list_node_directories("verifier")
+    blob_ids = {blob_id for stage in stages for blob_id in (stage.snapshot, *stage.updates)}
+    for directory in node_directories:
+        (staging / directory.name / BLOB_DIRECTORY).mkdir(parents=True)
+        # If linking fails, as it does across file systems, the original is read instead.
+        for path in directory.glob(f"{BLOB_DIRECTORY}/*"):
+            if path.name in blob_ids:
+                with contextlib.suppress(OSError):
+                    os.link(path, staging / directory.name / get_blob_path(path.name))
+    directories = [staging / directory.name for directory in node_directories] + node_directories
+
+    def load_stage(stage_index: int) -> Tensor:
+        stored = stages[stage_index]
+        try:
+            rebuilt = rebuild_state(
+                create_layout(state.model, stage_index),
+                _read_any_copy(directories, stored.snapshot),
+                (_read_any_copy(directories, blob_id) for blob_id in stored.updates),
+            )
+        except (BlobUnavailableError, StateError) as error:
+            raise DeploymentError(
+                f"cannot rebuild stage {stage_index} of step {stored.version} from "
+                f"{run_directory.path}: {error}. Start the verifiers, or copy their nodes/ "
+                "directories here, and try again."
+            ) from error
+        if rebuilt.weights_hash != stored.weights_hash:
+            raise DeploymentError(f"stage {stage_index} does not match the hash in the ledger")
+        return rebuilt.weights
+
+    return StagedWeights(state.model, state.run_id, stages, load_stage)
+
+
+async def download_weights(
+    run_directory: RunDirectory, config: RunConfig, step: int | None, staging: Path
+) -> StagedWeights:
+    """Uses the operator's credentials. Raises `NoVerifierError` if no verifier answers."""
+    host = create_host(staging, run_directory.load_credentials(OPERATOR_NAME))
+    peers = Peers(host, config.cluster)
+    store = BlobStore(host, peers, OPERATOR_NAME, config)
+    download_slots = asyncio.Semaphore(DOWNLOAD_CONCURRENCY)
+
+    async def download_stage(stage_index: int, stored: StoredStage) -> BlobId:
+        placement = state.placements[stage_index]
+        causes = []
+        for name in sorted(names, key=lambda n: (n != placement.owner, n != placement.backup)):
+            request = ExportWeights(stage_index, msgspec.msgpack.encode(stored))
+            try:
+                blob_id = (await peers.call(name, request, ExportedWeights)).blob_id
+                async with download_slots:
+                    await store.fetch(blob_id, name)
+            except (ConnectionError, RequestError, BlobUnavailableError) as error:
+                causes.append(f"{name}: {error}")
+                continue
+            if blob_id.endswith(stored.weights_hash):
+                return blob_id
+            causes.append(f"{name}: the weights do not match the hash in the ledger")
+        raise DeploymentError(
+            f"cannot get stage {stage_index} of step {stored.version}: {causes[0]}"
+        )
+
+    try:
+        names, state = await _request_ledger_state(peers, Quorum(config.cluster).names)
+        stages = select_stages(state, step)
+        blob_ids = await asyncio.gather(*map(download_stage, range(len(stages)), stages))
+    finally:
+        peers.close()
+
+    def load_stage(stage_index: int) -> Tensor:
+        return decode_floats(_read_any_copy([staging], blob_ids[stage_index]), "float32")
+
+    return StagedWeights(state.model, state.run_id, stages, load_stage)
+
+
+async def _request_ledger_state(peers: Peers, names: list[str]) -> tuple[list[str], LedgerState]:
+    """Returns the verifiers that answered, and the longest of their confirmed ledgers."""
+    states: dict[str, LedgerState] = {}
+    causes: dict[str, str] = {}
+
+    async def request_state(name: str) -> None:
+        try:
+            async with asyncio.timeout(LEDGER_TIMEOUT_SECONDS):
+                reply = await peers.call(name, GetLedgerState(), EncodedLedgerState)
+            states[name] = msgspec.msgpack.decode(reply.data, type=LedgerState)
+        except (OSError, RequestError) as error:
+            causes[name] = str(error) or f"no reply within {LEDGER_TIMEOUT_SECONDS:g} s"
+
+    await asyncio.gather(*map(request_state, names))
+    if states and causes:
+        # While one request waited for its timeout, the other replies became out of date.
+        await asyncio.gather(*map(request_state, list(states)))
+    if not states:
+        raise NoVerifierError(
+            f"no verifier answers ({names[0]}: {causes[names[0]]}). Start the verifiers, or copy "
+            "their nodes/ directories into the run directory."
+        )
+    return list(states), max(states.values(), key=lambda state: state.length)
+
+
+def _read_any_copy(directories: list[Path], blob_id: BlobId) -> bytes:
+    for directory in directories:
+        if (data := read_blob(directory, blob_id)) is not None:
+            return data
+    raise BlobUnavailableError(f"blob {blob_id} is missing or damaged")

@@ -1,0 +1,18 @@
+"""The request by which the operator obtains committed weights from a running verifier."""
+
+from stagewise.protocol.base import Message
+from stagewise.protocol.records import BlobId
+
+
+class ExportWeights(Message, frozen=True):
+    """Operator to any verifier: store one version's float32 weights as a temporary blob."""
+
+    stage_index: int
+    stored_stage: bytes
+    """The version's `StoredStage` from the ledger, as MessagePack."""
+
+
+class ExportedWeights(Message, frozen=True):
+    """The reply to `ExportWeights`. The hash in `blob_id` is the ledger's `weights_hash`."""
+
+    blob_id: BlobId

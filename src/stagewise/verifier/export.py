@@ -1,0 +1,59 @@
+"""Serves committed weights to the operator while the run continues.
+
+A snapshot and its updates are 4 to 20 times the size of the weights that they rebuild. The verifier
+therefore stores the weights alone as a blob, which the operator downloads like any other. No record
+names that blob, so garbage collection deletes it when it expires.
+"""
+
+import asyncio
+from collections.abc import Mapping
+
+import msgspec
+
+from stagewise.codecs.floats import encode_floats
+from stagewise.config import RunConfig
+from stagewise.model.layout import create_layout
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.export import ExportedWeights, ExportWeights
+from stagewise.storage.blobs import BlobStore
+from stagewise.storage.ledger_state import StoredStage
+from stagewise.training.state import StageState, StateError
+from stagewise.transport.host import Host
+from stagewise.verifier.durability import STORAGE_ERRORS, StageStorage, is_same_version
+from stagewise.verifier.hosting import HostedStage
+
+LIFETIME_ATTEMPTS = 256
+
+
+class WeightExporter:
+    """Handles `ExportWeights`, one request at a time to bound the extra memory."""
+
+    def __init__(
+        self, host: Host, config: RunConfig, blobs: BlobStore, stages: Mapping[int, HostedStage]
+    ) -> None:
+        self._host = host
+        self._config = config
+        self._blobs = blobs
+        self._stages = stages
+        self._lock = asyncio.Lock()
+
+    async def export_weights(self, request: ExportWeights, attempt_count: int) -> ExportedWeights:
+        stored = msgspec.msgpack.decode(request.stored_stage, type=StoredStage)
+        # Rounding the expiry lets repeated exports of one version share a file.
+        expiry = (attempt_count // LIFETIME_ATTEMPTS + 2) * LIFETIME_ATTEMPTS
+        blob_id = f"{expiry}-{stored.weights_hash}"
+        try:
+            async with self._lock:
+                state = await self._get_state(request.stage_index, stored)
+                data = await self._host.run_blocking(encode_floats, state.weights, "float32")
+                await self._blobs.replicate({blob_id: data}, [], None)
+        except (*STORAGE_ERRORS, StateError) as error:
+            raise RequestError("unavailable", str(error)) from error
+        return ExportedWeights(blob_id)
+
+    async def _get_state(self, stage_index: int, stored: StoredStage) -> StageState:
+        hosted = self._stages.get(stage_index)
+        if hosted and hosted.stage and is_same_version(hosted.stage.state, stored):
+            return hosted.stage.state
+        layout = create_layout(self._config.model, stage_index)
+        return await StageStorage(self._host, self._config, layout, self._blobs).load_state(stored)
