@@ -58,8 +58,8 @@ class StageCodecs:
     def decode_output_gradients(self, payloads: Sequence[bytes]) -> Tensor | None:
         return None if self._layout.is_last else self._hand_off.decode(payloads)
 
-    def encode_input_gradients(self, gradients: Tensor | None, row_count: int) -> list[bytes]:
-        return [b""] * row_count if gradients is None else self._hand_off.encode(gradients)
+    def encode_input_gradients(self, gradients: Tensor) -> list[bytes]:
+        return self._hand_off.encode(gradients)
 
     def decode_input_gradients(self, payloads: Sequence[bytes]) -> Tensor | None:
         return None if self._layout.is_first else self._hand_off.decode(payloads)

@@ -122,7 +122,11 @@ class Backward(Message, frozen=True):
 
 
 class Tensors(Message, frozen=True):
-    """The reply to `Forward` and `Backward`: one payload for each microbatch."""
+    """The reply to `Forward` and `Backward`: one payload for each microbatch.
+
+    An empty payload declines a microbatch whose result is not finite. A corrupt input can cause
+    that on an honest worker, so it is no violation.
+    """
 
     payloads: list[bytes]
 

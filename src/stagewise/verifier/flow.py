@@ -28,10 +28,10 @@ INSPECTION_BATCH_BYTES = 2**21
 
 @dataclass
 class _TaskResult:
-    """Microbatches that workers returned, and microbatches that were dropped in a dispute."""
+    """The tasks of `finished` have ended. Those not in `returned` were declined or disputed."""
 
-    works: list[Work]
-    disputed: list[int]
+    finished: list[Work]
+    returned: list[Work]
 
 
 _Event = HandOff | Seal | _TaskResult
@@ -104,16 +104,19 @@ class Flow:
                     case Seal():
                         untainted = event.passed
                     case _TaskResult():
-                        returned += event.works
-                        pending.difference_update(event.disputed)
+                        returned += event.returned
+                        pending.difference_update(work.microbatch for work in event.finished)
             if returned:
                 results = await self._inspect(direction, returned)
                 observations.update((result.microbatch, result) for result in results)
-                pending.difference_update(work.microbatch for work in returned)
                 gated = zip(returned, results, strict=True)
                 self._hand_on(direction, [work for work, result in gated if result.passed_gate])
+        for index in untainted:
+            if index not in observations and (work := self._shares.works.get(index)):
+                # No corrupt input explains the missing result, so declining must not pay.
+                work.link.standing.record_failure(self._plan.attempt.number)
         cohort = [observations[index] for index in untainted if index in observations]
-        return await self._seal(direction, cohort)
+        return self._seal(direction, cohort)
 
     def _accept_hand_off(self, hand_off: HandOff) -> None:
         arrivals = zip(hand_off.microbatches, hand_off.payloads, strict=True)
@@ -136,8 +139,9 @@ class Flow:
 
     async def _run_forward(self, works: list[Work]) -> None:
         pool, link = self._shares.pool, works[0].link
-        if pool.is_active(link) and await self._tasks.request_forward(works):
-            self._inbox.put(Direction.FORWARD, _TaskResult(works, []))
+        returned = await self._tasks.request_forward(works) if pool.is_active(link) else None
+        if returned is not None:
+            self._inbox.put(Direction.FORWARD, _TaskResult(works, returned))
             return
         pool.deactivate(link)
         for work in works:
@@ -146,8 +150,9 @@ class Flow:
 
     async def _run_backward(self, works: list[Work]) -> None:
         pool, link = self._shares.pool, works[0].link
-        if pool.is_active(link) and await self._tasks.request_backward(works):
-            self._inbox.put(Direction.BACKWARD, _TaskResult(works, []))
+        returned = await self._tasks.request_backward(works) if pool.is_active(link) else None
+        if returned is not None:
+            self._inbox.put(Direction.BACKWARD, _TaskResult(works, returned))
             return
         pool.deactivate(link)
         copies = None
@@ -155,8 +160,8 @@ class Flow:
             copies = await self._shares.redo_forward(works, self._shares.draw_link())
         redone = {work.microbatch: work for work in copies}
         self._shares.works.update(redone)
-        disputed = [work.microbatch for work in works if work.microbatch not in redone]
-        self._inbox.put(Direction.BACKWARD, _TaskResult([], disputed))
+        disputed = [work for work in works if work.microbatch not in redone]
+        self._inbox.put(Direction.BACKWARD, _TaskResult(disputed, []))
         self._dispatch(self._run_backward, copies)
 
     async def _inspect(self, direction: Direction, works: list[Work]) -> list[Observation]:
@@ -180,7 +185,7 @@ class Flow:
             microbatches = [work.microbatch for work in works]
             self._send(HandOff(self._plan.attempt, *target, microbatches, payloads))
 
-    async def _seal(self, direction: Direction, cohort: list[Observation]) -> list[int]:
+    def _seal(self, direction: Direction, cohort: list[Observation]) -> list[int]:
         detector = self._tasks.detector
         seal = detector.seal_forward if direction is Direction.FORWARD else detector.seal_backward
         flagged = seal(cohort)

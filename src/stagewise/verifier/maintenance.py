@@ -85,7 +85,9 @@ class WorkerMaintenance:
         count = min(SHADOW_SHARE_SIZE, len(self._sources))
         works = [work.copy_for(link) for work in tasks.host.random.sample(self._sources, count)]
         encoded = None
-        if await tasks.request_forward(works) and await tasks.request_backward(works):
+        if await tasks.request_all(tasks.request_forward, works) and await tasks.request_all(
+            tasks.request_backward, works
+        ):
             encoded = await tasks.request_upload(works, self._pool.choose_gradient_codec(link))
         has_passed = False
         if encoded is not None:

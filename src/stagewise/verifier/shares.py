@@ -1,13 +1,12 @@
 """Draws the workers of one attempt, and moves a lost worker's share to others."""
 
-import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 
 from stagewise.protocol.base import RequestError
 from stagewise.verifier.link import WorkerLink
 from stagewise.verifier.pool import WorkerPool
 from stagewise.verifier.routing import Router
-from stagewise.verifier.tasks import StageTasks, Work
+from stagewise.verifier.tasks import StageTasks, TensorRequest, Work
 
 NO_WORKER_CAUSE = "no verified live worker"
 
@@ -37,7 +36,7 @@ class Shares:
         did not deliver.
         """
         copies = [work.copy_for(link) for work in originals]
-        if not await self._request_in_batches(self.tasks.request_forward, copies):
+        if not await self._request_all(self.tasks.request_forward, copies):
             return None
         run_blocking = self.tasks.host.run_blocking
         await run_blocking(self.tasks.inspect_forward, copies)
@@ -51,7 +50,7 @@ class Shares:
         copies = await self.redo_forward(originals, link)
         if not copies:
             return copies
-        if not await self._request_in_batches(self.tasks.request_backward, copies):
+        if not await self._request_all(self.tasks.request_backward, copies):
             return None
         by_microbatch = {work.microbatch: work for work in originals}
         originals = [by_microbatch[work.microbatch] for work in copies]
@@ -60,11 +59,9 @@ class Shares:
         agreements = await run_blocking(self.tasks.compare_input_gradients, originals, copies)
         return self._select_agreeing(originals, copies, agreements)
 
-    async def _request_in_batches(
-        self, request: Callable[[list[Work]], Awaitable[bool]], works: list[Work]
-    ) -> bool:
-        link, batches = works[0].link, self.tasks.split_into_batches(works)
-        if self.pool.is_active(link) and all(await asyncio.gather(*map(request, batches))):
+    async def _request_all(self, request: TensorRequest, works: list[Work]) -> bool:
+        link = works[0].link
+        if self.pool.is_active(link) and await self.tasks.request_all(request, works):
             return True
         self.pool.deactivate(link)
         return False

@@ -3,7 +3,8 @@
 The flow, the redoing of a lost share and shadow shares are all built from these.
 """
 
-from collections.abc import Sequence
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 
 from torch import Tensor
@@ -56,6 +57,9 @@ class Work:
         )
 
 
+TensorRequest = Callable[[list[Work]], Awaitable[list[Work] | None]]
+
+
 @dataclass(frozen=True, eq=False)
 class EncodedGradient:
     """An uploaded weight gradient."""
@@ -68,8 +72,8 @@ class EncodedGradient:
 class StageTasks:
     """Sends tasks and inspects results, on the weights and the baselines of one attempt.
 
-    The `request_` methods take works of one worker, and resolve to a false value
-    if the worker does not deliver. The other methods block, and are safe in any thread.
+    The `request_` methods take works of one worker. The methods that decode, inspect or compare
+    block, and are safe in any thread.
     """
 
     def __init__(
@@ -97,7 +101,8 @@ class StageTasks:
             batches += [group[start : start + size] for start in range(0, len(group), size)]
         return batches
 
-    async def request_forward(self, works: Sequence[Work]) -> bool:
+    async def request_forward(self, works: Sequence[Work]) -> list[Work] | None:
+        """Return the works that the worker did not decline, or None if it did not deliver."""
         request = Forward(
             self.attempt,
             self.replica_hash,
@@ -106,20 +111,31 @@ class StageTasks:
             [work.labels for work in works],
         )
         payloads = await self._request_tensors(works, request, self.codecs.output_size)
-        for work, payload in zip(works, payloads, strict=False):
+        if payloads is None:
+            return None
+        for work, payload in zip(works, payloads, strict=True):
             work.output = payload
-        return bool(payloads)
+        return [work for work in works if work.output]
 
-    async def request_backward(self, works: Sequence[Work]) -> bool:
+    async def request_backward(self, works: Sequence[Work]) -> list[Work] | None:
+        """Like `request_forward`, for works whose forward pass this worker has run."""
         request = Backward(
             self.attempt,
             [work.microbatch for work in works],
             [work.output_gradient for work in works],
         )
-        payloads = await self._request_tensors(works, request, self.codecs.input_gradient_size)
-        for work, payload in zip(works, payloads, strict=False):
+        size = self.codecs.input_gradient_size
+        payloads = await self._request_tensors(works, request, size)
+        if payloads is None:
+            return None
+        for work, payload in zip(works, payloads, strict=True):
             work.input_gradient = payload
-        return bool(payloads)
+        return [work for work in works if len(work.input_gradient) == size]
+
+    async def request_all(self, request: TensorRequest, works: list[Work]) -> bool:
+        """Send `works` of one worker in batches. Return whether every result came back."""
+        batches = self.split_into_batches(works)
+        return await asyncio.gather(*map(request, batches)) == batches
 
     async def request_upload(self, works: Sequence[Work], codec: str) -> EncodedGradient | None:
         link = works[0].link
@@ -127,7 +143,7 @@ class StageTasks:
         seed = self.host.random.getrandbits(31)
         request = Upload(self.attempt, [work.microbatch for work in works], codec, seed)
         reply = await link.request(request, WeightGradient, RequestKind.UPLOAD, size)
-        if reply is None or not self._check_sizes(link, [reply.payload], [size]):
+        if reply is None or not self._check_sizes(link, [len(reply.payload)], [size]):
             return None
         return EncodedGradient(codec, seed, reply.payload)
 
@@ -184,18 +200,18 @@ class StageTasks:
 
     async def _request_tensors(
         self, works: Sequence[Work], request: Forward | Backward, payload_size: int
-    ) -> list[bytes]:
+    ) -> list[bytes] | None:
         link = works[0].link
         transfer_size = len(works) * self.codecs.hand_off_size
         reply = await link.request(request, Tensors, RequestKind.HAND_OFF, transfer_size)
-        if reply is None or not self._check_sizes(
-            link, reply.payloads, [payload_size] * len(works)
-        ):
-            return []
-        return reply.payloads
+        if reply is None:
+            return None
+        sizes = [len(payload) or payload_size for payload in reply.payloads]
+        return (
+            reply.payloads if self._check_sizes(link, sizes, [payload_size] * len(works)) else None
+        )
 
-    def _check_sizes(self, link: WorkerLink, payloads: list[bytes], expected: list[int]) -> bool:
-        sizes = [len(payload) for payload in payloads]
+    def _check_sizes(self, link: WorkerLink, sizes: list[int], expected: list[int]) -> bool:
         if sizes != expected:
             detail = f"the payload sizes were {sizes[:8]}, and {expected[:8]} were expected"
             self.detector.add_malformed_strike(link.worker_id, detail)

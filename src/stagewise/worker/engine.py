@@ -89,8 +89,8 @@ class Engine:
             self.codecs.decode_inputs([payload for task in tasks for payload in task.inputs]),
             self.codecs.decode_labels([payload for task in tasks for payload in task.labels]),
         )
-        self._check_finite(outputs)
-        return _split_payloads(self.codecs.encode_outputs(outputs), tasks)
+        payloads = self._decline_non_finite(outputs, self.codecs.encode_outputs(outputs))
+        return _split_payloads(payloads, tasks)
 
     def _run_backward(self, tasks: list[Backward]) -> list[Tensors]:
         self._check_attempt(tasks[0].attempt)
@@ -99,14 +99,18 @@ class Engine:
         gradients = self._executor.run_backward(
             microbatches, self.codecs.decode_output_gradients(payloads)
         )
-        self._check_finite(gradients)
-        payloads = self.codecs.encode_input_gradients(gradients, len(microbatches))
+        if gradients is None:
+            return _split_payloads([b""] * len(microbatches), tasks)
+        payloads = self._decline_non_finite(
+            gradients, self.codecs.encode_input_gradients(gradients)
+        )
         return _split_payloads(payloads, tasks)
 
     def _compute_upload(self, request: Upload) -> WeightGradient:
         self._check_attempt(request.attempt)
         gradient = self._executor.compute_weight_gradient(request.microbatches)
-        self._check_finite(gradient)
+        if self._executor.checks_results and not math.isfinite(gradient.sum()):
+            raise RequestError("non_finite", "the device computed a non-finite weight gradient")
         codec = self.codecs.get_gradient_codec(request.codec)
         return WeightGradient(codec.encode(gradient, request.seed))
 
@@ -128,10 +132,14 @@ class Engine:
         if attempt != self._attempt:
             raise RequestError("unknown_attempt", f"no forward pass ran in {attempt}")
 
-    def _check_finite(self, result: Tensor | None) -> None:
-        """Report a task error in place of a result that would count as an attack."""
-        if self._executor.checks_results and result is not None and not math.isfinite(result.sum()):
-            raise RequestError("non_finite", "the device computed a non-finite result")
+    def _decline_non_finite(self, results: Tensor, payloads: list[bytes]) -> list[bytes]:
+        """Send nothing in place of a result that would count as an attack."""
+        if not self._executor.checks_results or math.isfinite(results.sum()):
+            return payloads
+        are_finite = results.flatten(1).isfinite().all(dim=1).tolist()
+        return [
+            item if is_finite else b"" for item, is_finite in zip(payloads, are_finite, strict=True)
+        ]
 
 
 def _split_payloads(payloads: list[bytes], tasks: Sequence[Forward | Backward]) -> list[Tensors]:
