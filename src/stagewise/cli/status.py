@@ -29,7 +29,7 @@ def command(run_directory: RunDirectory, as_json: bool, show_workers: bool) -> N
     """Show the progress of a run. If no coordinator leads, read the ledger in DIR instead."""
     status = get_run_status(run_directory)
     if as_json:
-        click.echo(msgspec.json.encode(status))
+        click.echo(msgspec.json.encode(msgspec.structs.asdict(status)))
         return
     console = create_console()
     click.echo(_format_overview(status))

@@ -6,7 +6,7 @@ from pathlib import Path
 from stagewise.coordinator.status import create_run_status
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.protocol.records import Genesis
-from stagewise.protocol.status import RunStatus
+from stagewise.protocol.status import RunState, RunStatus
 from stagewise.storage.errors import LogDamagedError
 from stagewise.storage.files import read_confirmed_length, read_state
 from stagewise.storage.ledger_state import LedgerState
@@ -37,5 +37,5 @@ def read_stored_status(run_directory: RunDirectory) -> RunStatus:
     if state.length == 0:
         state.apply(Genesis(run_directory.load_credentials(OPERATOR_NAME).run_id, config.model))
     is_finished = state.committed_step_count >= config.training.step_count
-    run_state = "finished" if is_finished else "stopped"
+    run_state: RunState = "finished" if is_finished else "stopped"
     return create_run_status(state, config.training.step_count, run_state)
