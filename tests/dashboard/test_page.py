@@ -1,0 +1,83 @@
+"""The page in headless Chromium."""
+
+import asyncio
+import contextlib
+import math
+import shutil
+
+import msgspec
+import pytest
+from playwright.async_api import async_playwright, expect
+
+from stagewise.dashboard.server import serve_dashboard
+from stagewise.protocol.status import Stall
+from tests.dashboard.statuses import EVIDENCE, create_status
+
+CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")
+MARKUP = '<img src=x onerror="document.title=1"><b>bold</b>'
+
+pytestmark = pytest.mark.skipif(CHROMIUM is None, reason="chromium is not installed")
+expect.set_options(timeout=60_000)
+
+
+@contextlib.asynccontextmanager
+async def open_page(url):
+    """Fails on a script error, a malformed chart, or a request to another origin."""
+    errors, request_urls = [], []
+    async with async_playwright() as playwright:
+        browser = await playwright.chromium.launch(executable_path=CHROMIUM)
+        page = await browser.new_page()
+        page.on("pageerror", lambda error: errors.append(str(error)))
+        page.on("console", lambda message: errors.append(message.text))
+        page.on("request", lambda request: request_urls.append(request.url))
+        await page.goto(url)
+        yield page
+        await browser.close()
+    assert [error for error in errors if "net::ERR_CONNECTION" not in error] == []
+    assert all(request_url.startswith(url) for request_url in request_urls)
+
+
+def test_page_shows_a_run_and_keeps_names_as_text():
+    status = create_status()
+    evidence = msgspec.structs.replace(EVIDENCE, detail=MARKUP, score=math.inf)
+    workers = list(status.workers)
+    workers[9] = msgspec.structs.replace(workers[9], name=MARKUP, evidence=evidence)
+    status = msgspec.structs.replace(status, workers=tuple(workers))
+
+    async def check_page():
+        async with serve_dashboard(lambda: status, "127.0.0.1:0") as url, open_page(url) as page:
+            await expect(page.locator(".stage")).to_have_count(16)
+            await expect(page.locator(".stage .marker")).to_have_count(480)
+            await expect(page.locator(".chart svg")).to_have_count(3)
+            await expect(page.locator("#phase-legend")).to_contain_text("reduce 33%")
+            await expect(page.locator("#evictions tr")).to_have_count(48)
+            await expect(page.locator("#evictions")).to_contain_text(EVIDENCE.detail)
+            await page.locator('[data-worker-id="9"]').click()
+            await expect(page.locator("#volunteers .worker-name")).to_have_text([MARKUP])
+            await expect(page.locator("img, b")).to_have_count(0)
+            await page.set_viewport_size({"width": 390, "height": 800})
+            await page.locator("#worker-filter").fill("evicted")
+            await expect(page.locator("#volunteers tr")).to_have_count(48)
+            assert await page.evaluate("document.documentElement.scrollWidth") <= 390
+
+    asyncio.run(check_page())
+
+
+def test_page_follows_start_stall_standby_and_disconnection():
+    statuses = [create_status(step_count=0, workers_per_stage=0, state="starting")]
+
+    async def check_page():
+        server = contextlib.AsyncExitStack()
+        url = await server.enter_async_context(serve_dashboard(lambda: statuses[-1], "127.0.0.1:0"))
+        async with server, open_page(url) as page:
+            await expect(page.locator("#volunteers")).to_have_text("No worker has enrolled.")
+            stalls = (Stall(7, "no verified live worker"),)
+            statuses.append(create_status(step_count=1, state="stalled", stalls=stalls))
+            await expect(page.locator("#notices")).to_contain_text("Stage 7: no verified live")
+            await expect(page.locator(".stage.stalled strong")).to_have_text(["7"])
+            statuses.append(None)
+            await expect(page.locator("#run-state")).to_have_text("standby")
+            await server.aclose()
+            await expect(page.locator("#run-state")).to_have_text("disconnected")
+
+    asyncio.run(check_page())

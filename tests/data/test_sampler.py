@@ -1,0 +1,176 @@
+"""In most tests a token's value is its position, so a sample shows where it came from."""
+
+import numpy as np
+import pytest
+
+from stagewise.config import RunConfig
+from stagewise.data import sources
+from stagewise.data.checks import check_data, find_run_tokenizer
+from stagewise.data.errors import DataError
+from stagewise.data.permutation import permute_indices
+from stagewise.data.sampler import Sampler
+from tests.data.corpora import (
+    DOCUMENTS,
+    create_config,
+    write_megatron_file,
+    write_nanogpt_file,
+    write_tokenizer,
+)
+
+
+@pytest.fixture
+def token_file(tmp_path):
+    """901 training tokens, which are 112 windows, and 100 held-out tokens."""
+    return write_nanogpt_file(tmp_path / "train.bin", range(1001))
+
+
+@pytest.mark.parametrize("size", [1, 2, 3, 4, 5, 63, 64, 65, 1000, 4097])
+def test_permutation_is_a_bijection(size):
+    assert sorted(permute_indices(np.arange(size), size, "key")) == list(range(size))
+
+
+def test_permutation_scatters_consecutive_positions_of_a_large_corpus():
+    size = 10**12
+    fractions = permute_indices(np.arange(20_000), size, "key") / size
+    assert abs(np.corrcoef(fractions[:-1], fractions[1:])[0, 1]) < 0.03
+    assert np.histogram(fractions, bins=10, range=(0, 1))[0].min() > 1850
+
+
+def test_permutation_does_not_change_between_releases():
+    # A resumed run would otherwise repeat some samples and skip others.
+    indices = permute_indices(np.arange(4), 10**6, "training/0/0/0")
+    assert indices.tolist() == [210891, 291480, 606091, 983308]
+
+
+def test_sample_depends_only_on_seed_and_id(token_file):
+    samples = Sampler(create_config(token_file)).get_samples(range(300))
+    assert samples.dtype == np.int64 and samples.shape == (300, 9)
+    assert (np.diff(samples) == 1).all()
+    sample_ids = [299, 3, 3, 150]
+    assert (Sampler(create_config(token_file)).get_samples(sample_ids) == samples[sample_ids]).all()
+    assert (Sampler(create_config(token_file, seed=1)).get_samples(range(300)) != samples).any()
+
+
+def test_each_pass_uses_every_label_once_in_a_new_order(token_file):
+    first, second = np.split(Sampler(create_config(token_file)).get_samples(range(224)), 2)
+    for samples in (first, second):
+        assert sorted(samples[:, 1:].flat) == list(range(1, 897))
+    assert (first != second).any()
+
+
+@pytest.mark.parametrize("validation_fraction", [0.001, 0.1, 0.5, 0.9])
+def test_held_out_tokens_are_never_trained_on(tmp_path, validation_fraction):
+    for index, length in enumerate([1001, 500, 77]):
+        write_nanogpt_file(tmp_path / f"part-{index}.bin", np.arange(length) + 2000 * index)
+    first, second = (
+        Sampler(create_config(tmp_path, validation_fraction=validation_fraction, seed=seed))
+        for seed in (0, 1)
+    )
+    held_out = first.get_validation_samples(500)
+    assert (np.diff(held_out) == 1).all()
+    assert set(held_out.flat).isdisjoint(first.get_samples(range(1000)).flat)
+    assert (held_out == second.get_validation_samples(500)).all()
+
+
+def test_mixture_follows_weights_and_each_source_has_its_own_passes(tmp_path):
+    weights = [0.7, 0.2, 0.1]
+    paths = [
+        write_nanogpt_file(tmp_path / f"{i}.bin", np.arange(1001) + 2000 * i) for i in range(3)
+    ]
+    sampler = Sampler(create_config(*zip(paths, weights, strict=True)))
+    starts = sampler.get_samples(range(1200))[:, 0]
+    for index in range(3):
+        own_starts = starts[starts // 2000 == index]
+        assert len(set(own_starts[:112])) == 112
+    for first_id in (0, 12345, 10**15):
+        counts = np.bincount(sampler.get_samples(range(first_id, first_id + 100))[:, 0] // 2000)
+        assert np.abs(counts - 100 * np.array(weights)).max() <= 2
+
+
+def test_default_corpus_is_python_source():
+    samples = Sampler(RunConfig()).get_samples(range(256))
+    assert b"def " in samples.astype(np.uint8).tobytes()
+
+
+def test_text_file_gives_same_samples_with_byte_order_mark_and_crlf(tmp_path):
+    text = "\n".join(DOCUMENTS * 10)
+    (tmp_path / "clean.txt").write_text(text, encoding="utf-8", newline="\n")
+    (tmp_path / "windows.txt").write_text(text, encoding="utf-8-sig", newline="\r\n")
+    clean, windows = (
+        Sampler(create_config(tmp_path / name)).get_samples(range(200))
+        for name in ("clean.txt", "windows.txt")
+    )
+    assert (clean == windows).all()
+    assert clean[0].astype(np.uint8).tobytes() in text.encode()
+
+
+def test_text_uses_the_tokenizer_of_the_checkpoint(tmp_path):
+    tokenizer = write_tokenizer(tmp_path / "model")
+    text = " ".join(DOCUMENTS * 10)
+    (tmp_path / "corpus.txt").write_text(text, encoding="utf-8")
+    config = create_config(tmp_path / "corpus.txt", checkpoint=str(tmp_path / "model"))
+    check_data(config)
+    assert Sampler(config).sources[0].shards[0].tokens.tolist() == [*tokenizer.encode(text).ids, 1]
+
+
+@pytest.mark.parametrize("name", ["corpus", "corpus.bin", "corpus.idx", "corp*", "."])
+def test_megatron_pair_is_found_by_any_of_its_names(tmp_path, name):
+    write_megatron_file(tmp_path / "corpus.bin", [range(100)])
+    (shard,) = Sampler(create_config(tmp_path / name)).sources[0].shards
+    assert shard.tokens.tolist() == list(range(100))
+
+
+def test_directory_with_evaluation_data_is_refused(tmp_path, token_file):
+    write_nanogpt_file(tmp_path / "fineweb_val_000000.bin", range(100))
+    with pytest.raises(DataError, match=r"fineweb_val_000000\.bin.*\*train\*"):
+        Sampler(create_config(tmp_path))
+
+
+def test_token_beyond_the_vocabulary_is_refused(token_file):
+    with pytest.raises(DataError, match=r"train\.bin contains token ID 1000.*size = 1000"):
+        Sampler(create_config(token_file, vocabulary_size=1000))
+
+
+def test_late_token_beyond_the_vocabulary_is_found_by_the_scan_and_never_returned(tmp_path):
+    tokens = np.full(100_000, 7)
+    tokens[80_000] = 256
+    config = create_config(write_nanogpt_file(tmp_path / "a.bin", tokens), vocabulary_size=256)
+    with pytest.raises(DataError, match="token ID 256"):
+        check_data(config)
+    sampler = Sampler(config)
+    with pytest.raises(DataError, match="token ID 256"):
+        sampler.get_samples(range(12_500))
+
+
+@pytest.mark.parametrize("token_count", [0, 8, 17])
+def test_short_corpus_is_refused(tmp_path, token_count):
+    with pytest.raises(DataError, match=f"too short: its {token_count} tokens"):
+        Sampler(create_config(write_nanogpt_file(tmp_path / "a.bin", range(token_count))))
+
+
+def test_missing_source_is_refused(tmp_path):
+    with pytest.raises(DataError, match=r"absent\.bin does not exist"):
+        Sampler(create_config(tmp_path / "absent.bin"))
+
+
+def test_large_text_source_is_referred_to_prepare_data(tmp_path, monkeypatch):
+    monkeypatch.setattr(sources, "MAX_IN_MEMORY_CHARACTER_COUNT", 100)
+    (tmp_path / "a.txt").write_text("x" * 101)
+    with pytest.raises(DataError, match="prepare-data"):
+        Sampler(create_config(tmp_path / "a.txt"))
+
+
+def test_validation_without_held_out_data_is_refused(token_file):
+    with pytest.raises(DataError, match="validation_fraction = 0"):
+        Sampler(create_config(token_file, validation_fraction=0)).get_validation_samples(1)
+
+
+def test_bytes_are_not_mixed_with_tokens_of_a_larger_vocabulary(tmp_path, token_file):
+    (tmp_path / "a.txt").write_text("text " * 100)
+    with pytest.raises(DataError, match=r"tokenizer bytes, but .*train\.bin"):
+        check_data(create_config(token_file, tmp_path / "a.txt"))
+
+
+def test_run_tokenizer_is_unknown_only_for_foreign_token_files(token_file):
+    assert find_run_tokenizer(RunConfig()).name == "bytes"
+    assert find_run_tokenizer(create_config(token_file)) is None

@@ -1,0 +1,169 @@
+"""Import and export, with `transformers` as the reference."""
+
+import json
+import shutil
+
+import msgspec
+import pytest
+import safetensors.torch
+import torch
+import transformers
+
+from stagewise.config import ModelConfig
+from stagewise.model.errors import CheckpointError
+from stagewise.model.export import export_model, read_inherited_config
+from stagewise.model.huggingface import load_checkpoint_weights, read_model_config
+from stagewise.model.layout import create_layout
+from stagewise.model.reference import compute_token_losses
+
+SAMPLES = torch.randint(50, (2, 17), generator=torch.Generator().manual_seed(0))
+
+
+def save_checkpoint(directory, model_type="llama", max_shard_size="1GB", **settings):
+    """Has grouped-query attention, and a layer count that the 3 stages do not divide."""
+    config = transformers.AutoConfig.for_model(
+        model_type,
+        vocab_size=50,
+        hidden_size=32,
+        intermediate_size=48,
+        num_hidden_layers=4,
+        num_attention_heads=4,
+        num_key_value_heads=2,
+        rms_norm_eps=1e-3,
+        rope_theta=500.0,
+        max_position_embeddings=128,
+        **settings,
+    )
+    torch.manual_seed(0)
+    original = transformers.AutoModelForCausalLM.from_config(config).requires_grad_(False).eval()
+    for parameter in original.parameters():
+        parameter.add_(0.2 * torch.randn_like(parameter))
+    original.save_pretrained(directory, max_shard_size=max_shard_size)
+    return original
+
+
+def import_checkpoint(directory, **changes):
+    fields = {"stage_count": 3, "sequence_length": 16, **read_model_config(str(directory))}
+    model = ModelConfig(checkpoint=str(directory), **fields | changes)
+    return model, [load_checkpoint_weights(create_layout(model, index)) for index in range(3)]
+
+
+def update_config(directory, changes):
+    path = directory / "config.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | changes))
+
+
+@pytest.fixture(scope="module")
+def saved_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("checkpoint")
+    save_checkpoint(directory)
+    return directory
+
+
+@pytest.fixture
+def checkpoint(tmp_path, saved_directory):
+    return shutil.copytree(saved_directory, tmp_path / "checkpoint")
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"tie_word_embeddings": False},
+        {"tie_word_embeddings": True},
+        {"tie_word_embeddings": True, "max_shard_size": "20KB"},
+        {"model_type": "mistral", "sliding_window": 16},
+    ],
+    ids=str,
+)
+def test_import_and_export_match_transformers(tmp_path, settings):
+    original = save_checkpoint(tmp_path / "original", **settings)
+    logits = original(SAMPLES[:, :-1]).logits
+    model, weights = import_checkpoint(tmp_path / "original")
+    expected_losses = torch.nn.functional.cross_entropy(logits.mT, SAMPLES[:, 1:], reduction="none")
+    torch.testing.assert_close(compute_token_losses(model, weights, SAMPLES), expected_losses)
+    export_model(model, weights, tmp_path / "export", config_overrides=read_inherited_config(model))
+    exported = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "export")
+    torch.testing.assert_close(exported(SAMPLES[:, :-1]).logits, logits)
+    assert exported.config.max_position_embeddings == settings.get("sliding_window", 128)
+
+
+def test_export_keeps_a_head_that_diverged_from_its_tied_embedding(tmp_path):
+    save_checkpoint(tmp_path / "original", tie_word_embeddings=True)
+    model, weights = import_checkpoint(tmp_path / "original")
+    weights[-1] += 1
+    export_model(model, weights, tmp_path / "export")
+    assert all(map(torch.equal, import_checkpoint(tmp_path / "export")[1], weights))
+
+
+def test_bfloat16_export_is_rounded_and_imports_as_float32(tmp_path, checkpoint):
+    model, weights = import_checkpoint(checkpoint)
+    export_model(model, weights, tmp_path / "export", dtype=torch.bfloat16)
+    _, imported = import_checkpoint(tmp_path / "export")
+    assert torch.equal(torch.cat(imported), torch.cat(weights).bfloat16().float())
+
+
+def test_export_never_overwrites_and_a_failure_leaves_nothing(tmp_path, checkpoint):
+    model, weights = import_checkpoint(checkpoint)
+    with pytest.raises(CheckpointError, match="not an empty directory"):
+        export_model(model, weights, checkpoint)
+    with pytest.raises(ValueError, match="parameters"):
+        export_model(model, [*weights[:2], torch.zeros(1)], tmp_path / "export")
+    assert list(tmp_path.iterdir()) == [checkpoint]
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"model_type": "qwen2"}, "model_type = 'qwen2'"),
+        ({"attention_bias": True}, "attention_bias = True"),
+        ({"mlp_bias": True}, "mlp_bias = True"),
+        ({"hidden_act": "gelu"}, "hidden_act = 'gelu'"),
+        ({"rope_scaling": {"type": "linear", "factor": 2.0}}, "rope_type = 'linear'"),
+        ({"rope_parameters": {"rope_type": "llama3"}}, "rope_type = 'llama3'"),
+        ({"head_dim": 16}, "head_dim = 16"),
+        ({"quantization_config": {"bits": 4}}, "quantization_config"),
+        ({"sliding_window": 8}, "sliding_window = 8"),
+        ({"hidden_size": "large"}, "hidden_size"),
+        ({"num_hidden_layers": 5}, r"lacks the tensor model\.layers\.4"),
+        ({"num_hidden_layers": 3}, r"has the tensor model\.layers\.3"),
+        ({"intermediate_size": 64}, r"shape \(48, 32\), expected .* \(64, 32\)"),
+    ],
+)
+def test_unrepresentable_or_inconsistent_config_is_refused(checkpoint, changes, message):
+    update_config(checkpoint, changes)
+    with pytest.raises(CheckpointError, match=message):
+        import_checkpoint(checkpoint)
+
+
+@pytest.mark.parametrize(
+    ("name", "tensor", "message"),
+    [
+        ("model.layers.0.self_attn.q_proj.bias", torch.ones(32), r"q_proj\.bias"),
+        ("model.norm.weight", torch.full((32,), torch.nan), "NaN"),
+        ("model.norm.weight", torch.ones(32, dtype=torch.int8), "int8"),
+    ],
+)
+def test_unusable_tensor_is_refused(checkpoint, name, tensor, message):
+    path = checkpoint / "model.safetensors"
+    safetensors.torch.save_file(safetensors.torch.load(path.read_bytes()) | {name: tensor}, path)
+    with pytest.raises(CheckpointError, match=message):
+        import_checkpoint(checkpoint)
+
+
+def test_run_file_cannot_contradict_the_checkpoint(checkpoint):
+    model, _ = import_checkpoint(checkpoint)
+    layout = create_layout(msgspec.structs.replace(model, rotary_base=1.0), 0)
+    with pytest.raises(CheckpointError, match=r"model\.rotary_base = 1\.0, but .* 500\.0"):
+        load_checkpoint_weights(layout)
+
+
+def test_truncated_pickled_and_missing_checkpoints_are_refused(checkpoint):
+    path = checkpoint / "model.safetensors"
+    path.write_bytes(path.read_bytes()[:-100])
+    with pytest.raises(CheckpointError, match="damaged or truncated"):
+        import_checkpoint(checkpoint)
+    path.rename(checkpoint / "pytorch_model.bin")
+    with pytest.raises(CheckpointError, match="Only safetensors"):
+        import_checkpoint(checkpoint)
+    with pytest.raises(CheckpointError, match="is not a directory"):
+        import_checkpoint(checkpoint / "absent")
