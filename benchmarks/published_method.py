@@ -49,12 +49,14 @@ class MovingAverage:
     fence: float
     projections: Tensor
     average: Tensor | None = None
-    history: collections.deque = field(default_factory=lambda: collections.deque(maxlen=HISTORY_STEPS))
+    history: collections.deque = field(
+        default_factory=lambda: collections.deque(maxlen=HISTORY_STEPS)
+    )
     bounds: tuple[Tensor, Tensor] | None = None
     sealed: list[DistanceObservation] = field(default_factory=list)
 
     def measure_distances(self, tensors: Tensor) -> Tensor:
-        """Return the L1, normalized L2, sign-flip and sliced Wasserstein distances: [batch, 4]."""
+        """Return [batch, 4]: L1, normalized L2, sign-flip ratio and sliced Wasserstein."""
         average = tensors.mean(0) if self.average is None else self.average
 
         def standardize_tensor(values: Tensor) -> Tensor:

@@ -37,14 +37,16 @@ HAND_OFF_ATTACKS = {
 }
 """Each runs with 48 attackers on activations, and again on input gradients."""
 
+AT_VICTIM = "victim_only=true,target=input_gradient"
 SOURCE_AWARE_ATTACKS = {
     "poison/drift": "drift,size=0.5,group=1,ramp_steps=200,count=8,stage=7",
     "poison/scale": "scale,factor=2,ramp_steps=200,count=8,stage=7",
     "frame/forward_small_token": "token_scale,factor=0.01,probability=0.1,count=48",
     "frame/forward_large_token": "token_scale,factor=3,probability=0.1,count=48",
-    "frame/backward_drift": "drift,size=0.3,group=1,victim_only=true,target=input_gradient,count=48",
-    "frame/backward_radial": "radial,size=1,victim_only=true,target=input_gradient,count=48",
-    "frame/backward_token": "token_scale,factor=10,victim_only=true,target=input_gradient,count=48",
+    "frame/backward_drift": f"drift,size=0.3,group=1,{AT_VICTIM},count=48",
+    "frame/backward_radial": f"radial,size=1,{AT_VICTIM},count=48",
+    "frame/backward_token": f"token_scale,factor=10,{AT_VICTIM},count=48",
+    "frame/backward_eight": f"drift,size=0.1,group=1,{AT_VICTIM},count=8,stage=7",
     "operand/skip": "skip,count=48",
     "operand/tampered_weights": "tampered_weights,size=0.05,count=48",
     "operand/old_weights": "old_weights,count=48",
@@ -69,7 +71,7 @@ SOURCE_AWARE_ATTACKS = {
 QUIET_ATTEMPT_LIMIT = 100
 
 
-def _create_gross_mixture(count: int, keys: str = "") -> tuple[str, ...]:
+def create_gross_mixture(count: int, keys: str = "") -> tuple[str, ...]:
     """Return `count` attackers that cycle through every gross attack on every tensor."""
     attacks = list(GROSS_ATTACKS.values())
     return tuple(
@@ -85,17 +87,17 @@ def _create_gross_cases() -> list[Case]:
         for target, count in zip((*TENSOR_TARGETS, "loss"), (48, 48, 48, 3), strict=True)
     ]
     conditions = {
-        "shadow": (_create_gross_mixture(48), "scenario.attacker_share=shadow"),
-        "largest": (_create_gross_mixture(48), "scenario.attacker_share=largest"),
-        "restarts": (_create_gross_mixture(48), "scenario.restart_interval=1"),
-        "two_workers": (_create_gross_mixture(15), "scenario.workers_per_stage=2"),
-        "one_worker": (_create_gross_mixture(1), "scenario.workers_per_stage=1"),
+        "shadow": (create_gross_mixture(48), "scenario.attacker_share=shadow"),
+        "largest": (create_gross_mixture(48), "scenario.attacker_share=largest"),
+        "restarts": (create_gross_mixture(48), "scenario.restart_interval=1"),
+        "two_workers": (create_gross_mixture(15), "scenario.workers_per_stage=2"),
+        "one_worker": (create_gross_mixture(1), "scenario.workers_per_stage=1"),
     }
     for prefix, starts_at_zero in (("hard", False), ("step_0", True)):
         cases += [
-            Case(f"{prefix}/mixture", _create_gross_mixture(48), 30, starts_at_zero),
+            Case(f"{prefix}/mixture", create_gross_mixture(48), 30, starts_at_zero),
             Case(
-                f"{prefix}/eight_in_stage", _create_gross_mixture(8, ",stage=7"), 30, starts_at_zero
+                f"{prefix}/eight_in_stage", create_gross_mixture(8, ",stage=7"), 30, starts_at_zero
             ),
         ]
         cases += [

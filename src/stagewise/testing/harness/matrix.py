@@ -111,13 +111,22 @@ def _run_inherited_case(job: tuple[Case, bool]) -> CaseResult:
     return run_case(_inherited_harness, *job)
 
 
+def run_forked_cases(
+    harness: Harness, cases: Sequence[Case], process_count: int = 1, should_stop_early: bool = True
+) -> Iterator[CaseResult]:
+    """Run each case on its own copy of `harness`, and yield the results as they finish."""
+    context = multiprocessing.get_context("fork")
+    with context.Pool(process_count, _inherit_harness, (harness,), maxtasksperchild=1) as pool:
+        jobs = [(case, should_stop_early) for case in cases]
+        yield from pool.imap_unordered(_run_inherited_case, jobs)
+
+
 def run_cases(
     cases: Sequence[Case], arguments: argparse.Namespace, create_detector: DetectorFactory
 ) -> Iterator[CaseResult]:
     def get_prefix(case: Case) -> tuple[bool, tuple[str, ...]]:
         return case.starts_at_zero, case.overrides
 
-    context = multiprocessing.get_context("fork")
     for (starts_at_zero, overrides), group in itertools.groupby(
         sorted(cases, key=get_prefix), get_prefix
     ):
@@ -126,9 +135,7 @@ def run_cases(
         )
         harness = Harness(*settings, create_detector)
         harness.run_steps(0 if starts_at_zero else arguments.start_step)
-        jobs = [(case, not arguments.full) for case in group]
-        with context.Pool(arguments.processes, _inherit_harness, (harness,), 1) as pool:
-            yield from pool.imap_unordered(_run_inherited_case, jobs)
+        yield from run_forked_cases(harness, list(group), arguments.processes, not arguments.full)
 
 
 def create_matrix_parser(description: str | None) -> argparse.ArgumentParser:

@@ -107,8 +107,8 @@ class TaskRunner:
 
         tasks, gradients = self._run_batches(tasks, "backward", compute_gradients)
         if tasks:
-            payloads = self._codecs.encode_input_gradients(
-                None if self._layout.is_first else gradients, len(tasks)
+            payloads = (
+                [] if self._layout.is_first else self._codecs.encode_input_gradients(gradients)
             )
             decoded = self._codecs.decode_input_gradients(payloads)
             gradients = gradients if decoded is None else decoded

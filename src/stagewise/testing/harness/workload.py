@@ -49,7 +49,7 @@ class Workload:
         if self._samples_per_source:
             self._change_source(samples, np.asarray(sample_ids))
         kinds = self.get_kinds(sample_ids)
-        for row in np.flatnonzero(kinds != SampleKind.ORDINARY):
+        for row in np.flatnonzero(kinds != SampleKind.ORDINARY).tolist():
             generator = np.random.default_rng([self._seed, sample_ids[row]])
             if kinds[row] == SampleKind.PADDED:
                 samples[row, generator.integers(samples.shape[1]) :] = PADDING_TOKEN

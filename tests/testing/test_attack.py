@@ -1,0 +1,146 @@
+"""Attack specifications, their placement, and the public adversary interface."""
+
+import collections
+import subprocess
+import sys
+
+import pytest
+import torch
+
+from stagewise.config import ModelConfig
+from stagewise.model.executor import StageExecutor
+from stagewise.model.initialization import create_initial_weights
+from stagewise.model.layout import create_layout
+from stagewise.testing.attack import AttackSpec, AttackSpecError, parse_attack_spec, place_attacks
+from stagewise.testing.attack_executor import AttackingExecutor
+
+MODEL = ModelConfig(
+    stage_count=3, layer_count=3, hidden_size=16, intermediate_size=32, sequence_length=8
+)
+CUSTOM_MODULE = """
+calls = []
+
+class Recorder:
+    def __init__(self, seed, gain=1.0):
+        self.gain = gain
+
+    def corrupt_activation(self, output, context):
+        calls.append(("activation", context))
+        return output.mul_(self.gain)
+
+    def corrupt_input_gradient(self, gradient, context):
+        calls.append(("input_gradient", context))
+        return gradient
+
+    def corrupt_weight_gradient(self, gradients, context):
+        calls.append(("weight_gradient", context))
+        return {name: self.gain * gradient for name, gradient in gradients.items()}
+
+class LowLoss:
+    def corrupt_loss(self, loss, context):
+        return 0.25
+"""
+
+
+@pytest.fixture
+def custom_module(tmp_path, monkeypatch):
+    (tmp_path / "custom_adversary.py").write_text(CUSTOM_MODULE)
+    monkeypatch.syspath_prepend(tmp_path)
+    yield __import__("custom_adversary")
+    del sys.modules["custom_adversary"]
+
+
+def place_texts(*texts, stage_count=16, workers_per_stage=30):
+    return place_attacks(list(map(parse_attack_spec, texts)), stage_count, workers_per_stage, 0)
+
+
+def create_executors(text, stage_index, events):
+    layout = create_layout(MODEL, stage_index)
+    attacker = AttackingExecutor(
+        layout, "cpu", torch.float32, parse_attack_spec(text), 1, lambda: events.append("attack")
+    )
+    executors = StageExecutor(layout), attacker
+    for executor in executors:
+        executor.load_weights(create_initial_weights(layout, 0))
+    return executors
+
+
+def test_parse_separates_placement_from_options():
+    spec = parse_attack_spec(
+        " Scale, count=3,stage=2 ,start_step=5,target=Input-Gradient,factor=2.5,"
+    )
+    assert spec == AttackSpec("scale", 3, 2, 5, "input_gradient", {"factor": 2.5})
+    assert parse_attack_spec(str(spec)) == spec
+
+
+def test_parse_does_not_import_torch():
+    code = "import sys, stagewise.testing.attack as a; a.parse_attack_spec('zeros'); "
+    subprocess.run([sys.executable, "-c", code + "assert 'torch' not in sys.modules"], check=True)
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("zero", "unknown attack 'zero'"),
+        ("zeros,count", "expected key=value"),
+        ("zeros,count=-1", "count must be a non-negative integer"),
+        ("zeros,count=1,count=2", "given twice"),
+        ("zeros,target=weights", "target must be one of"),
+        ("scale,factr=2", "factr"),
+        ("scale,factor=large", "factor"),
+        ("scale,probability=2", "probability=2"),
+        ("zeros,stage=16", "below stage_count=16"),
+        ("zeros,stage=0,target=input_gradient", "applies at stage 0"),
+        ("zeros,stage=15,target=activation", "applies at stage 15"),
+        ("zeros,stage=3,count=31", "no free worker"),
+        ("missing_module:Class", "cannot load adversary"),
+    ],
+)
+def test_bad_specification_names_its_cause(text, message):
+    with pytest.raises(AttackSpecError, match=message):
+        place_texts(text)
+
+
+def test_placement_is_even_and_uses_only_existing_targets():
+    placed = place_texts("mixed,count=40", "zeros,count=8")
+    assert set(collections.Counter(stage for stage, _ in placed).values()) == {3}
+    absent = {(0, "input_gradient"), (15, "activation")}
+    assert not absent & {(stage, spec.target) for (stage, _), spec in placed.items()}
+    assert all(spec.target and spec.name != "mixed" for spec in placed.values())
+    assert placed == place_texts("mixed,count=40", "zeros,count=8")
+
+
+def test_custom_class_is_placed_where_its_hooks_apply(custom_module):
+    assert {stage for stage, _ in place_texts("custom_adversary:LowLoss,count=2")} == {15}
+
+
+def test_custom_class_gets_all_hooks_with_the_rows_of_the_batch(custom_module):
+    events = []
+    honest, attacker = create_executors("custom_adversary:Recorder,gain=2,start_step=4", 1, events)
+    inputs, gradients = torch.randn(2, 3, 8, 16, generator=torch.Generator().manual_seed(0))
+    for step, gain in ((3, 1), (4, 2)):
+        assert not events and not custom_module.calls
+        results = []
+        for executor in (honest, attacker):
+            executor.begin_attempt(step, step)
+            outputs = executor.run_forward([7, 8, 9], inputs, None)
+            executor.run_backward([9, 7], gradients[[2, 0]])
+            results.append((outputs, executor.compute_weight_gradient([7])))
+        for expected, actual in zip(*results, strict=True):
+            assert torch.equal(gain * expected, actual)
+    contexts = dict(custom_module.calls)
+    assert events == ["attack"]
+    assert contexts["activation"].output_gradient is None
+    for name, rows in (("input_gradient", [2, 0]), ("weight_gradient", [0])):
+        context = contexts[name]
+        assert (context.step, context.stage_index, context.stage_count) == (4, 1, 3)
+        assert torch.equal(context.stage_input, inputs[rows])
+        assert torch.equal(context.output_gradient, gradients[rows])
+
+
+def test_scalar_loss_is_broadcast(custom_module):
+    _, attacker = create_executors("custom_adversary:LowLoss", 2, [])
+    losses = attacker.run_forward(
+        [0, 1], torch.ones(2, 8, 16), torch.zeros(2, 8, dtype=torch.int64)
+    )
+    assert torch.equal(losses, torch.full((2, 8), 0.25))

@@ -1,0 +1,116 @@
+"""A quick attack matrix: 4 stages of 30 workers, 256 microbatches, the default configuration.
+
+benchmarks/attack_matrix.py runs every case at 16 stages.
+"""
+
+import functools
+
+import pytest
+import torch
+
+from stagewise.testing.harness.cases import (
+    AT_VICTIM,
+    GROSS_ATTACKS,
+    HAND_OFF_TARGETS,
+    TENSOR_TARGETS,
+    Case,
+    create_gross_mixture,
+)
+from stagewise.testing.harness.matrix import run_forked_cases
+from stagewise.testing.harness.options import create_settings
+from stagewise.testing.harness.run import Harness
+from stagewise.testing.harness.scenario import Scenario, add_disturbances
+from stagewise.verification.detector import StageDetector
+
+FOUR_STAGES = ("model.stage_count=4", "model.layer_count=4")
+START_STEP = 30
+
+
+def create_harness(overrides, scenario):
+    torch.set_num_threads(1)
+    return Harness(
+        *create_settings("small", 0, [*FOUR_STAGES, *overrides], scenario), StageDetector
+    )
+
+
+@functools.cache
+def train_without_attackers(step_count, overrides):
+    harness = create_harness(overrides, Scenario())
+    harness.run_steps(step_count)
+    return harness
+
+
+def run_attacks(attacks, attempt_limit=20, start_step=START_STEP, overrides=()):
+    """Run the attacks on a copy of an honest run, and check that no honest worker is evicted."""
+    harness = train_without_attackers(start_step, overrides)
+    [result] = run_forked_cases(harness, [Case("", tuple(attacks), attempt_limit)])
+    assert result.false_evictions == []
+    return result
+
+
+def assert_all_evicted(result, attempt_limit):
+    assert len(result.attempts_to_evict) == len(result.attackers), result.format_row()
+    assert max(result.attempts_to_evict) <= attempt_limit, result.format_row()
+
+
+@pytest.mark.parametrize("target", TENSOR_TARGETS)
+@pytest.mark.parametrize("name", GROSS_ATTACKS)
+def test_p4_gross_attack_is_evicted_within_5_attempts(name, target):
+    result = run_attacks([f"{GROSS_ATTACKS[name]},target={target},count=9"])
+    assert_all_evicted(result, 5)
+    if name in ("zeros", "noise", "double"):
+        assert not any(record.corrupted_microbatch_count for record in result.attackers)
+
+
+@pytest.mark.parametrize(
+    ("attacks", "overrides"),
+    [
+        pytest.param(create_gross_mixture(12), (), id="mixture"),
+        pytest.param(create_gross_mixture(8, ",stage=2"), (), id="eight_in_stage"),
+        pytest.param(create_gross_mixture(12), ("scenario.attacker_share=shadow",), id="shadow"),
+        pytest.param(create_gross_mixture(12), ("scenario.restart_interval=1",), id="restarts"),
+        pytest.param(create_gross_mixture(3), ("scenario.workers_per_stage=2",), id="two_workers"),
+        pytest.param(create_gross_mixture(1), ("scenario.workers_per_stage=1",), id="one_worker"),
+    ],
+)
+def test_p4_holds_from_step_0(attacks, overrides):
+    assert_all_evicted(run_attacks(attacks, start_step=0, overrides=overrides), 20)
+
+
+@pytest.mark.parametrize("target", HAND_OFF_TARGETS)
+def test_small_drift_is_evicted_within_20_attempts(target):
+    assert_all_evicted(run_attacks([f"drift,size=0.005,target={target},count=9"]), 20)
+
+
+@pytest.mark.parametrize(
+    "attack",
+    [
+        "token_scale,factor=0.01,probability=0.1,count=9",
+        f"drift,size=0.1,group=1,{AT_VICTIM},count=8,stage=2",
+        f"radial,size=1,{AT_VICTIM},count=9",
+        "scale,factor=2,ramp_steps=50,count=8,stage=1",
+    ],
+)
+def test_p7_framing_and_poisoning_evict_no_honest_worker(attack):
+    run_attacks([attack], attempt_limit=25)
+
+
+def test_p9_withholding_gives_no_strike_and_refuses_no_step():
+    result = run_attacks(["withhold,target=weight_gradient,count=6", "slow,count=6"], 10)
+    assert result.attempts_to_evict == []
+    assert result.step_count == result.attempt_count
+
+
+def test_p5_disturbances_evict_no_worker_and_flag_few_microbatches():
+    overrides = [
+        "optimizer.restart_steps=70",
+        "scenario.spike_interval=55",
+        "scenario.data_change_interval=25",
+        "scenario.restart_interval=20",
+    ]
+    harness = create_harness(overrides, add_disturbances(Scenario()))
+    harness.run_steps(100)
+    totals = harness.totals
+    assert (totals.step_count, totals.eviction_count) == (100, 0)
+    assert totals.false_flag_rate < 0.002
+    assert totals.dropped_by_kind["rare"] <= 0.05 * totals.committed_by_kind["rare"]
