@@ -92,7 +92,14 @@ async def measure_link(address: str) -> None:
         results = []
         for profile in (LinkProfile(8 * rate), LinkProfile(downlink_bits_per_second=8 * rate)):
             connection = await connect(address, profile)
-            results.append(1 / await time_call(connection, LinkSample(bytes(int(rate)))))
+            message, start_time = LinkSample(bytes(int(rate / 50))), time.perf_counter()
+            calls: list[asyncio.Future[LinkSample]] = []
+            for index in range(100):
+                calls.append(connection.call(message, LinkSample))
+                if index >= 8:
+                    await calls[index - 8]
+            await calls[-1]
+            results.append(2 / (time.perf_counter() - start_time))
             connection.close("finished")
         for size, count in [(8192, 1 if rate < 1e5 else 16), (32768, 1)]:
             connection = await connect(address, LinkProfile(8 * rate, round_trip_seconds=0.008))

@@ -19,6 +19,8 @@ from stagewise.protocol.framing import MIN_TIMED_FRAME_BYTES
 
 # Timers have a resolution of 1 ms, so rounding to the nearest one leaves no bias.
 _TIMER_TOLERANCE_SECONDS = 0.0005
+_MAX_TIMER_LEAD_SECONDS = 0.001
+_TIMER_LEAD_GAIN = 0.1
 _SLICE_SECONDS = 0.1
 _SHARED_SLICE_SECONDS = 0.002
 _MIN_SLICE_BYTES = 1024
@@ -69,6 +71,7 @@ class _Shaper:
         self._service_tag = 0
         self._slice: tuple[_Flow, memoryview] | None = None
         self._slice_end_time = -math.inf
+        self._timer_lead_seconds = 0.0
         self._is_busy = False
 
     def enqueue(self, flow: _Flow, chunk: memoryview) -> None:
@@ -77,15 +80,21 @@ class _Shaper:
         self._delayed.append((self._clock() + self.delay_seconds, flow, chunk))
         if not self._is_busy:
             self._is_busy = True
-            self._deliver_slices()
+            self._deliver_slices(self._clock())
 
-    def _deliver_slices(self) -> None:
+    def _handle_timer(self) -> None:
+        # Waking a process takes up to a millisecond. This integrator drives the mean error to 0.
         now = self._clock()
+        error_seconds = min(now - self._slice_end_time, _MAX_TIMER_LEAD_SECONDS)
+        lead_seconds = self._timer_lead_seconds + _TIMER_LEAD_GAIN * error_seconds
+        self._timer_lead_seconds = max(0.0, min(lead_seconds, _MAX_TIMER_LEAD_SECONDS))
+        self._deliver_slices(max(now, self._slice_end_time))
+
+    def _deliver_slices(self, now: float) -> None:
         while self._slice is not None or self._start_slice():
-            remaining_seconds = self._slice_end_time - now
-            if remaining_seconds > _TIMER_TOLERANCE_SECONDS:
-                remaining_seconds = self._slice_end_time - self._clock()
-                asyncio.get_running_loop().call_later(remaining_seconds, self._deliver_slices)
+            if self._slice_end_time - now > _TIMER_TOLERANCE_SECONDS:
+                delay = self._slice_end_time - self._clock() - self._timer_lead_seconds
+                asyncio.get_running_loop().call_later(delay, self._handle_timer)
                 return
             assert self._slice is not None
             (flow, data), self._slice = self._slice, None

@@ -42,6 +42,11 @@ class Process:
 _current_process: contextvars.ContextVar[Process] = contextvars.ContextVar("process")
 
 
+def get_current_process() -> Process | None:
+    """Return the process whose callback is running."""
+    return _current_process.get(None)
+
+
 class VirtualTimeLoop(asyncio.BaseEventLoop):
     """Runs ready callbacks, then jumps to the next timer. `now` is the true time."""
 

@@ -1,0 +1,122 @@
+"""The production coordinators, verifiers and workers of one scenario, on fake machines."""
+
+import asyncio
+import contextlib
+import functools
+from collections.abc import Callable
+
+import torch
+
+from stagewise.coordinator.node import Coordinator
+from stagewise.data.sampler import Sampler
+from stagewise.model.executor import StageExecutor
+from stagewise.model.layout import StageLayout
+from stagewise.protocol.records import Genesis, Record
+from stagewise.protocol.status import RunStatus
+from stagewise.storage.entry import create_entry
+from stagewise.testing.attack import AttackSpec
+from stagewise.testing.attack_executor import AttackingExecutor
+from stagewise.testing.simulator.disk import DiskImage, LogImage
+from stagewise.testing.simulator.etcd import FakeEtcd, FakeSharedLog
+from stagewise.testing.simulator.machine import FakeHost, Machine
+from stagewise.testing.simulator.network import FakeNetwork
+from stagewise.testing.simulator.scenario import Scenario
+from stagewise.transport.identity import SECRET_BYTES, Credentials, WorkerKey
+from stagewise.transport.invitation import Invitation, create_invitation
+from stagewise.verifier.node import run_verifier
+from stagewise.worker.errors import EvictedError, WorkerError
+from stagewise.worker.node import run_worker
+
+_REJOIN_SECONDS = 3.0
+
+
+class Cluster:
+    """A worker has the name of its machine, and an invitation whose ID is that name."""
+
+    def __init__(self, network: FakeNetwork, scenario: Scenario, sampler: Sampler) -> None:
+        self.network = network
+        self.config = config = scenario.config
+        self.on_record: Callable[[Record], None] = lambda record: None
+        """Called whenever a live coordinator reports a record as confirmed."""
+        self.etcd = FakeEtcd(network) if config.cluster.etcd_endpoints else None
+        self.attacker_names: set[str] = set()
+        self._sampler = sampler
+        self._credentials = Credentials("operator", network.world.random.randbytes(SECRET_BYTES))
+        self._nodes: dict[str, Coordinator] = {}
+        self.coordinators = [
+            Machine(network, f"coordinator-{index}", True, self._run_coordinator)
+            for index in range(len(config.cluster.coordinators))
+        ]
+        self.verifiers = [
+            Machine(network, f"verifier-{index}", True, self._run_verifier)
+            for index in range(len(config.cluster.verifiers))
+        ]
+        self.stage_workers = [
+            [
+                self._create_worker(scenario, index, slot)
+                for slot in range(scenario.workers_per_stage)
+            ]
+            for index in range(config.model.stage_count)
+        ]
+        self.trusted_machines = [*self.coordinators, *self.verifiers]
+        self.workers = [machine for machines in self.stage_workers for machine in machines]
+        self.machines = [*self.trusted_machines, *self.workers]
+        genesis = create_entry(0, 0, "", Genesis(self._credentials.run_id, config.model))
+        self.coordinators[0].disk.restore_image(DiskImage(log=LogImage((genesis.data,))))
+
+    def get_statuses(self) -> list[RunStatus]:
+        """Return what each running coordinator would tell the operator."""
+        statuses = [
+            machine.process.context.copy().run(self._nodes[machine.name].get_status)
+            for machine in self.coordinators
+            if machine.process is not None and machine.name in self._nodes
+        ]
+        return [status for status in statuses if status is not None]
+
+    async def _run_coordinator(self, host: FakeHost) -> None:
+        def report_record(record: Record) -> None:
+            if host.process.is_alive:
+                self.on_record(record)
+
+        name = host.process.name
+        shared_log = FakeSharedLog(self.etcd, host.process) if self.etcd else None
+        node = Coordinator(host, self.config, name, self._sampler, host.local_log, shared_log)
+        self._nodes[name] = node
+        await node.run(on_record=report_record)
+
+    async def _run_verifier(self, host: FakeHost) -> None:
+        run_secret = self._credentials.run_secret
+        await run_verifier(host, self.config, host.process.name, run_secret, host.local_log)
+
+    def _create_worker(self, scenario: Scenario, stage_index: int, slot: int) -> Machine:
+        name, attack = f"worker-{stage_index}-{slot}", scenario.attacks.get((stage_index, slot))
+        invitation = create_invitation(self._credentials, self.config.cluster, stage_index, name)
+        key = WorkerKey(self.network.world.random.randbytes(SECRET_BYTES))
+        if attack is None:
+            run_node = functools.partial(_run_honest_worker, invitation, key)
+        else:
+            self.attacker_names.add(name)
+            run_node = functools.partial(_run_attacker, attack, invitation, key)
+        return Machine(self.network, name, False, run_node)
+
+
+async def _run_honest_worker(invitation: Invitation, key: WorkerKey, host: FakeHost) -> None:
+    await run_worker(host, invitation, key, StageExecutor, name=host.process.name)
+
+
+async def _run_attacker(
+    attack: AttackSpec, invitation: Invitation, key: WorkerKey, host: FakeHost
+) -> None:
+    """Attack, and after an eviction keep trying to return with the old key and with new ones."""
+
+    def create_executor(layout: StageLayout) -> StageExecutor:
+        seed = host.random.getrandbits(31)
+        return AttackingExecutor(layout, "cpu", torch.float32, attack, seed, lambda: None)
+
+    while True:
+        with contextlib.suppress(EvictedError):
+            await run_worker(host, invitation, key, create_executor, name=host.process.name)
+        new_key = WorkerKey(host.random.randbytes(SECRET_BYTES))
+        with contextlib.suppress(WorkerError):
+            await run_worker(host, invitation, new_key, create_executor, name=host.process.name)
+        await asyncio.sleep(_REJOIN_SECONDS)

@@ -1,0 +1,77 @@
+"""Checks that verifiers judge with the recorded detector state, and keep their baselines clean.
+
+The state in a verifier's memory does not show on the network, so this checker also observes the
+calls to each detector.
+"""
+
+from collections import defaultdict
+from contextlib import AbstractContextManager
+from unittest import mock
+
+from blake3 import blake3
+
+from stagewise.config import RunConfig
+from stagewise.model.layout import StageLayout
+from stagewise.protocol.base import Message
+from stagewise.protocol.records import AttemptId, BlobId
+from stagewise.protocol.trusted import Abort, Reduce, Seal
+from stagewise.testing.simulator.loop import VirtualTimeLoop
+from stagewise.testing.simulator.world import ViolationError
+from stagewise.verification.context import AttemptContext
+from stagewise.verification.detector import StageDetector
+from stagewise.verification.inspector import Inspector
+from stagewise.verifier import hosting
+
+
+class DetectorChecker:
+    """Knows the detector state that each attempt must start from, and what each seal passed."""
+
+    def __init__(self, loop: VirtualTimeLoop) -> None:
+        self.recorded_ids: dict[int, list[BlobId | None]] = {}
+        """By attempt number, the state of each stage that the preceding records name."""
+        self._loop = loop
+        self._seals: defaultdict[AttemptId, list[set[int]]] = defaultdict(list)
+
+    def add_message(self, message: Message) -> None:
+        """Check that a tainted microbatch stays tainted."""
+        match message:
+            case (
+                Seal(passed=microbatches)
+                | Reduce(admitted=microbatches)
+                | Abort(clean=microbatches)
+            ):
+                seals = self._seals[message.attempt]
+                if not all(passed.issuperset(microbatches) for passed in seals):
+                    guarantee = "P8" if isinstance(message, Abort) else "P1"
+                    raise ViolationError(guarantee, f"{message} includes a tainted microbatch")
+                if isinstance(message, Seal):
+                    seals.append(set(microbatches))
+
+    def observe_detectors(self) -> AbstractContextManager[object]:
+        """Return a context in which verifiers create detectors that report to this checker."""
+        check_lineage = self._check_lineage
+
+        class ObservedDetector(StageDetector):
+            def __init__(
+                self, layout: StageLayout, config: RunConfig, secret: bytes, state: bytes | None
+            ) -> None:
+                super().__init__(layout, config, secret, state)
+                self.stage_index = layout.stage_index
+                self.state_hashes = {blake3(state).hexdigest()} if state else set()
+
+            def encode_state(self) -> bytes:
+                state = super().encode_state()
+                self.state_hashes.add(blake3(state).hexdigest())
+                return state
+
+            def begin_attempt(self, context: AttemptContext) -> Inspector:
+                check_lineage(context.attempt_number, self.stage_index, self.state_hashes)
+                return super().begin_attempt(context)
+
+        return mock.patch.object(hosting, "StageDetector", ObservedDetector)
+
+    def _check_lineage(self, attempt_number: int, stage_index: int, state_hashes: set[str]) -> None:
+        blob_id = self.recorded_ids[attempt_number][stage_index] if attempt_number else None
+        if blob_id is not None and blob_id.partition("-")[2] not in state_hashes:
+            detail = f"stage {stage_index} begins attempt {attempt_number} without state {blob_id}"
+            self._loop.fail(ViolationError("P8", detail))

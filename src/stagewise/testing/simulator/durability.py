@@ -1,0 +1,122 @@
+"""Checks that what was reported can be rebuilt from the disks after a power loss on all of them."""
+
+from collections.abc import Sequence
+
+import msgspec
+from blake3 import blake3
+
+from stagewise.model.layout import create_layout
+from stagewise.protocol.records import BlobId, Commit, Record, Refusal, StepRoutes
+from stagewise.storage.blob_id import get_blob_path
+from stagewise.testing.simulator.cluster import Cluster
+from stagewise.testing.simulator.machine import Machine
+from stagewise.testing.simulator.world import ViolationError
+from stagewise.training.state import StageState, rebuild_state
+
+
+class DurabilityChecker:
+    """Requires two durable copies of everything, or one between a disk loss and its repair."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.detector_ids: list[BlobId | None] = [None] * cluster.config.model.stage_count
+        self._cluster = cluster
+        self._commits: list[Commit] = []
+        self._encoded_records: list[bytes] = []
+        self._lost_machine: Machine | None = None
+        self._loss_commit_count = 0
+
+    @property
+    def is_repaired(self) -> bool:
+        """Whether the guarantees cover the loss of one more trusted disk."""
+        return self._lost_machine is None and bool(self._commits)
+
+    def note_disk_loss(self, machine: Machine) -> None:
+        self._lost_machine, self._loss_commit_count = machine, len(self._commits)
+
+    def add_record(self, record: Record) -> None:
+        """Check a record at the time of its first report."""
+        self._encoded_records.append(msgspec.msgpack.encode(record))
+        if isinstance(record, Commit):
+            self._commits.append(record)
+            self.detector_ids = [stage.detector for stage in record.stages]
+        elif isinstance(record, Refusal):
+            pairs = zip(record.detectors, self.detector_ids, strict=True)
+            self.detector_ids = [new or old for new, old in pairs]
+        self.check_copies()
+
+    def check_copies(self) -> None:
+        """Check the latest record, and the weights and detector state of every stage."""
+        lost = self._lost_machine
+        # The second commit after a loss is the first that is certain to be prepared after it.
+        if lost is not None and len(self._commits) >= self._loss_commit_count + 2:
+            records = self._encoded_records[1:]
+            if all(_has_record(lost, record) for record in records) and not self._find_shortage(2):
+                self._lost_machine = None
+        if shortage := self._find_shortage(2 if self._lost_machine is None else 1):
+            raise ViolationError("P2", shortage)
+
+    def rebuild_states(self) -> list[StageState]:
+        """Return the state of each stage after the last commit, from durable files."""
+        states = []
+        for stage_index, stage in enumerate(self._commits[-1].stages):
+            snapshot, *logs = map(self._read_blob, self._list_state_blobs(stage_index))
+            layout = create_layout(self._cluster.config.model, stage_index)
+            state = rebuild_state(layout, snapshot, logs)
+            weights_hash = blake3(state.weights.numpy().tobytes()).hexdigest()
+            if (state.version, weights_hash) != (len(self._commits), stage.weights_hash):
+                raise ViolationError(
+                    "P2", f"the files of stage {stage_index} rebuild other weights"
+                )
+            states.append(state)
+        return states
+
+    def read_routes(self) -> StepRoutes:
+        return msgspec.msgpack.decode(self._read_blob(self._commits[-1].routes), type=StepRoutes)
+
+    def _list_state_blobs(self, stage_index: int) -> list[BlobId]:
+        if not self._commits:
+            return []
+        stage = self._commits[-1].stages[stage_index]
+        updates = [
+            item.stages[stage_index].update for item in self._commits[stage.snapshot_version :]
+        ]
+        return [stage.snapshot, *filter(None, updates)]
+
+    def _find_shortage(self, required_count: int) -> str | None:
+        machines = self._cluster.trusted_machines
+        if len(self._encoded_records) > 1:  # `Genesis` starts on one machine.
+            record = self._encoded_records[-1]
+            holders = [machine.name for machine in machines if _has_record(machine, record)]
+            if len(holders) < required_count:
+                return f"the last reported record is durable only on {holders}"
+        for stage_index, detector_id in enumerate(self.detector_ids):
+            for blob_id in filter(None, [*self._list_state_blobs(stage_index), detector_id]):
+                holders = [machine.name for machine in _find_holders(machines, blob_id)]
+                if len(holders) < required_count:
+                    return f"blob {blob_id} of stage {stage_index} is durable only on {holders}"
+        return None
+
+    def _read_blob(self, blob_id: BlobId) -> bytes:
+        holders = _find_holders(self._cluster.verifiers, blob_id)
+        if not holders:
+            raise ViolationError("P2", f"no verifier has a durable copy of blob {blob_id}")
+        return holders[0].disk.durable_files[get_blob_path(blob_id)]
+
+
+def _has_record(machine: Machine, encoded_record: bytes) -> bool:
+    log = machine.disk.log_versions[0]
+    entries = () if log.is_unreadable else reversed(log.entries)
+    return any(
+        entry.endswith(encoded_record) and entry.startswith(blake3(entry[32:]).digest())
+        for entry in entries
+    )
+
+
+def _find_holders(machines: Sequence[Machine], blob_id: BlobId) -> list[Machine]:
+    path = get_blob_path(blob_id)
+    return [
+        machine
+        for machine in machines
+        if (data := machine.disk.durable_files.get(path)) is not None
+        and blob_id.endswith(blake3(data).hexdigest())
+    ]

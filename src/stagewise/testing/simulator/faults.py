@@ -1,0 +1,169 @@
+"""The faults. Each method injects one at once, and returns the function that heals it."""
+
+import functools
+import logging
+from collections.abc import Callable, Sequence
+
+from stagewise.testing.simulator.cluster import Cluster
+from stagewise.testing.simulator.disk import DiskImage, LogImage
+from stagewise.testing.simulator.durability import DurabilityChecker
+from stagewise.testing.simulator.etcd import ETCD_NAME
+from stagewise.testing.simulator.machine import Machine
+
+logger = logging.getLogger(__name__)
+
+Heal = Callable[[], None]
+Fault = Callable[[Machine], Heal]
+
+
+class FaultInjector:
+    """At most one trusted disk is lost between two repairs. Other faults combine freely."""
+
+    def __init__(self, cluster: Cluster, durability: DurabilityChecker) -> None:
+        self._cluster = cluster
+        self._durability = durability
+        self._network = cluster.network
+        self._world = cluster.network.world
+        self._generator = self._world.random
+        self._old_images: dict[str, list[DiskImage]] = {}
+        self._old_etcd_images = [LogImage()]
+        self.outages: list[Fault] = [
+            self.kill_process,
+            self.cut_power,
+            self.pause_process,
+            self.isolate_machine,
+            self.fill_disk,
+            self.lose_disk,
+        ]
+        """The faults of one machine that the others must route around."""
+        self.faults: list[Fault] = [
+            *self.outages,
+            self.lose_disk,
+            self.damage_running_disk,
+            self.cut_all_power,
+            self.cut_one_route,
+            self.split_cluster,
+            self.reset_connections,
+            self.slow_machine,
+        ]
+        if cluster.etcd is not None:
+            self.faults += [self.delay_etcd, self.roll_back_etcd]
+
+    def save_images(self) -> None:
+        """Take the backups that `lose_disk` and `roll_back_etcd` may restore."""
+        for machine in self._cluster.trusted_machines:
+            self._old_images.setdefault(machine.name, []).append(machine.disk.get_durable_image())
+        if self._cluster.etcd is not None:
+            self._old_etcd_images.append(self._cluster.etcd.image)
+
+    def kill_process(self, machine: Machine) -> Heal:
+        machine.kill_process()
+        return machine.start_process
+
+    def cut_power(self, machine: Machine) -> Heal:
+        machine.cut_power()
+        return machine.start_process
+
+    def cut_all_power(self, _: Machine) -> Heal:
+        """The machines return one by one."""
+        machines = self._generator.choice([self._cluster.machines, self._cluster.trusted_machines])
+        for machine in machines:
+            machine.cut_power()
+
+        def restore_power() -> None:
+            for machine in machines:
+                delay = self._generator.expovariate(1.0)
+                self._world.schedule(self._world.loop.now + delay, machine.start_process)
+
+        return restore_power
+
+    def pause_process(self, machine: Machine) -> Heal:
+        if (process := machine.process) is None:
+            return _do_nothing
+        process.is_paused = True
+        return functools.partial(self._world.loop.resume_process, process)
+
+    def isolate_machine(self, machine: Machine) -> Heal:
+        others = [other.name for other in self._cluster.machines if other is not machine]
+        return self._partition([machine.name], [*others, ETCD_NAME])
+
+    def cut_one_route(self, machine: Machine) -> Heal:
+        names = [other.name for other in self._cluster.trusted_machines if other is not machine]
+        return self._partition([machine.name], [self._generator.choice([*names, ETCD_NAME])])
+
+    def split_cluster(self, _: Machine) -> Heal:
+        names = [*(machine.name for machine in self._cluster.machines), ETCD_NAME]
+        side = [name for name in names if self._generator.random() < 0.5]
+        return self._partition(side, [name for name in names if name not in side])
+
+    def reset_connections(self, machine: Machine) -> Heal:
+        self._network.reset_connections(machine.name)
+        return _do_nothing
+
+    def slow_machine(self, machine: Machine) -> Heal:
+        def scale_delays(factor: float) -> None:
+            machine.compute_seconds *= factor
+            machine.disk.latency_seconds *= factor
+            self._network.latency_seconds[machine.name] *= factor
+
+        factor = self._generator.choice([16, 128])
+        scale_delays(factor)
+        return functools.partial(scale_delays, 1 / factor)
+
+    def fill_disk(self, machine: Machine) -> Heal:
+        machine.disk.is_full = True
+        return functools.partial(setattr, machine.disk, "is_full", False)
+
+    def lose_disk(self, machine: Machine) -> Heal:
+        """The machine returns with an empty, an old or a damaged disk."""
+        machine.cut_power()
+        if self._begin_disk_loss(machine):
+            kind = self._generator.choice(["empty", "old", "damaged"])
+            logger.info("the disk of %s is %s", machine.name, kind)
+            if kind == "damaged":
+                machine.disk.damage_content()
+            else:
+                images = self._old_images[machine.name] if kind == "old" else [DiskImage()]
+                machine.disk.restore_image(self._generator.choice(images))
+        return machine.start_process
+
+    def damage_running_disk(self, machine: Machine) -> Heal:
+        """Corrupt or erase the disk under a node, which is restarted when the fault heals."""
+        if not self._begin_disk_loss(machine):
+            return _do_nothing
+        if self._generator.random() < 0.5:
+            machine.disk.damage_content()
+        else:
+            machine.disk.restore_image(DiskImage(log=LogImage(is_unreadable=True)))
+        return lambda: self.kill_process(machine)()
+
+    def delay_etcd(self, _: Machine) -> Heal:
+        etcd = self._cluster.etcd
+        assert etcd is not None
+        etcd.late_probability = self._generator.choice([0.3, 1.0])
+        return functools.partial(setattr, etcd, "late_probability", 0.0)
+
+    def roll_back_etcd(self, _: Machine) -> Heal:
+        assert self._cluster.etcd is not None
+        self._cluster.etcd.image = self._generator.choice(self._old_etcd_images)
+        return _do_nothing
+
+    def _begin_disk_loss(self, machine: Machine) -> bool:
+        if not machine.is_trusted or not self._durability.is_repaired:
+            return False
+        self._durability.note_disk_loss(machine)
+        return True
+
+    def _partition(self, first_side: Sequence[str], second_side: Sequence[str]) -> Heal:
+        """Block one direction, the other or both."""
+        outgoing = [(first, second) for first in first_side for second in second_side]
+        incoming = [(second, first) for first, second in outgoing]
+        routes = self._generator.choice([outgoing, incoming, outgoing + incoming])
+        direction = "->" if routes is outgoing else "<-" if routes is incoming else "<->"
+        logger.info("blocking %s %s %s", first_side, direction, second_side)
+        self._network.blocked_routes.update(routes)
+        return functools.partial(self._network.blocked_routes.subtract, routes)
+
+
+def _do_nothing() -> None:
+    """Heal a fault that has no lasting effect."""

@@ -1,0 +1,84 @@
+"""Checks each committed step against autograd and `torch.optim.AdamW` on the whole model.
+
+The reference starts each step from the previous committed state, so rounding does not accumulate.
+A corrupted tensor, a partly applied microbatch or a wrong divisor all change the first moment.
+"""
+
+import math
+from collections.abc import Sequence
+
+import torch
+from torch import Tensor
+from torch.optim.adamw import adamw
+
+from stagewise.config import RunConfig
+from stagewise.data.sampler import Sampler
+from stagewise.model.layout import create_layout
+from stagewise.model.reference import compute_token_losses
+from stagewise.protocol.records import Commit
+from stagewise.testing.simulator.world import ViolationError
+from stagewise.training.schedule import compute_learning_rate
+from stagewise.training.state import StageState, create_initial_state
+
+_TOLERANCE = 1e-4
+# AdamW divides by the root of the second moment, which amplifies rounding in small gradients.
+_WEIGHT_TOLERANCE = 1e-2
+
+
+class ReferenceChecker:
+    """Follows the committed states of all stages."""
+
+    def __init__(self, config: RunConfig, sampler: Sampler) -> None:
+        self._config = config
+        self._sampler = sampler
+        self._states = [
+            create_initial_state(create_layout(config.model, stage_index), config)
+            for stage_index in range(config.model.stage_count)
+        ]
+
+    def check_step(
+        self, commit: Commit, sample_ids: list[int], states: Sequence[StageState]
+    ) -> None:
+        """Check that `states` result from one step over exactly `sample_ids`."""
+        replicas = [state.replica.clone().requires_grad_() for state in self._states]
+        samples = torch.tensor(self._sampler.get_samples(sample_ids))
+        loss = compute_token_losses(self._config.model, replicas, samples).mean()
+        loss.backward()
+        if not math.isclose(commit.loss, loss.item(), rel_tol=_TOLERANCE):
+            raise ViolationError(
+                "P1", f"{commit.attempt} has loss {commit.loss}, not {loss.item()}"
+            )
+        torch.nn.utils.clip_grad_norm_(replicas, self._config.optimizer.max_gradient_norm)
+        for index, (old, new) in enumerate(zip(self._states, states, strict=True)):
+            expected = self._run_optimizer(old, replicas[index].grad)
+            for name, values in expected.items():
+                error = (getattr(new, name) - values).norm() / (getattr(old, name) - values).norm()
+                if not error <= (_WEIGHT_TOLERANCE if name == "weights" else _TOLERANCE):
+                    raise ViolationError(
+                        "P1",
+                        f"in {commit.attempt}, the change of {name} at stage {index} has a "
+                        f"relative error of {error:.2g} against samples {sample_ids}",
+                    )
+        self._states = list(states)
+
+    def _run_optimizer(self, state: StageState, gradient: Tensor | None) -> dict[str, Tensor]:
+        assert gradient is not None
+        optimizer = self._config.optimizer
+        names = ("first_moment", "second_moment", "weights")
+        tensors = {name: getattr(state, name).clone() for name in names}
+        adamw(
+            params=[tensors["weights"]],
+            grads=[gradient],
+            exp_avgs=[tensors["first_moment"]],
+            exp_avg_sqs=[tensors["second_moment"]],
+            max_exp_avg_sqs=[],
+            state_steps=[torch.tensor(float(state.version))],
+            amsgrad=False,
+            beta1=optimizer.beta1,
+            beta2=optimizer.beta2,
+            lr=compute_learning_rate(optimizer, state.version),
+            weight_decay=optimizer.weight_decay,
+            eps=optimizer.epsilon,
+            maximize=False,
+        )
+        return tensors

@@ -1,0 +1,86 @@
+"""The cluster, the model and the attackers of one seed."""
+
+import random
+from dataclasses import dataclass
+
+from stagewise import config as sections
+from stagewise.testing.attack import AttackSpec, parse_attack_spec, place_attacks
+
+# No attack here is below the published detection limits, so none may reach a commit.
+_ATTACKS = ("zeros", "constant", "noise", "non_finite", "scale,factor=10")
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """Everything about a simulation that is fixed before it starts."""
+
+    config: sections.RunConfig
+    workers_per_stage: int
+    attacks: dict[tuple[int, int], AttackSpec]
+    """By stage index and slot."""
+
+    def describe(self) -> str:
+        cluster = self.config.cluster
+        return (
+            f"{self.config.model.stage_count} stages of {self.workers_per_stage} workers, "
+            f"{len(cluster.verifiers)} verifiers, {len(cluster.coordinators)} coordinators, "
+            f"{'etcd' if cluster.etcd_endpoints else 'SQLite'}, "
+            f"attacks { {slot: str(spec) for slot, spec in self.attacks.items()} }"
+        )
+
+
+def create_scenario(generator: random.Random) -> Scenario:
+    """Draw a scenario. Hand-offs and gradients are float32, so that a reference can match them."""
+    stage_count, workers_per_stage = generator.choice([2, 2, 3]), generator.choice([3, 4])
+    verifier_count, coordinator_count = (
+        generator.choice([2, 3, 3, 3, 4, 5]),
+        generator.randint(1, 3),
+    )
+    config = sections.RunConfig(
+        model=sections.ModelConfig(
+            stage_count=stage_count,
+            layer_count=stage_count,
+            hidden_size=16,
+            intermediate_size=16,
+            head_count=2,
+            sequence_length=16,
+        ),
+        training=sections.TrainingConfig(
+            step_count=10**6, microbatch_count=8, min_admitted_fraction=0.25, max_sample_retries=1
+        ),
+        optimizer=sections.OptimizerConfig(warmup_steps=4),
+        compression=sections.CompressionConfig(
+            hand_off="float32",
+            weight_gradient="float32",
+            weights=generator.choice(["float32", "int1"]),
+        ),
+        scheduling=sections.SchedulingConfig(min_workers_per_stage=generator.randint(1, 3)),
+        storage=sections.StorageConfig(
+            snapshot_interval_steps=generator.randint(1, 5),
+            checkpoint_interval_steps=4,
+            checkpoint_count=generator.randint(0, 1),
+            route_step_count=2,
+        ),
+        cluster=sections.ClusterConfig(
+            coordinators=tuple(f"coordinator-{index}:1" for index in range(coordinator_count)),
+            verifiers=tuple(f"verifier-{index}:1" for index in range(verifier_count)),
+            etcd_endpoints=generator.choice([(), ("http://etcd:1",)]),
+        ),
+    )
+    specs = [
+        _draw_attack(generator, stage_index, stage_count)
+        for stage_index in range(stage_count)
+        if generator.random() < 0.35
+    ]
+    attacks = place_attacks(specs, stage_count, workers_per_stage, generator.getrandbits(32))
+    return Scenario(config, workers_per_stage, attacks)
+
+
+def _draw_attack(generator: random.Random, stage_index: int, stage_count: int) -> AttackSpec:
+    targets = ["weight_gradient", "loss" if stage_index == stage_count - 1 else "activation"]
+    if stage_index > 0:
+        targets.append("input_gradient")
+    return parse_attack_spec(
+        f"{generator.choice(_ATTACKS)},stage={stage_index},target={generator.choice(targets)},"
+        f"start_step={generator.randint(0, 5)}"
+    )

@@ -1,0 +1,271 @@
+"""One seed: start a cluster, inject faults under the checkers, heal, and require progress."""
+
+import asyncio
+import functools
+import logging
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from blake3 import blake3
+
+from stagewise.data.sampler import Sampler
+from stagewise.protocol.base import Message
+from stagewise.protocol.framing import FrameKind, encode_frame
+from stagewise.protocol.records import Commit, Record
+from stagewise.testing.simulator.cluster import Cluster
+from stagewise.testing.simulator.detectors import DetectorChecker
+from stagewise.testing.simulator.durability import DurabilityChecker
+from stagewise.testing.simulator.faults import Fault, FaultInjector, Heal
+from stagewise.testing.simulator.history import HistoryChecker
+from stagewise.testing.simulator.loop import Process
+from stagewise.testing.simulator.machine import Machine
+from stagewise.testing.simulator.network import FakeNetwork
+from stagewise.testing.simulator.reference import ReferenceChecker
+from stagewise.testing.simulator.scenario import create_scenario
+from stagewise.testing.simulator.world import ViolationError, World
+
+logger = logging.getLogger(__name__)
+
+EPISODE_COUNT = 3
+PROGRESS_TIMEOUT_SECONDS = 120.0
+# An attacker may cause 20 refusals before its eviction.
+MAX_ATTEMPTS_WITHOUT_PROGRESS = 40
+STALL_REPORT_SECONDS = 20.0
+TRIGGER_TIMEOUT_SECONDS = 1.0
+TRIGGER_LABELS = (
+    *("Plan", "Tensors", "Seal", "FlowReport", "Reduce", "Upload", "WeightGradient"),
+    *("ReduceReport", "Prepare", "StoreBlobs", "Prepared", "WeightsDelta"),
+    *("write blobs", "sync blobs", "log append", "log append", "log confirmed_length"),
+)
+"""A fault strikes a few effects after one of these, which covers every phase of a step."""
+RECOVERY_TRIGGER_LABELS = (
+    *("RequestPromise", "log promise", "log append", "log truncate", "etcd append", "Entries"),
+    *("Abort", "Aborted", "BlobChunk", "write blobs", "Admission", "WeightsChunk", "Prepared"),
+)
+"""The same for a fault that strikes while the cluster recovers from another."""
+
+
+@dataclass(frozen=True)
+class SimulationResult:
+    """What a seed without a violation exercised."""
+
+    trace_hash: str
+    """Covers the time, the endpoints and the content of every message."""
+    counts: Counter[str]
+    """The records and the faults by type, the messages, and the simulated seconds."""
+
+
+def run_seed(seed: int) -> SimulationResult:
+    """Raise `ViolationError`, or any exception that escapes a node or one of its handlers."""
+    return Simulation(seed).run()
+
+
+class Simulation:
+    """Connects the cluster to the checkers, and schedules the faults."""
+
+    def __init__(self, seed: int) -> None:
+        self.world = world = World(seed)
+        self.scenario = create_scenario(world.random)
+        config = self.scenario.config
+        sampler = Sampler(config)
+        self.cluster = Cluster(FakeNetwork(world, self._check_message), self.scenario, sampler)
+        self.cluster.on_record = self._check_record
+        self.history = HistoryChecker(self.cluster.attacker_names)
+        self.durability = DurabilityChecker(self.cluster)
+        self.injector = FaultInjector(self.cluster, self.durability)
+        self._reference = ReferenceChecker(config, sampler)
+        self._detectors = DetectorChecker(world.loop)
+        self._trace = blake3()
+        self._counts: Counter[str] = Counter()
+
+    def run(self) -> SimulationResult:
+        logger.info("%s", self.scenario.describe())
+        try:
+            with self._detectors.observe_detectors():
+                self.world.loop.run_simulation(self.run_episodes())
+        finally:
+            processes = [machine.process for machine in self.cluster.machines]
+            self.world.loop.shut_down([process for process in processes if process is not None])
+        self._counts["seconds"] = round(self.world.loop.now)
+        return SimulationResult(self._trace.hexdigest(), self._counts)
+
+    async def run_episodes(self) -> None:
+        generator = self.world.random
+        self.start_machines()
+        if generator.random() < 0.8:
+            await self.require_commits(1)
+        for _ in range(EPISODE_COUNT):
+            self.injector.save_images()
+            episodes = [self._overlap_faults, self._fail_one_machine, self._stall_one_stage]
+            await generator.choices(episodes, weights=[6, 3, 1])[0]()
+            self.durability.check_copies()
+        await self.require_commits(2)
+        await self._wait_for_progress(
+            lambda: self.durability.is_repaired, "the lost disk is repaired"
+        )
+
+    def start_machines(self) -> None:
+        for machine in self.cluster.machines:
+            self.world.schedule(self.world.random.uniform(0, 0.5), machine.start_process)
+
+    async def require_commits(self, count: int) -> None:
+        """Wait for `count` more commits, or raise `ViolationError`."""
+        target_count = len(self.history.commits) + count
+        await self._wait_for_progress(
+            lambda: len(self.history.commits) >= target_count, f"{target_count} steps are committed"
+        )
+
+    async def _overlap_faults(self) -> None:
+        """Any faults, each during the recovery from the last. Only safety is required."""
+        generator = self.world.random
+        heals = [await self._inject_fault(generator.choice(self.injector.faults), TRIGGER_LABELS)]
+        for _ in range(generator.choice([0, 1, 2, 4])):
+            await self._hold_faults(generator.choice([0.0, 0.3, 2.0, 5.0]))
+            if heals and generator.random() < 0.5:
+                heals.pop(generator.randrange(len(heals)))()
+            fault = generator.choice(self.injector.faults)
+            heals.append(await self._inject_fault(fault, RECOVERY_TRIGGER_LABELS))
+        generator.shuffle(heals)
+        for heal in heals:
+            await self._hold_faults(generator.choice([0.05, 1.0, 4.0, 12.0]))
+            heal()
+
+    async def _fail_one_machine(self) -> None:
+        """Steps must commit while any one redundant machine is out."""
+        cluster, generator = self.cluster, self.world.random
+        await self.require_commits(1)
+        await self._wait_for_progress(self._are_machines_running, "all machines have started")
+        candidates = [generator.choice(cluster.workers)]
+        if len(cluster.verifiers) > 2 and self.durability.is_repaired:
+            candidates += generator.choices(cluster.verifiers, k=3)
+        if len(cluster.coordinators) > 1 and self.durability.is_repaired:
+            candidates += 2 * [
+                item for item in cluster.coordinators if item.name == self.history.leader
+            ]
+        fault = generator.choice(self.injector.outages)
+        heal = await self._inject_fault(fault, TRIGGER_LABELS, generator.choice(candidates))
+        await self.require_commits(2)
+        heal()
+
+    async def _stall_one_stage(self) -> None:
+        """A stage without an honest worker must commit nothing new, and must be named."""
+        await self.require_commits(1)
+        await self._wait_for_progress(self._are_machines_running, "all machines have started")
+        stage_index = self.world.random.randrange(len(self.cluster.stage_workers))
+        logger.info("fault: stage %d loses its workers", stage_index)
+        self._counts["empty_stage"] += 1
+        heals = [self.injector.cut_power(item) for item in self.cluster.stage_workers[stage_index]]
+        # The attempt in progress may already have all the results of this stage.
+        max_commit_count = len(self.history.commits) + 1
+
+        def is_stall_reported() -> bool:
+            stalls = [stall for status in self.cluster.get_statuses() for stall in status.stalls]
+            return any(stall.stage_index == stage_index and stall.cause for stall in stalls)
+
+        if not await self._wait_until(is_stall_reported, STALL_REPORT_SECONDS):
+            raise ViolationError(
+                "P6", f"no stall names stage {stage_index}: {self._describe_stalls()}"
+            )
+        await asyncio.sleep(1.0)
+        if len(self.history.commits) > max_commit_count:
+            raise ViolationError("P6", f"a step commits while stage {stage_index} has no worker")
+        for heal in heals:
+            heal()
+
+    async def _inject_fault(
+        self, fault: Fault, labels: tuple[str, ...], victim: Machine | None = None
+    ) -> Heal:
+        """Inject `fault` between two effects, by default often on the machine that acts."""
+        generator, machines = self.world.random, self.cluster.machines
+        trigger_label, remaining_count = (
+            generator.choice(labels),
+            generator.choice([0, 0, 1, 2, 4, 8]),
+        )
+        is_triggered = False
+        heals: list[Heal] = []
+
+        def inject_fault(actor_name: str) -> None:
+            self.world.on_effect = lambda process, label: None
+            actors = [machine for machine in machines if machine.name == actor_name]
+            leaders = [machine for machine in machines if machine.name == self.history.leader]
+            groups = [actors, actors, leaders, self.cluster.verifiers, machines]
+            machine = victim or generator.choice(generator.choice(groups) or machines)
+            description = f"{fault.__name__} on {machine.name}"
+            logger.info("fault: %s", description)
+            self._counts[fault.__name__] += 1
+            heals.append(functools.partial(self._heal_fault, description, fault(machine)))
+
+        def count_effect(process: Process, label: str) -> None:
+            nonlocal is_triggered, remaining_count
+            is_triggered |= label == trigger_label
+            remaining_count -= is_triggered
+            if remaining_count < 0:
+                inject_fault(process.name)
+
+        self.world.on_effect = count_effect
+        if not await self._wait_until(lambda: bool(heals), TRIGGER_TIMEOUT_SECONDS):
+            inject_fault("")
+        return heals[0]
+
+    def _heal_fault(self, description: str, heal: Heal) -> None:
+        logger.info("heal: %s", description)
+        self.durability.check_copies()
+        heal()
+
+    async def _hold_faults(self, seconds: float) -> None:
+        """Wait, but not while steps commit: those cost CPU time and explore little."""
+        target_count = len(self.history.commits) + 1
+        await self._wait_until(lambda: len(self.history.commits) >= target_count, seconds)
+
+    def _are_machines_running(self) -> bool:
+        return all(machine.process is not None for machine in self.cluster.machines)
+
+    async def _wait_until(self, condition: Callable[[], bool], timeout_seconds: float) -> bool:
+        deadline = self.world.loop.now + timeout_seconds
+        while not condition():
+            if self.world.loop.now >= deadline:
+                return False
+            await asyncio.sleep(0.02)
+        return True
+
+    async def _wait_for_progress(self, condition: Callable[[], bool], description: str) -> None:
+        max_attempt_count = len(self.history.attempts) + MAX_ATTEMPTS_WITHOUT_PROGRESS
+        await self._wait_until(
+            lambda: condition() or len(self.history.attempts) > max_attempt_count,
+            PROGRESS_TIMEOUT_SECONDS,
+        )
+        if not condition():
+            raise ViolationError(
+                "progress", f"expected that {description}; {self._describe_stalls()}"
+            )
+
+    def _describe_stalls(self) -> str:
+        return str([(status.state, status.stalls) for status in self.cluster.get_statuses()])
+
+    def _check_message(self, source: str, destination: str, message: Message) -> None:
+        self._counts["messages"] += 1
+        self._trace.update(f"{self.world.loop.now} {source} {destination}".encode())
+        self._trace.update(encode_frame(FrameKind.NOTIFICATION, 0, message))
+        logger.debug("to %s: %.200s", destination, message)
+        try:
+            self.history.add_message(source, destination, message)
+            self._detectors.add_message(message)
+        except Exception as error:  # The node that sends the message must not catch it.
+            self.world.loop.fail(error)
+
+    def _check_record(self, record: Record) -> None:
+        try:
+            if self.history.add_record(record):
+                logger.info("record: %.300s", record)
+                self._counts[type(record).__name__] += 1
+                self.durability.add_record(record)
+                self._detectors.recorded_ids[len(self.history.attempts)] = (
+                    self.durability.detector_ids
+                )
+                if isinstance(record, Commit):
+                    sample_ids = self.history.take_samples(record)
+                    self.history.check_routes(record, self.durability.read_routes(), sample_ids)
+                    self._reference.check_step(record, sample_ids, self.durability.rebuild_states())
+        except Exception as error:
+            self.world.loop.fail(error)
