@@ -1,0 +1,50 @@
+# The weight-gradient codec
+
+## Problem
+
+On `home`, the slowest worker's upload sets the step time, so every bit at the lowest rate costs
+goodput. The codec must be stateless (a dropped microbatch may leave no residue) and unbiased (the
+checksum regresses over noise), and about 270 uploads are encoded and decoded in each step.
+
+## Design
+
+Blocks of up to 128 values are rotated, quantized to uniform levels, and scaled by
+`|y|^2 / <y, levels>`. With a uniformly random rotation this estimate is exactly unbiased. The noise
+is then the same for every input distribution, so the verifier knows it in advance.
+
+| Codec | Bits | Noise, Gaussian input | Noise, SmolLM2-135M gradient | Mean of 16 seeds |
+|---|---|---|---|---|
+| int1 | 1.063 | 0.755 | 0.692 | 0.192 |
+| int2 | 2.063 | 0.366 | 0.344 | 0.087 |
+| int4 | 4.125 | 0.106 | 0.094 | 0.029 |
+| int8 | 8.125 | 0.009 | 0.009 | 0.002 |
+
+The mean of 16 has a quarter of the noise, as an unbiased codec must.
+
+## Options rejected by analysis, without a measurement
+
+| Option | Reason |
+|---|---|
+| Stochastic rounding against the block maximum | At 1 bit the noise variance is `max^2 / rms^2 - 1`: about 6.5 for 128 Gaussian values, against 0.57. It also needs a random number for each value. |
+| Signs and the mean magnitude, no rotation | Biased: a block with one large value decodes as 128 equal ones. |
+| One randomized Hadamard round | Biased for sparse blocks: `(2, 1, 0, ...)` always decodes as `(2.5, 0, 0, ...)`. Needs a power-of-two size. Three rounds of a Hartley transform, multiplied into one matrix, pass the sparse test. |
+| One rotation for all rows, no sign table | The rows of a low-rank gradient are parallel, so they would all get the same error. |
+| Lloyd-Max levels | 1% less error variance at 2 bits and 18% less at 4, where the noise is already negligible. They need a table lookup for each value, and rule out the integer product below. |
+| A bfloat16 scale at 1 and 2 bits | 1.125 bits against 1.063, so 6% more upload time. A stochastically rounded 8-bit scale adds about 0.1% of variance. |
+
+## Speed
+
+One `home` stage (1,582,080 values), one thread of an AMD EPYC with AVX-512. Each row is that
+operation alone, with a warm cache.
+
+| Operation | First version | Alternatives | Chosen |
+|---|---|---|---|
+| Rotation, encoder | `torch.mm` (MKL) 6.7 ms | NumPy 4.3, oneDNN 2.4, bfloat16 1.3 | oneDNN; bfloat16 is only fast on some CPUs |
+| Rotation, decoder | `torch.mm` 6.7 ms | oneDNN 2.4, int8 product 0.6 | int8 product, where the CPU has VNNI |
+| Sign bits | `torch.signbit` 0.65 ms | NumPy comparison 0.05 | integer shift in torch |
+| Unpacking | uint8 shifts 0.5 ms | NumPy table 0.2 to 0.5, torch table 0.5 to 1.9 | int64 shifts |
+
+The guess was that packing would dominate. It was the matrix product, because MKL does not use
+AVX-512 on this processor. In total, encoding went from 12.6 to 5.9 ms and decoding from 6.8 to
+3.2 ms, the latter pair on a busier machine. Everything stays in torch, although NumPy wins two
+small steps, because torch runs each operator on all cores at real size, and runs on a GPU.
