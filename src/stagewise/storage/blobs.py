@@ -102,11 +102,7 @@ class BlobStore:
     async def collect_garbage(self, state: LedgerState) -> None:
         """Delete the blobs that `state` does not name and that no later record can introduce."""
         stored = await self._list_blobs()
-        live = {
-            blob_id
-            for stage_index in range(len(state.stages))
-            for blob_id in state.get_stage_blobs(stage_index)
-        }
+        live = state.get_live_blobs()
         garbage = [
             blob_id
             for blob_id in stored

@@ -111,6 +111,10 @@ class LedgerState(msgspec.Struct):
             blob_ids += self.routes.values()
         return list(dict.fromkeys(blob_ids))
 
+    def get_live_blobs(self) -> set[BlobId]:
+        """Return the live blobs of all stages."""
+        return set().union(*map(self.get_stage_blobs, range(len(self.stages))))
+
     def validate(self, record: Record) -> None:
         """Raise `RecordError` unless `record` may be the next record."""
         if isinstance(record, Genesis) != (self.length == 0):

@@ -1,0 +1,1 @@
+"""Checks the files of a run directory against the guarantees, without trusting any node."""

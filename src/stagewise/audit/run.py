@@ -1,0 +1,30 @@
+"""The audit of a run directory. It only reads, and the run may be in progress."""
+
+from stagewise.audit.blobs import BlobAudit
+from stagewise.audit.ledger import audit_ledger
+from stagewise.audit.report import AuditReport
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.run_directory import RunDirectory
+
+
+def audit_run(run_directory: RunDirectory) -> AuditReport:
+    """Check all ledgers and blobs in `run_directory`."""
+    cluster, report = run_directory.read_config().cluster, AuditReport()
+    if not run_directory.has_ledger():
+        raise DeploymentError(
+            f"{run_directory.path} has no ledger. Audit the directory of `stagewise local`, or "
+            "that of a coordinator or a verifier that has run."
+        )
+    verifiers = run_directory.list_node_directories("verifier")
+    directories = [*run_directory.list_node_directories("coordinator"), *verifiers]
+    is_complete = run_directory.nodes_file.exists() or len(verifiers) >= len(cluster.verifiers)
+    replay = audit_ledger(directories, cluster, report)
+    blobs = BlobAudit(directories, is_complete, report)
+    blobs.check_files()
+    if replay is not None:
+        blobs.check_presence(replay.state)
+        blobs.check_routes(replay)
+        blobs.check_weights(replay.state)
+    elif not report.violations:
+        report.violations.append("every ledger file is empty")
+    return report

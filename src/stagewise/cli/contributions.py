@@ -1,0 +1,51 @@
+"""`stagewise contributions`."""
+
+import json
+from collections.abc import Sequence
+from itertools import groupby
+
+import click
+
+from stagewise.cli.options import pass_run_directory
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.stored_status import read_longest_ledger
+from stagewise.protocol.records import Commit
+from stagewise.storage.files import read_records
+
+
+@click.command("contributions")
+@click.argument("worker_id", type=int)
+@click.option("--json", "is_json", is_flag=True, help="Print one JSON object.")
+@pass_run_directory
+def command(run_directory: RunDirectory, worker_id: int, is_json: bool) -> None:
+    """List the committed steps that a worker contributed to. `status` lists the worker IDs."""
+    directory, state = read_longest_ledger(run_directory)
+    if directory is None or state.length == 0:
+        raise click.ClickException(f"{run_directory.path} has no ledger")
+    if worker_id not in state.workers:
+        raise click.ClickException(f"worker {worker_id} is not enrolled in this run")
+    stage_index, eviction = state.workers[worker_id].stage_index, state.evictions.get(worker_id)
+    steps = [
+        record.attempt.step
+        for record in read_records(directory)
+        if isinstance(record, Commit)
+        and record.attempt.step < state.committed_step_count
+        and worker_id in record.stages[stage_index].contributors
+    ]
+    if is_json:
+        worker = {"worker_id": worker_id, "stage_index": stage_index, "steps": steps}
+        click.echo(json.dumps({**worker, "evicted_step": eviction.step if eviction else None}))
+        return
+    click.echo(
+        f"Worker {worker_id} of stage {stage_index} contributed to {len(steps)} of "
+        f"{state.committed_step_count} committed steps: {format_ranges(steps) or 'none'}"
+    )
+    if eviction is not None:
+        click.echo(f"It was evicted at step {eviction.step} ({eviction.evidence.check}).")
+
+
+def format_ranges(numbers: Sequence[int]) -> str:
+    """Format ascending numbers as in `0-3, 7, 9-10`."""
+    groups = groupby(enumerate(numbers), key=lambda item: item[1] - item[0])
+    ranges = [[number for _, number in group] for _, group in groups]
+    return ", ".join(f"{item[0]}-{item[-1]}" if item[1:] else str(item[0]) for item in ranges)

@@ -1,0 +1,180 @@
+"""The blob store, on real disks and connections."""
+
+import asyncio
+import functools
+import random
+from types import SimpleNamespace
+
+import pytest
+
+from stagewise.config import ClusterConfig, RunConfig
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.storage import ReadBlobChunk, StoreBlobs
+from stagewise.storage import blobs
+from stagewise.storage.blob_id import get_blob_path
+from stagewise.storage.blobs import BlobStore, create_blob_id
+from stagewise.storage.errors import BlobUnavailableError
+from stagewise.storage.files import read_blob
+from stagewise.transport.identity import Credentials
+from stagewise.transport.peers import Peers
+from stagewise.transport.system import create_host
+from tests.storage.records import create_first_records, create_state, generate_history
+
+CHUNK_BYTES = 1024
+
+
+def create_blob(size: int, expiry: int = 0) -> tuple[str, bytes]:
+    data = random.Random(size).randbytes(size)
+    return create_blob_id(expiry, data), data
+
+
+async def start_node(directory, credentials):
+    host = create_host(directory, credentials)
+    node = SimpleNamespace(directory=directory, host=host, requests=[], gate=asyncio.Event())
+    node.gate.set()
+
+    async def handle_request(message):
+        node.requests.append(type(message))
+        if isinstance(message, ReadBlobChunk):
+            await node.gate.wait()
+        return await node.store.handle(message)
+
+    node.listener = await host.network.listen(
+        "127.0.0.1:0", lambda connection: setattr(connection, "handler", handle_request)
+    )
+    return node
+
+
+@pytest.fixture
+def run_with_nodes(tmp_path, monkeypatch):
+    """Run a coroutine function with three verifiers as its arguments."""
+    monkeypatch.setattr(blobs, "CHUNK_BYTES", CHUNK_BYTES)
+    monkeypatch.setattr(blobs, "MAX_INLINE_BYTES", 2 * CHUNK_BYTES)
+
+    async def run_test(test):
+        names, root = [f"verifier-{index}" for index in range(3)], Credentials.generate()
+        nodes = [await start_node(tmp_path / name, root.issue_credentials(name)) for name in names]
+        addresses = tuple(node.listener.address for node in nodes)
+        config = RunConfig(cluster=ClusterConfig(verifiers=addresses))
+        for name, node in zip(names, nodes, strict=True):
+            node.peers = Peers(node.host, config.cluster)
+            node.create_store = functools.partial(BlobStore, node.host, node.peers, name, config)
+            node.store = node.create_store()
+        try:
+            await asyncio.wait_for(test(*nodes), 60)
+        finally:
+            for node in nodes:
+                node.peers.close()
+                node.listener.close()
+
+    return lambda test: asyncio.run(run_test(test))
+
+
+def damage_blob(node, blob_id):
+    path = node.directory / get_blob_path(blob_id)
+    path.write_bytes(b"!" + path.read_bytes()[1:])
+
+
+@pytest.mark.parametrize("size", [0, 1, CHUNK_BYTES, 3 * CHUNK_BYTES, 20 * CHUNK_BYTES + 1])
+def test_blob_is_on_both_disks_and_any_verifier_can_fetch_it(run_with_nodes, size):
+    blob_id, data = create_blob(size)
+
+    async def run_test(owner, backup, other):
+        await owner.store.replicate({blob_id: data}, [blob_id], "verifier-1")
+        assert read_blob(owner.directory, blob_id) == read_blob(backup.directory, blob_id) == data
+        owner.gate.clear()  # A silent verifier does not delay the download.
+        assert await other.store.fetch(blob_id) == data == read_blob(other.directory, blob_id)
+
+    run_with_nodes(run_test)
+
+
+def test_small_blob_takes_one_request_while_a_large_one_is_blocked(run_with_nodes):
+    first, second, large = create_blob(10), create_blob(20), create_blob(9000)
+
+    async def run_test(owner, backup, other):
+        await owner.store.replicate(dict([first]), [], "verifier-1")
+        owner.gate.clear()
+        transfer = asyncio.create_task(owner.store.replicate(dict([large]), [], "verifier-1"))
+        await owner.store.replicate(dict([second]), [first[0]], "verifier-1")
+        assert not transfer.done()
+        owner.gate.set()
+        await transfer
+        assert backup.requests == [StoreBlobs] * 3
+
+    run_with_nodes(run_test)
+
+
+@pytest.mark.parametrize("detection", ["restart", "scrub"])
+def test_damage_on_either_side_is_repaired(run_with_nodes, detection):
+    contents = dict([create_blob(10), create_blob(5000)])
+
+    async def run_test(owner, backup, other):
+        await owner.store.replicate(contents, [], "verifier-1")
+        for node, blob_id in zip((owner, backup), contents, strict=True):
+            damage_blob(node, blob_id)
+            if detection == "restart":
+                node.store = node.create_store()
+            else:
+                await node.store.scrub()
+        await owner.store.replicate({}, list(contents), "verifier-1")
+        for node in (owner, backup):
+            assert {key: read_blob(node.directory, key) for key in contents} == contents
+
+    run_with_nodes(run_test)
+
+
+def test_damaged_copies_are_never_returned(run_with_nodes):
+    blob_id, data = create_blob(5000)
+
+    async def run_test(owner, backup, other):
+        await owner.store.replicate({blob_id: data}, [], "verifier-1")
+        damage_blob(owner, blob_id)
+        assert await other.store.fetch(blob_id, "verifier-0") == data
+        for node in (backup, other):
+            damage_blob(node, blob_id)
+        with pytest.raises(BlobUnavailableError, match=blob_id):
+            await owner.store.fetch(blob_id)
+        with pytest.raises(BlobUnavailableError):
+            await owner.store.replicate({}, [blob_id], "verifier-1")
+
+    run_with_nodes(run_test)
+
+
+def test_backup_that_cannot_write_fails_the_replication(run_with_nodes):
+    async def run_test(owner, backup, other):
+        backup.directory.mkdir(exist_ok=True)
+        (backup.directory / "blobs").touch()
+        with pytest.raises(RequestError) as error:
+            await owner.store.replicate(dict([create_blob(10)]), [], "verifier-1")
+        assert error.value.code == "disk_error"
+
+    run_with_nodes(run_test)
+
+
+def test_invalid_requests_are_refused(run_with_nodes):
+    blob_id, data = create_blob(10)
+
+    async def run_test(owner, backup, other):
+        for request in (
+            ReadBlobChunk("../ledger.sqlite", 0),
+            StoreBlobs("verifier-0", {"../file": data}, ()),
+            StoreBlobs("verifier-0", {blob_id: b"other"}, ()),
+        ):
+            with pytest.raises(RequestError) as error:
+                await backup.store.handle(request)
+            assert error.value.code == "invalid_blob"
+
+    run_with_nodes(run_test)
+
+
+def test_collection_keeps_live_blobs_and_those_that_can_still_commit(run_with_nodes):
+    state = create_state(generate_history(create_first_records(), 3))
+    live = dict.fromkeys(state.get_live_blobs(), b"")
+    expired, pending = create_blob(1, expiry=2), create_blob(2, expiry=3)
+
+    async def run_test(owner, backup, other):
+        await owner.store.replicate(live | dict([expired, pending]), [], None)
+        await owner.store.collect_garbage(state)
+        assert {path.name for path in owner.directory.glob("blobs/*")} == {*live, pending[0]}
+
+    run_with_nodes(run_test)

@@ -1,0 +1,341 @@
+"""The replicated ledger under faults. All times are virtual."""
+
+import asyncio
+import functools
+
+import pytest
+
+from stagewise.protocol.records import Enrolment, Epoch, Pause
+from stagewise.storage.chain import CHECKPOINT_INTERVAL
+from stagewise.storage.errors import LeadershipLostError, RecordError
+from stagewise.testing.simulator.loop import run_in_virtual_time
+from tests.storage.records import GENESIS, create_eviction, create_worker, encode_records
+from tests.storage.virtual_cluster import VirtualCluster
+
+both_backends = pytest.mark.parametrize("has_etcd", [False, True])
+
+
+def use_virtual_time(test):
+    @functools.wraps(test)
+    def run_test(*args, **kwargs):
+        run_in_virtual_time(test(*args, **kwargs))
+
+    return run_test
+
+
+async def start_cluster(*args, **kwargs) -> VirtualCluster:
+    cluster = VirtualCluster(*args, **kwargs)
+    cluster.start()
+    await cluster.check_convergence()
+    return cluster
+
+
+def get_stall_cause(cluster: VirtualCluster, name: str = "coordinator-0") -> str:
+    return cluster.nodes[name].stall_cause
+
+
+@both_backends
+@pytest.mark.parametrize("verifier_count", [1, 2, 3, 16])
+@pytest.mark.parametrize("erased", [(), ("coordinator-0",), ("verifier-0",)])
+@use_virtual_time
+async def test_power_loss_everywhere_with_one_empty_disk(verifier_count, erased, has_etcd):
+    cluster = await start_cluster(verifier_count, has_etcd=has_etcd)
+    cluster.crash()
+    if erased:
+        cluster.erase(*erased)
+    cluster.start()
+    await cluster.check_convergence()
+
+
+@pytest.mark.parametrize("verifier_count", [2, 3, 16])
+@use_virtual_time
+async def test_machine_with_coordinator_and_verifier_returns_empty(verifier_count):
+    cluster = await start_cluster(verifier_count)
+    cluster.erase("coordinator-0", "verifier-0")
+    cluster.start()
+    await cluster.check_convergence()
+
+
+@both_backends
+@pytest.mark.parametrize("verifier_count", [3, 16])
+@pytest.mark.parametrize("is_silent", [False, True])
+@use_virtual_time
+async def test_standby_commits_within_5_seconds(verifier_count, has_etcd, is_silent):
+    cluster = await start_cluster(verifier_count, 3, has_etcd)
+    for name in (cluster.leader, "verifier-0"):
+        cluster.isolate(name) if is_silent else cluster.crash(name)
+    await asyncio.sleep(0.1)
+    assert await cluster.wait_for_appends(1) < 4.9
+
+
+@use_virtual_time
+async def test_restart_of_all_nodes_with_one_machine_gone_for_good():
+    cluster = await start_cluster(3, 2)
+    cluster.crash()
+    cluster.start("coordinator-1", "verifier-1", "verifier-2")
+    await cluster.check_convergence()
+    cluster.crash("verifier-1")
+    cluster.start("verifier-1")
+    await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_standby_that_is_cut_off_does_not_depose_the_leader():
+    cluster = await start_cluster(3, 2)
+    leader, epoch = cluster.leader, cluster.nodes[cluster.leader].state.epoch
+    (standby,) = set(cluster.coordinators) - {leader}
+    cluster.isolate(standby)
+    await asyncio.sleep(30)
+    cluster.cut_links = {(leader, "verifier-0"), (standby, "verifier-1")}
+    await asyncio.sleep(30)
+    cluster.cut_links.clear()
+    await cluster.check_convergence()
+    assert cluster.nodes[leader].state.epoch == epoch
+    assert get_stall_cause(cluster, standby) is None
+
+
+@both_backends
+@use_virtual_time
+async def test_paused_leader_is_fenced(has_etcd):
+    cluster = await start_cluster(3, 2, has_etcd)
+    old_name = cluster.leader
+    cluster.processes[old_name].is_paused = True
+    await cluster.wait_for_appends()
+    cluster.resume(old_name)
+    with pytest.raises(LeadershipLostError):
+        await cluster.nodes[old_name].append(Pause(True))
+    await cluster.check_convergence()
+    assert not any(node.state.is_paused for node in cluster.nodes.values())
+
+
+@use_virtual_time
+async def test_single_coordinator_stalls_without_a_majority_and_keeps_its_epoch():
+    cluster = await start_cluster(3)
+    cluster.isolate("verifier-1")
+    cluster.crash("verifier-2")
+    await cluster.assert_stalled(100)
+    assert "needs 2 mirrors and has 1" in get_stall_cause(cluster)
+    assert "verifier-2: connection refused" in get_stall_cause(cluster)
+    state = cluster.nodes["coordinator-0"].state
+    assert len(cluster.logs["verifier-0"].entries) == state.length + 1
+    assert cluster.nodes["verifier-0"].state.length == state.length
+    cluster.cut_links.clear()
+    await cluster.check_convergence()
+    assert (state.epoch, get_stall_cause(cluster)) == (1, None)
+
+
+async def confirm_without_last_verifier(cluster: VirtualCluster) -> None:
+    cluster.crash("verifier-2")
+    await cluster.wait_for_appends()
+
+
+@use_virtual_time
+async def test_empty_mirror_does_not_vote():
+    cluster = await start_cluster(3)
+    await confirm_without_last_verifier(cluster)
+    cluster.crash()
+    cluster.erase("coordinator-0", "verifier-0")
+    cluster.start("coordinator-0", "verifier-0", "verifier-2")
+    await cluster.assert_stalled()
+    assert "1 of these hold the ledger (verifier-1:" in get_stall_cause(cluster)
+    cluster.start()
+    await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_election_waits_for_a_slow_mirror_in_case_a_disk_is_old():
+    cluster = await start_cluster(3)
+    old_disks = {name: cluster.copy_disk(name) for name in ("coordinator-0", "verifier-0")}
+    await confirm_without_last_verifier(cluster)
+    cluster.crash()
+    cluster.logs |= old_disks
+    cluster.start("coordinator-0", "verifier-0", "verifier-2")
+    await asyncio.sleep(3)
+    cluster.start()
+    await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_stale_leader_cannot_use_a_mirror_that_lost_its_promise():
+    cluster = VirtualCluster(3, 2)
+    cluster.start("coordinator-0", *cluster.verifiers)
+    await cluster.check_convergence()
+    cluster.cut_links = {("coordinator-0", "verifier-0"), ("coordinator-0", "verifier-1")}
+    cluster.cut_links.add(("coordinator-1", "verifier-2"))
+    cluster.start()
+    await cluster.wait_until(lambda: cluster.leader == "coordinator-1")
+    cluster.crash("coordinator-1")
+    cluster.erase("verifier-0")
+    cluster.start("verifier-0")
+    cluster.cut_links.remove(("coordinator-0", "verifier-0"))
+    await cluster.assert_stalled()
+    cluster.cut_links.clear()
+    await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_diverged_confirmed_history_is_refused():
+    cluster = await start_cluster(3)
+    cluster.crash()
+    records = [GENESIS, Epoch(1, "coordinator-0"), *[Pause(True)] * 20]
+    cluster.logs["verifier-1"].entries = list(encode_records(records))
+    cluster.unchecked_names.add("verifier-1")
+    cluster.start()
+    await cluster.assert_stalled()
+    assert "verifier-1 and coordinator-0: two copies of the ledger differ" in get_stall_cause(
+        cluster
+    )
+    cluster.erase("verifier-1")
+    cluster.unchecked_names.clear()
+    cluster.start()
+    await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_no_node_creates_a_ledger():
+    cluster = VirtualCluster(3)
+    cluster.erase("coordinator-0")
+    cluster.start()
+    await cluster.assert_stalled(5)
+    assert "no reachable node has a ledger" in get_stall_cause(cluster)
+    assert not any(log.entries for log in cluster.logs.values())
+
+
+@pytest.mark.parametrize("name", ["coordinator-0", "verifier-0"])
+@pytest.mark.parametrize("damage", ["file", "entry", "tail"])
+@use_virtual_time
+async def test_damaged_log_is_refilled(name, damage):
+    cluster = await start_cluster(2)
+    if damage != "file":
+        cluster.crash(name)
+    log = cluster.logs[name]
+    if damage == "file":
+        log.is_damaged = True
+    elif damage == "entry":
+        log.entries[2] = log.entries[2][:-1] + b"?"
+    else:
+        del log.entries[2:]
+    cluster.start()
+    await cluster.check_convergence()
+    assert log.entries[:5] == cluster.logs["verifier-1"].entries[:5]
+
+
+@pytest.mark.parametrize("name", ["coordinator-0", "verifier-0"])
+@use_virtual_time
+async def test_full_disk_is_a_refusal(name):
+    cluster = await start_cluster(2)
+    cluster.logs[name].is_full = True
+    await cluster.assert_stalled()
+    assert "disk is full" in get_stall_cause(cluster)
+    cluster.logs[name].is_full = False
+    await cluster.check_convergence()
+
+
+@pytest.mark.parametrize("kept_count", [0, 2])
+@use_virtual_time
+async def test_empty_or_restored_etcd_is_refilled(kept_count):
+    cluster = await start_cluster(3, 2, has_etcd=True)
+    del cluster.etcd.entries[kept_count:]
+    await cluster.check_convergence()
+    length = cluster.nodes[cluster.leader].state.length
+    assert cluster.etcd.entries[:length] == cluster.logs[cluster.leader].entries[:length]
+
+
+@use_virtual_time
+async def test_ledger_is_recovered_from_etcd_alone():
+    cluster = await start_cluster(3, has_etcd=True)
+    cluster.erase(*cluster.names)
+    cluster.start()
+    await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_leader_without_etcd_steps_down_for_a_standby():
+    cluster = await start_cluster(3, 2, has_etcd=True)
+    old_name = cluster.leader
+    cluster.cut_links.add(("etcd", old_name))
+    await cluster.wait_until(lambda: cluster.leader != old_name, timeout=10)
+    cluster.cut_links |= {(name, "etcd") for name in cluster.coordinators}
+    await cluster.assert_stalled()
+    assert all("etcd" in get_stall_cause(cluster, name) for name in cluster.coordinators)
+    cluster.cut_links.clear()
+    await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_invalid_and_cancelled_appends_do_not_end_the_epoch():
+    cluster = await start_cluster(3)
+    ledger = cluster.nodes["coordinator-0"]
+    with pytest.raises(RecordError, match="not enrolled"):
+        await ledger.append(create_eviction(10**6))
+    with pytest.raises(RecordError, match="exceeds"):
+        await ledger.append(Enrolment(tuple(map(create_worker, range(10**6, 10**6 + 10**4)))))
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(ledger.append(Pause(True)), 0.001)
+    await cluster.check_convergence()
+    assert (ledger.state.epoch, ledger.state.is_paused) == (1, True)
+
+
+@use_virtual_time
+async def test_restart_reads_a_bounded_suffix_and_a_refill_is_batched():
+    cluster = await start_cluster(3)
+    for _ in range(3 * CHECKPOINT_INTERVAL):
+        await cluster.nodes["coordinator-0"].append(Pause(False))
+    cluster.crash()
+    for log in cluster.logs.values():
+        log.read_entry_count = 0
+    cluster.start()
+    await cluster.check_convergence()
+    assert max(log.read_entry_count for log in cluster.logs.values()) < CHECKPOINT_INTERVAL
+    cluster.erase("coordinator-0", "verifier-0")
+    cluster.start()
+    await cluster.wait_for_appends(1)
+    await asyncio.wait_for(cluster.nodes["verifier-0"].wait_until_current(), 1)
+
+
+async def inject_random_fault(cluster: VirtualCluster, erasable: list[str]) -> None:
+    generator = cluster.random
+    name, other = generator.choice(cluster.names), generator.choice([*cluster.names, "etcd"])
+    match generator.randrange(12):
+        case 0:
+            cluster.crash(name)
+        case 1:
+            cluster.crash()
+            cluster.start(*generator.sample(cluster.names, len(cluster.names) - 1))
+        case 2:
+            cluster.isolate(cluster.leader)
+        case 3:
+            cluster.cut_links.add((name, other))
+        case 4 if name in cluster.processes:
+            cluster.processes[name].is_paused = True
+        case 5:
+            cluster.erase(*erasable)
+            cluster.start(*erasable)
+        case 6:
+            cluster.logs[name].is_full = True
+        case 7:
+            cluster.logs[generator.choice(erasable)].is_damaged = True
+        case 8 if cluster.etcd:
+            del cluster.etcd.entries[generator.randint(0, len(cluster.etcd.entries)) :]
+        case _:
+            heal_cluster(cluster)
+    await asyncio.sleep(generator.choice([0.005, 0.3, 2.2, 7]) * generator.uniform(0.8, 1.2))
+
+
+def heal_cluster(cluster: VirtualCluster) -> None:
+    cluster.cut_links.clear()
+    cluster.start()
+    for name in cluster.names:
+        cluster.logs[name].is_full = False
+        cluster.resume(name)
+
+
+@pytest.mark.parametrize("seed", range(36))
+@use_virtual_time
+async def test_random_faults_never_lose_or_change_a_confirmed_record(seed):
+    verifier_count, coordinator_count = [2, 3, 3, 4, 5, 16][seed % 6], seed // 6 % 3 + 1
+    cluster = await start_cluster(verifier_count, coordinator_count, seed // 18 % 2 == 1, seed)
+    for _ in range(30):
+        await inject_random_fault(cluster, [*cluster.coordinators, "verifier-0"])
+    heal_cluster(cluster)
+    await cluster.check_convergence()
