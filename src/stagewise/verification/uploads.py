@@ -1,66 +1,257 @@
-"""Checks that each uploaded weight gradient is finite."""
+"""Judges uploaded weight gradients: the checksum, clipping, and the evidence from both.
 
+An `UploadInspector` measures the uploads of one attempt on any thread. The `UploadJudge` turns the
+measurements into verdicts and convictions, and owns the durable state.
+"""
+
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import Any
 
+import blake3
+import msgspec
+import numpy as np
 from torch import Tensor
 
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.records import Conviction
+from stagewise.verification import influence
+from stagewise.verification.checksum import Checksum, Slope
+from stagewise.verification.checksum_hand_offs import BackwardSketch, ForwardSketch, sum_sketches
 from stagewise.verification.context import AttemptContext
+from stagewise.verification.evidence import EvidenceLog, EvidenceState
+
+CHECKS = (
+    "weight gradient checksum",
+    "weight gradient too large",
+    "weight gradient too small",
+    "weight gradient norm",
+)
+THRESHOLD = 22.0
+VIOLATION_PROBABILITY = 1e-5
+VIOLATION_STAKE = 0.1
+MAX_SLOPE_DEVIATION = 0.7
+MAX_STANDARD_ERROR = 0.15
+"""The standard error grows with the upload's norm, which the worker chooses. This limit and
+`MAX_SLOPE_DEVIATION` do not, so noise cannot hide a wrong gradient."""
+MIN_STANDARD_ERROR = 0.01
+MAX_SLOPE_EVIDENCE = 6.0
+OUTLIER_NORM_RATIO = 2.5
+OUTLIER_PROBABILITY = 0.2
+OUTLIER_STAKE = 0.9
 
 
-@dataclass
+@dataclass(eq=False)
 class UploadObservation:
+    """The measurements of one upload."""
+
     worker_id: int
-    is_finite: bool
+    microbatches: Sequence[int]
+    violation: str | None
+    slope: Slope
+    log_norms: np.ndarray
+    is_counted: bool = False
+    """Whether the judge has added this upload's evidence."""
+
+    @property
+    def passed_checksum(self) -> bool:
+        return self.violation is None and abs(self.slope.deviation) <= MAX_SLOPE_DEVIATION
 
 
 @dataclass
 class UploadVerdict:
+    """Whether an upload enters the step, and the factor of each tensor that is clipped."""
+
     is_accepted: bool
     scales: dict[str, float] = field(default_factory=dict)
 
 
-class UploadInspector:
-    def sketch_forward(self, inputs: Tensor, outputs: Tensor, labels: Any) -> Sequence[Any]:
-        return [None] * len(inputs)
+class _UploadState(msgspec.Struct):
+    """Stored inside the detector's state, which carries the format version."""
 
-    def sketch_backward(self, sketches: Sequence[Any], *_: Any) -> Sequence[Any]:
-        return sketches
+    evidence: EvidenceState = msgspec.field(default_factory=EvidenceState)
+    reference_norms: list[float] | None = None
+
+
+class UploadInspector:
+    """Immutable and thread-safe. One instance must see all three passes of a share."""
+
+    def __init__(
+        self, layout: StageLayout, config: RunConfig, context: AttemptContext, seed: int
+    ) -> None:
+        self._checksum = Checksum(layout, config.compression.hand_off, context.replica, seed)
+        self._preconditioner = influence.Preconditioner(self._checksum.grid, context.second_moment)
+        self._has_hand_offs = layout.model.stage_count > 1
+
+    def sketch_forward(
+        self, inputs: Tensor, outputs: Tensor, labels: Tensor | None
+    ) -> list[ForwardSketch]:
+        """Return one sketch for each microbatch. No identity involves the `labels`."""
+        return self._checksum.probes.sketch_forward(inputs, outputs)
+
+    def sketch_backward(
+        self,
+        forward_sketches: Sequence[ForwardSketch],
+        output_gradients: Tensor | None,
+        input_gradients: Tensor | None,
+    ) -> list[BackwardSketch]:
+        probes = self._checksum.probes
+        return probes.sketch_backward(forward_sketches, output_gradients, input_gradients)
 
     def observe_uploads(
-        self, worker_ids: Sequence[int], _: Any, __: Any, gradients: Tensor, ___: Any
+        self,
+        worker_ids: Sequence[int],
+        microbatches: Sequence[Sequence[int]],
+        sketches: Sequence[Sequence[BackwardSketch]],
+        gradients: Tensor,
+        codec_names: Sequence[str],
     ) -> list[UploadObservation]:
-        return list(map(UploadObservation, worker_ids, gradients.norm(dim=1).isfinite().tolist()))
+        """Measure each row of the decoded `gradients` [shares, parameters]."""
+        observations = []
+        for index, worker_id in enumerate(worker_ids):
+            share = sum_sketches(sketches[index])
+            result = self._checksum.check_upload(share, gradients[index], codec_names[index])
+            energy = share.get_squared_norm() if self._has_hand_offs else len(sketches[index]) ** 2
+            log_norms = self._preconditioner.compute_log_norms(result.squared_norms, energy)
+            observations.append(
+                UploadObservation(
+                    worker_id, microbatches[index], result.find_violation(), result.slope, log_norms
+                )
+            )
+        return observations
 
 
 class UploadJudge:
-    def __init__(self, layout: StageLayout, config: RunConfig, secret: bytes, state: Any) -> None:
-        pass
+    """The verdicts and the evidence on one stage's uploads."""
+
+    def __init__(
+        self, layout: StageLayout, config: RunConfig, secret: bytes, state: bytes | None
+    ) -> None:
+        self._layout, self._config, self._secret = layout, config, secret
+        self._state = msgspec.msgpack.decode(state, type=_UploadState) if state else _UploadState()
+        self._evidence = EvidenceLog(CHECKS, THRESHOLD, self._state.evidence)
+        self._step = 0
+        self._accepted: list[UploadObservation] = []
 
     def begin_attempt(self, context: AttemptContext) -> UploadInspector:
-        return UploadInspector()
+        """Draw the attempt's probes, which no worker can predict without the secret."""
+        self._step, self._accepted = context.step, []
+        purpose = f"checksum/{self._layout.stage_index}/{context.attempt_number}/".encode()
+        seed = int.from_bytes(blake3.blake3(purpose + self._secret).digest())
+        return UploadInspector(self._layout, self._config, context, seed)
 
     def seal_uploads(self, uploads: list[UploadObservation]) -> list[UploadVerdict]:
-        return [UploadVerdict(upload.is_finite) for upload in uploads]
+        """Judge a round's uploads. One that was passed before adds no more evidence."""
+        self._accepted = [upload for upload in uploads if upload.passed_checksum]
+        reference = self._compute_reference(self._accepted)
+        self._add_evidence(uploads, reference if _has_quorum(self._accepted) else None)
+        verdicts = {upload: UploadVerdict(upload.passed_checksum) for upload in uploads}
+        if reference is not None and self._accepted:
+            log_norms = np.array([upload.log_norms for upload in self._accepted])
+            scales = influence.compute_clip_scales(log_norms, reference)
+            names = list(self._layout.shapes)
+            for row, column in np.argwhere(scales < 1):
+                verdicts[self._accepted[row]].scales[names[column]] = float(scales[row, column])
+        return [verdicts[upload] for upload in uploads]
 
     def judge_shadow(self, upload: UploadObservation) -> bool:
-        return upload.is_finite
+        """Apply the checksum alone: a shadow share has older weights than the cohort."""
+        self._add_evidence([upload], None)
+        return upload.passed_checksum
 
     def end_attempt(self, clean_microbatches: set[int]) -> None:
-        pass
+        """Update the reference norms from the uploads that contain only `clean_microbatches`."""
+        clean = [
+            item for item in self._accepted if clean_microbatches.issuperset(item.microbatches)
+        ]
+        self._accepted = []
+        if not clean:
+            return
+        norms = _compute_median_norms(clean)
+        if self._state.reference_norms is not None and not _has_quorum(clean):
+            previous, margin = np.array(self._state.reference_norms), influence.HISTORY_MARGIN
+            norms = previous + np.clip((norms - previous) / 2, -margin, margin)
+        self._state.reference_norms = norms.tolist()
 
     def get_convictions(self) -> list[Conviction]:
-        return []
+        return self._evidence.get_convictions()
 
     def get_peak_evidence(self) -> dict[int, tuple[str, float]]:
-        return {}
+        return self._evidence.get_peak_evidence()
 
     def forget_worker(self, worker_id: int) -> None:
-        pass
+        self._evidence.forget_worker(worker_id)
 
     def encode_state(self) -> bytes:
-        return b""
+        return msgspec.msgpack.encode(self._state)
+
+    def _compute_reference(self, accepted: list[UploadObservation]) -> np.ndarray | None:
+        if _has_quorum(accepted):
+            return _compute_median_norms(accepted)
+        if self._state.reference_norms is None:
+            return None
+        return np.array(self._state.reference_norms) + influence.HISTORY_MARGIN
+
+    def _add_evidence(self, uploads: list[UploadObservation], reference: np.ndarray | None) -> None:
+        log_e_values: dict[int, np.ndarray] = {}
+        latest: dict[int, tuple[UploadObservation, float | None]] = {}
+        for upload in sorted(uploads, key=lambda item: not item.passed_checksum):
+            if upload.is_counted:
+                continue
+            upload.is_counted = True
+            norm_ratio = None
+            if reference is not None and upload.passed_checksum:
+                norm_ratio = float(influence.compute_norm_ratios(upload.log_norms, reference))
+            row = np.array(_weigh_upload(upload, norm_ratio))
+            log_e_values[upload.worker_id] = log_e_values.get(upload.worker_id, 0.0) + row
+            latest[upload.worker_id] = (upload, norm_ratio)
+        details = list(latest.values())
+        self._evidence.add_evidence(
+            list(log_e_values),
+            np.array(list(log_e_values.values())),
+            self._step,
+            lambda row, column: _describe_upload(*details[row], CHECKS[column]),
+        )
+
+
+def _has_quorum(uploads: list[UploadObservation]) -> bool:
+    return len({upload.worker_id for upload in uploads}) >= influence.QUORUM
+
+
+def _compute_median_norms(uploads: list[UploadObservation]) -> np.ndarray:
+    worker_ids = [upload.worker_id for upload in uploads]
+    return influence.compute_median_norms(worker_ids, [upload.log_norms for upload in uploads])
+
+
+def _weigh_event(has_occurred: bool, probability: float, stake: float) -> float:
+    """Return the log e-value of an event that has at most `probability` for an honest worker."""
+    return math.log(1 - stake + has_occurred * stake / probability)
+
+
+def _weigh_slope(deviation: float, standard_error: float) -> float:
+    """Return the log likelihood ratio of a positive bias against none, limited in both signs."""
+    standard_error = min(max(standard_error, MIN_STANDARD_ERROR), MAX_STANDARD_ERROR)
+    log_ratio = 2 * deviation / standard_error - 2
+    return min(max(log_ratio, -MAX_SLOPE_EVIDENCE), MAX_SLOPE_EVIDENCE)
+
+
+def _weigh_upload(upload: UploadObservation, norm_ratio: float | None) -> list[float]:
+    """Return one log e-value for each of `CHECKS`."""
+    deviation, standard_error = upload.slope
+    is_measured = math.isfinite(deviation + standard_error)
+    return [
+        _weigh_event(upload.violation is not None, VIOLATION_PROBABILITY, VIOLATION_STAKE),
+        _weigh_slope(deviation, standard_error) if is_measured else 0.0,
+        _weigh_slope(-deviation, standard_error) if is_measured else 0.0,
+        0.0
+        if norm_ratio is None
+        else _weigh_event(norm_ratio > OUTLIER_NORM_RATIO, OUTLIER_PROBABILITY, OUTLIER_STAKE),
+    ]
+
+
+def _describe_upload(upload: UploadObservation, norm_ratio: float | None, check: str) -> str:
+    if check == CHECKS[-1] and norm_ratio is not None:
+        return f"the gradient's norm is {norm_ratio:.1f} times the cohort's"
+    slope = 1 + upload.slope.deviation
+    return upload.violation or f"the gradient is about {slope:.2f} times the hand-offs' value"

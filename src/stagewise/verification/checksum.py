@@ -1,0 +1,220 @@
+"""The checksum: do a worker's hand-offs and its weight gradient belong together?
+
+Symmetries of the stage give linear identities that every true gradient satisfies, for any input.
+The check needs no baseline, no peer and no forward pass. The tolerances come from a model of the
+three honest sources of error: the gradient codec, the hand-off codec and bfloat16 arithmetic.
+docs/weight-gradient-checks.md derives the identities.
+"""
+
+import math
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from stagewise.codecs.floats import FLOAT_RELATIVE_ERRORS
+from stagewise.codecs.gradient import RELATIVE_ERRORS
+from stagewise.codecs.hand_off import INT8_RELATIVE_ERROR
+from stagewise.model.layout import FINAL_NORM_NAME, HEAD_NAME, StageLayout
+from stagewise.verification.checksum_gradients import GradientSketch, GradientSketcher
+from stagewise.verification.checksum_hand_offs import BackwardSketch, LossBounds, Probes
+
+CODEC_ERRORS = FLOAT_RELATIVE_ERRORS | RELATIVE_ERRORS
+ARITHMETIC_ERROR = 0.02
+"""The relative error allowed in a weight gradient: about five times that of bfloat16."""
+INNER_PRODUCT_ERROR = 0.1
+"""The same for inner products with the weights, in which rounding errors are correlated."""
+EXACT_HAND_OFF_ERROR = 0.001
+MAX_STANDARD_SCORE = 7.0
+MAX_ENERGY_RATIO = 5.0
+"""The residual's squared norm over its expectation. Safe even if the noise has rank 1."""
+MAX_WHITENED_ENERGY_RATIO = 1.8
+WHITENING_NOISE_FRACTION = 0.01
+"""The residual is whitened if the noise has more than this fraction of the signal's energy."""
+SLOPE_TOLERANCE = 0.02
+LOSS_TOLERANCE = 0.25
+"""In nats per microbatch."""
+MIN_ENERGY = 1e-30
+MAX_ENERGY = 1e30
+"""The range in which sums of squares neither underflow nor overflow in float32."""
+
+
+class Slope(NamedTuple):
+    """The regression of the upload's side of the rotation identity on the hand-offs' side."""
+
+    deviation: float
+    """The slope minus 1, moved toward 0 by as much as rounded hand-offs can explain."""
+    standard_error: float
+
+
+class Comparison(NamedTuple):
+    """A measured value that must not exceed its limit."""
+
+    description: str
+    value: float
+    limit: float
+
+
+class ChecksumResult(NamedTuple):
+    """The outcome for one upload."""
+
+    comparisons: list[Comparison]
+    slope: Slope
+    squared_norms: np.ndarray
+    """[blocks]: the energy of the gradient before the codec's noise."""
+
+    def find_violation(self) -> str | None:
+        """Describe the first value that exceeds its limit or is NaN."""
+        for description, value, limit in self.comparisons:
+            if not value <= limit:
+                return f"{description} is {value:.3g}, above the limit of {limit:.3g}"
+        return None
+
+
+class Checksum:
+    """Checks the uploads of one attempt. Immutable and thread-safe."""
+
+    def __init__(self, layout: StageLayout, hand_off_codec: str, replica: Tensor, seed: int):
+        self.probes = Probes(layout, replica, seed)
+        self._layout = layout
+        self._sketcher = GradientSketcher(layout, replica, self.probes)
+        self.grid = self._sketcher.grid
+        is_exact = hand_off_codec == "float32"
+        self._hand_off_error = EXACT_HAND_OFF_ERROR if is_exact else INT8_RELATIVE_ERROR
+        self._scale_identities = _create_scale_identities(layout)
+        self._max_head_input_norm = 0.0
+        if layout.is_last:
+            max_gain = layout.split(replica)[FINAL_NORM_NAME].abs().max().item()
+            self._max_head_input_norm = max_gain * math.sqrt(layout.model.hidden_size)
+
+    @np.errstate(all="ignore")
+    def check_upload(
+        self, share: BackwardSketch, gradient: Tensor, codec_name: str
+    ) -> ChecksumResult:
+        """Compare a decoded `gradient` with the sum of its microbatches' sketches."""
+        sketch = self._sketcher.sketch_gradient(gradient)
+        codec_variance = CODEC_ERRORS[codec_name] ** 2
+        squared_norms = sketch.block_energies / np.float32(1 + codec_variance)
+        energy = sketch.rotation_energy + sketch.inner_product_energies.sum()
+        if not energy <= MAX_ENERGY:
+            overflow = Comparison("the gradient's weighted squared norm", energy, MAX_ENERGY)
+            return ChecksumResult([overflow], Slope(0.0, 0.0), squared_norms)
+        slope, comparisons = self._compare_rotation_sums(share, sketch, codec_variance)
+        variances = sketch.inner_product_energies * (
+            (codec_variance + INNER_PRODUCT_ERROR**2) / (1 + codec_variance)
+        )
+        comparisons.append(self._compare_inner_products(sketch.inner_products, variances))
+        if share.token_ids is not None:
+            comparisons.append(self._compare_embedding_rows(share.token_ids, squared_norms))
+        if share.loss_bounds is not None:
+            comparisons += self._compare_losses(share.loss_bounds, sketch, variances[-1])
+        return ChecksumResult(comparisons, slope, squared_norms)
+
+    def _compare_rotation_sums(
+        self, share: BackwardSketch, sketch: GradientSketch, codec_variance: float
+    ) -> tuple[Slope, list[Comparison]]:
+        expected = _antisymmetrize(share.products[0] - share.products[1])
+        residual = _antisymmetrize(sketch.rotation_sum) - expected
+        signal = float(np.vdot(expected, expected)) + MIN_ENERGY
+        noise_fraction = (codec_variance + ARITHMETIC_ERROR**2) / (1 + codec_variance)
+        gradient_noise = 2 * noise_fraction * sketch.rotation_energy
+        # The second term covers equal tokens, whose rounding errors are equal and add coherently.
+        hand_off_energy = share.rounding_energy + share.get_squared_norm()
+        hand_off_noise = 2 * self._hand_off_error**2 * hand_off_energy + MIN_ENERGY
+        energy_ratio = float(np.vdot(residual, residual)) / (gradient_noise + hand_off_noise)
+        comparisons = [Comparison("the rotation residual", energy_ratio, MAX_ENERGY_RATIO)]
+
+        # Noise of rank 1 occupies one row and one column, which bounds the variance of any entry.
+        row_and_column_size = 2 * (self.probes.count - 1)
+        if WHITENING_NOISE_FRACTION * signal < gradient_noise:
+            basis, variances = self._diagonalize_noise(sketch, noise_fraction)
+            weights = (variances + hand_off_noise / row_and_column_size) ** -0.5
+            expected = basis.T @ expected @ basis * weights
+            residual = basis.T @ residual @ basis * weights
+            information = float(np.vdot(expected, expected)) + MIN_ENERGY
+            variance = 2 / information
+            ratio = float(np.vdot(residual, residual)) / residual.size
+            limit = 1 + (MAX_WHITENED_ENERGY_RATIO - 1) * math.sqrt(64**2 / residual.size)
+            comparisons.append(Comparison("the whitened rotation residual", ratio, limit))
+        else:
+            information = signal
+            variance = 2 * (gradient_noise + hand_off_noise) / row_and_column_size / signal
+        deviation = float(np.vdot(expected, residual)) / information
+        # The hand-offs' rounding errors are in the regressor, which biases the slope.
+        excess = max(abs(deviation) - SLOPE_TOLERANCE - 2 * hand_off_noise / signal, 0.0)
+        slope = Slope(math.copysign(excess, deviation), math.sqrt(variance))
+        description = "the relative difference in size between the gradient and the hand-offs"
+        limit = MAX_STANDARD_SCORE * slope.standard_error
+        return slope, [Comparison(description, excess, limit), *comparisons]
+
+    def _diagonalize_noise(
+        self, sketch: GradientSketch, noise_fraction: float
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """Return a basis in which the residual's entries are uncorrelated, and their variances."""
+        covariance = self._sketcher.compute_noise_covariance(sketch).double().nan_to_num_()
+        eigenvalues, basis = (tensor.numpy() for tensor in torch.linalg.eigh(covariance))
+        # The floor covers the approximation that each row of the rotation sum has white noise.
+        variances = noise_fraction * (eigenvalues + 0.01 * eigenvalues.mean())
+        return basis, variances[:, None] + variances
+
+    def _compare_inner_products(
+        self, inner_products: np.ndarray, variances: np.ndarray
+    ) -> Comparison:
+        residuals = self._scale_identities @ inner_products
+        residual_variances = np.abs(self._scale_identities) @ variances + MIN_ENERGY
+        standard_score = math.sqrt((residuals**2 / residual_variances).max())
+        return Comparison("the scale residual", standard_score, MAX_STANDARD_SCORE)
+
+    def _compare_embedding_rows(self, token_ids: np.ndarray, energies: np.ndarray) -> Comparison:
+        vocabulary_size = self._layout.model.vocabulary_size
+        row_energies = energies[: self.grid.tensor_starts[1]].reshape(vocabulary_size, -1).sum(1)
+        row_energies[token_ids] = 0
+        description = "the number of embedding rows with a gradient but no assigned token"
+        return Comparison(description, int(np.count_nonzero(row_energies)), 0)
+
+    def _compare_losses(
+        self, bounds: LossBounds, sketch: GradientSketch, head_variance: float
+    ) -> Iterator[Comparison]:
+        inner_product = sketch.inner_products[-1]
+        yield Comparison(
+            "the distance between the reported loss and what the head's gradient allows",
+            max(bounds.min_inner_product - inner_product, inner_product - bounds.max_inner_product),
+            LOSS_TOLERANCE * bounds.microbatch_count + MAX_STANDARD_SCORE * head_variance**0.5,
+        )
+        # A logit gradient has a norm of at most sqrt(2) * (1 - p). The rest is margin for noise.
+        error_probability = bounds.error_probability + 1e-6 * bounds.microbatch_count
+        yield Comparison(
+            "for the reported losses, the norm of the head's gradient",
+            math.sqrt(sketch.block_energies[self.grid.tensor_starts[-1] :].sum()),
+            3 * error_probability * self._max_head_input_norm,
+        )
+
+
+def _antisymmetrize(matrix: np.ndarray) -> np.ndarray:
+    return (matrix - matrix.T).astype(np.float64)
+
+
+def _create_scale_identities(layout: StageLayout) -> np.ndarray:
+    """Return [identities, tensors]: combinations of `<weights, gradient>` that are zero.
+
+    Multiplying one group of tensors by a constant and dividing the other leaves the output as is.
+    """
+    layer_groups = [
+        (("input_layernorm",), ("self_attn.q_proj", "self_attn.k_proj", "self_attn.v_proj")),
+        (("self_attn.v_proj",), ("self_attn.o_proj",)),
+        (("post_attention_layernorm",), ("mlp.gate_proj", "mlp.up_proj")),
+        (("mlp.up_proj",), ("mlp.down_proj",)),
+    ]
+    groups = [
+        [[f"model.layers.{layer_index}.{name}.weight" for name in side] for side in sides]
+        for layer_index in layout.layer_indices
+        for sides in layer_groups
+    ]
+    if layout.is_last:
+        groups.append([[FINAL_NORM_NAME], [HEAD_NAME]])
+    return np.array(
+        [[(name in left) - (name in right) for name in layout.shapes] for left, right in groups],
+        dtype=np.float64,
+    )
