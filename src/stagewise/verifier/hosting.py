@@ -15,6 +15,7 @@ from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import LedgerMirror
 from stagewise.transport.host import Host
 from stagewise.transport.identity import derive_secret
+from stagewise.transport.inline import select_compute_host
 from stagewise.verification.detector import StageDetector
 from stagewise.verifier.durability import STORAGE_ERRORS, StageStorage
 from stagewise.verifier.flow import Inbox, Sender
@@ -38,9 +39,11 @@ class HostedStage:
         mirror: LedgerMirror,
         blobs: BlobStore,
     ) -> None:
-        self._host = host
         self._config = config
         self._layout = create_layout(config.model, stage_index)
+        self._host = select_compute_host(
+            host, self._layout.parameter_count, config.model.sequence_length
+        )
         self._secret = derive_secret(run_secret, f"detector {stage_index}")
         self._mirror = mirror
         self._blobs = blobs
@@ -156,6 +159,8 @@ class HostedStage:
         )
 
     def _unload(self) -> None:
+        if self.stage is not None:
+            self.stage.close_attempt()
         self.stage, self._load_status = None, "loading the stage's state"
         self.is_loaded.clear()
         for task in (self._operation, self._serving):

@@ -27,6 +27,9 @@ FREE_UPLOAD_FLOW_FRACTION = 0.25
 OVERHEAD_TOLERANCE = 3.0
 MIN_OVERHEAD_SECONDS = 0.002
 PEAK_DECAY = 0.8
+# A slow worker adds its latency to a path as well as limiting throughput, so shares grow faster
+# than speed. See journal/scheduler.md.
+CAPACITY_EXPONENT = 1.5
 
 
 class WorkerPool:
@@ -118,18 +121,21 @@ class WorkerPool:
             link.abandon()
 
     def get_capacities(self) -> dict[int, float]:
-        """Return the estimated hand-offs per second of each active worker."""
+        """Return the relative share of each active worker."""
         overheads = [link.overhead_seconds for link in self.active.values()]
         usual_overhead = max(statistics.median_low(overheads), MIN_OVERHEAD_SECONDS)
         capacities = {}
         for worker_id, link in self.active.items():
             excess = max(0.0, link.overhead_seconds - OVERHEAD_TOLERANCE * usual_overhead)
             transfer_seconds = self._hand_off_size / link.uplink
-            capacities[worker_id] = 1 / (max(transfer_seconds, usual_overhead) + excess)
+            task_seconds = transfer_seconds + usual_overhead / 2 + excess
+            capacities[worker_id] = task_seconds**-CAPACITY_EXPONENT
         return capacities
 
-    def choose_gradient_codec(self, link: WorkerLink) -> str:
-        return choose_gradient_codec(self.upload_sizes, link.uplink, self._upload_budget_seconds)
+    def choose_gradient_codec(self, link: WorkerLink, spare_seconds: float = 0.0) -> str:
+        """`spare_seconds` is how long before the Reduce phase the upload starts."""
+        budget_seconds = self._upload_budget_seconds + spare_seconds
+        return choose_gradient_codec(self.upload_sizes, link.uplink, budget_seconds)
 
     async def enforce_deadlines(self) -> None:
         """Abandon late workers, and disconnect unresponsive ones.

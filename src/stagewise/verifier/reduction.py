@@ -2,7 +2,8 @@
 
 An upload is one worker's sum over a fixed set of microbatches. If a later round removes one of
 them, the whole upload is discarded and the worker sends a new one, so a microbatch is never
-partly applied and never subtracted.
+partly applied and never subtracted. That also makes it safe to collect uploads early, for the set
+that this stage expects the coordinator to admit.
 """
 
 import asyncio
@@ -42,63 +43,85 @@ class Reduction:
         self._rejected: list[int] = []
         self._decoding = asyncio.Semaphore(MAX_DECODED_GRADIENT_COUNT)
         self._adding = asyncio.Lock()
+        self._running_sum: Tensor | None = None
+        """The sum of all contributions, added on arrival. None once one has been discarded."""
+        self._early_collection: asyncio.Task[None] | None = None
         self.admitted: list[int] = []
         self.gradient_sum: Tensor | None = None
         """The sum over `admitted`, if the last round rejected nothing."""
 
+    def collect_early(self, expected: list[int], spare_seconds: float) -> None:
+        """Start the uploads for `expected`, while the backward pass is still at earlier stages."""
+        self._early_collection = asyncio.create_task(self._collect(expected, spare_seconds))
+
+    def cancel(self) -> None:
+        if self._early_collection is not None:
+            self._early_collection.cancel()
+            self._early_collection.add_done_callback(
+                lambda task: task.cancelled() or task.exception()
+            )
+
     async def run_round(self, admitted: list[int]) -> ReduceReport:
-        self.admitted, self.gradient_sum, self._rejected = admitted, None, []
-        missing = self._discard_outdated(admitted)
-        # Uploads are added as they arrive, so that only the last one is on the critical path.
-        running_sum = torch.zeros(self._layout.parameter_count)
-        is_sum_complete = not self._contributions
-        async with asyncio.TaskGroup() as group:
-            for works in group_by_worker([self._shares.works[index] for index in missing]):
-                group.create_task(self._collect_share(works, running_sum))
+        if self._early_collection is not None:
+            await self._early_collection
+        self.admitted, self.gradient_sum = admitted, None
+        self._rejected = sorted(set(self._rejected).intersection(admitted))
+        await self._collect(self._discard_outdated(admitted), spare_seconds=0.0)
         scales = self._judge_contributions()
         squared_norm = loss_sum = 0.0
         if not self._rejected:
             run_blocking = self._tasks.host.run_blocking
-            if not is_sum_complete or any(scales):
-                running_sum = await run_blocking(self._sum_contributions, scales)
-            self.gradient_sum = running_sum
-            squared_norm, loss_sum = await run_blocking(self._measure_sums, running_sum)
+            self.gradient_sum = self._running_sum
+            if self.gradient_sum is None or any(scales):
+                self.gradient_sum = await run_blocking(self._sum_contributions, scales)
+            squared_norm, loss_sum = await run_blocking(self._measure_sums, self.gradient_sum)
         convictions = self._tasks.detector.get_convictions()
         return ReduceReport(
             self._rejected, self._added_workers, squared_norm, loss_sum, convictions
         )
 
     def _discard_outdated(self, admitted: list[int]) -> list[int]:
-        """Return the admitted microbatches that no remaining upload covers."""
+        """Return the admitted microbatches that still need an upload."""
         admitted_set = set(admitted)
-        self._contributions = [
+        valid = [
             contribution
             for contribution in self._contributions
             if all(work.microbatch in admitted_set for work in contribution.works)
         ]
-        covered = {work.microbatch for item in self._contributions for work in item.works}
+        if len(valid) < len(self._contributions):
+            self._contributions, self._running_sum = valid, None
+        covered = {work.microbatch for item in valid for work in item.works}.union(self._rejected)
         return [index for index in admitted if index not in covered]
 
-    async def _collect_share(self, works: list[Work], running_sum: Tensor) -> None:
+    async def _collect(self, microbatches: list[int], spare_seconds: float) -> None:
+        async with asyncio.TaskGroup() as group:
+            for works in group_by_worker([self._shares.works[index] for index in microbatches]):
+                group.create_task(self._collect_share(works, spare_seconds))
+
+    async def _collect_share(self, works: list[Work], spare_seconds: float = 0.0) -> None:
         pool, link = self._shares.pool, works[0].link
         encoded = None
         if pool.is_active(link):
-            encoded = await self._tasks.request_upload(works, pool.choose_gradient_codec(link))
+            codec = pool.choose_gradient_codec(link, spare_seconds)
+            encoded = await self._tasks.request_upload(works, codec)
         if encoded is None:
             pool.deactivate(link)
             part_count = min(REDO_WORKER_COUNT, len(works), max(1, len(pool.active)))
             async with asyncio.TaskGroup() as group:
                 for offset in range(part_count):
-                    group.create_task(self._redo_share(works[offset::part_count], running_sum))
+                    group.create_task(self._redo_share(works[offset::part_count]))
             return
         run_blocking = self._tasks.host.run_blocking
         async with self._decoding:
             observation, gradient = await run_blocking(self._tasks.inspect_upload, works, encoded)
             async with self._adding:
-                await run_blocking(running_sum.add_, gradient)
-        self._contributions.append(_Contribution(works, encoded, observation))
+                if not self._contributions:
+                    self._running_sum = gradient.clone()
+                elif self._running_sum is not None:
+                    await run_blocking(self._running_sum.add_, gradient)
+                self._contributions.append(_Contribution(works, encoded, observation))
 
-    async def _redo_share(self, originals: list[Work], running_sum: Tensor) -> None:
+    async def _redo_share(self, originals: list[Work]) -> None:
         copies = None
         while copies is None:
             copies = await self._shares.redo_both_passes(originals, self._shares.draw_link())
@@ -111,7 +134,7 @@ class Reduction:
             self._shares.works[copy.microbatch] = copy
             self._added_workers.setdefault(copy.microbatch, []).append(copy.link.worker_id)
         if copies:
-            await self._collect_share(copies, running_sum)
+            await self._collect_share(copies)
 
     def _judge_contributions(self) -> list[dict[str, float]]:
         """Reject the microbatches of failed uploads. Return each upload's clipping scales."""

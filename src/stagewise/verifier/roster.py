@@ -21,8 +21,9 @@ from stagewise.verifier.tasks import MAX_TASK_SIZE
 
 # Workers take two seconds of silence as a sign that their verifier may have been replaced.
 PROGRESS_SECONDS = 0.7
-# After a start or a takeover, the stage waits this long for most of its workers to return.
-RECONNECT_SECONDS = 1.5
+# After a start, a takeover or a refusal, the stage waits this long for most of its workers.
+SETTLE_SECONDS = 1.5
+SETTLED_FRACTION = 0.75
 FRAME_OVERHEAD_BYTES = 64 * 1024
 
 
@@ -36,7 +37,7 @@ class Roster:
         self.maintenance = WorkerMaintenance(self.pool, self.feed, codecs.hand_off_size)
         self.run_activity = ""
         self._version = state.version
-        self._start_time = asyncio.get_running_loop().time()
+        self.allow_settling()
         self._new_links = asyncio.Queue[WorkerLink]()
         largest_task = MAX_TASK_SIZE * codecs.hand_off_size
         largest_reply = max(largest_task, MAX_LINK_SAMPLE_SIZE, *self.pool.upload_sizes.values())
@@ -90,6 +91,10 @@ class Roster:
                 self.feed.push_last_delta(link)
         self.maintenance.wake_idle_workers()
 
+    def allow_settling(self) -> None:
+        """Give the workers a moment to reconnect, or to finish the tasks of a refused attempt."""
+        self._settle_time = asyncio.get_running_loop().time() + SETTLE_SECONDS
+
     def find_stall_cause(self, enrolled_count: int, is_first_attempt: bool) -> str | None:
         ready_count = len(self.pool.get_ready_links(self.feed.replica_hash))
         selected_count = len(self.pool.selected)
@@ -102,9 +107,11 @@ class Roster:
             return f"{ready_count} of {selected_count} workers have downloaded the weights"
         if ready_count == 0:
             return NO_WORKER_CAUSE
-        is_new = asyncio.get_running_loop().time() - self._start_time < RECONNECT_SECONDS
-        if is_new and joined_count < 0.75 * enrolled_count:
-            return f"{joined_count} of {enrolled_count} workers have reconnected"
+        if asyncio.get_running_loop().time() < self._settle_time:
+            if not self.pool.flow_seconds and joined_count < SETTLED_FRACTION * enrolled_count:
+                return f"{joined_count} of {enrolled_count} workers have reconnected"
+            if ready_count < SETTLED_FRACTION * selected_count:
+                return f"{ready_count} of {selected_count} workers are ready"
         return None
 
     def report_workers(self) -> list[WorkerReport]:

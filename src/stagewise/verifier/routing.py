@@ -12,7 +12,7 @@ import statistics
 from collections.abc import Mapping
 
 # No worker's expected share exceeds this multiple of the median share, however fast its link is.
-MAX_SHARE_RATIO = 3.0
+MAX_SHARE_RATIO = 4.0
 # A worker whose uplink is within this factor of the slowest selected one is selected too.
 SELECTION_SLACK = 1.05
 

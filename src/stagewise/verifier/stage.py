@@ -1,6 +1,7 @@
 """One stage on its verifier. `run_flow`, `reduce` and `prepare` are a step, in that order."""
 
 import asyncio
+from collections import deque
 from dataclasses import dataclass
 
 from stagewise.codecs.stage import StageCodecs
@@ -30,6 +31,10 @@ from stagewise.verifier.reduction import Reduction
 from stagewise.verifier.roster import Roster
 from stagewise.verifier.shares import Shares
 from stagewise.verifier.tasks import StageTasks
+
+# With more drops than this, earlier stages probably drop more, and early uploads would be wasted.
+MIN_EARLY_UPLOAD_FRACTION = 0.95
+SPARE_TIME_SAMPLE_COUNT = 4
 
 
 @dataclass
@@ -73,6 +78,9 @@ class Stage:
         self._confirmed_detector = self._stored_detector = detector_blob
         self._open: _OpenAttempt | None = None
         self._prepared: _PreparedStep | None = None
+        self._flow_end_time = 0.0
+        self._spare_seconds: deque[float] = deque(maxlen=SPARE_TIME_SAMPLE_COUNT)
+        """Recent times from the end of this stage's flow to the start of Reduce."""
         self.state = state
         self.roster = Roster(host, config, self._codecs, state)
 
@@ -98,13 +106,20 @@ class Stage:
         pool.begin_attempt(plan.attempt.number, replica_hash)
         self.roster.maintenance.begin_attempt(tasks)
         shares = Shares(pool, tasks)
-        self._open = _OpenAttempt(plan.attempt, shares, Reduction(self._layout, shares))
+        reduction = Reduction(self._layout, shares)
+        self._open = _OpenAttempt(plan.attempt, shares, reduction)
         report = await Flow(self._layout, plan, shares, inbox, send).run()
-        pool.flow_seconds = asyncio.get_running_loop().time() - start_time
+        self._flow_end_time = asyncio.get_running_loop().time()
+        pool.flow_seconds = self._flow_end_time - start_time
+        if len(report.hops) >= MIN_EARLY_UPLOAD_FRACTION * len(plan.sample_ids):
+            reduction.collect_early(list(report.hops), min(self._spare_seconds, default=0.0))
         return report
 
     async def reduce(self, request: Reduce) -> ReduceReport:
-        return await self._get_open_attempt(request.attempt).reduction.run_round(request.admitted)
+        reduction = self._get_open_attempt(request.attempt).reduction
+        if not reduction.admitted:
+            self._spare_seconds.append(asyncio.get_running_loop().time() - self._flow_end_time)
+        return await reduction.run_round(request.admitted)
 
     async def prepare(self, request: Prepare, ledger: LedgerState) -> Prepared:
         attempt = self._get_open_attempt(request.attempt)
@@ -118,13 +133,8 @@ class Stage:
                 self.state, self._layout, self._config, gradient, request.gradient_norm
             )
 
-        computing = asyncio.ensure_future(self._host.run_blocking(compute_update))
-        try:
-            await asyncio.sleep(0)  # The optimizer's thread starts, and overlaps the detector.
-            detector_state = self._update_detector(admitted)
-            update = await computing
-        finally:
-            computing.cancel()
+        update = await self._host.run_blocking(compute_update)
+        detector_state = self._update_detector(admitted)
         works = [attempt.shares.works[index] for index in admitted]
         contributors = tuple(sorted({worker for work in works for worker in work.worker_ids}))
         commit = await self._storage.store_step(
@@ -135,6 +145,9 @@ class Stage:
         return Prepared(commit)
 
     async def abort(self, request: Abort, ledger: LedgerState) -> Aborted:
+        if self._open is not None:
+            self._open.reduction.cancel()
+        self.roster.allow_settling()
         detector_state = self._update_detector(request.clean)
         backup = ledger.placements[request.stage_index].backup
         blob_id = await self._storage.store_detector(request.attempt, detector_state, backup)
@@ -159,10 +172,15 @@ class Stage:
                 self.roster.remove_evicted(worker_id)
                 self._detector.forget_worker(worker_id)
         if self._open is None or self._open.attempt != get_next_attempt(ledger):
-            self._open = None
-            self.roster.pool.end_attempt()
+            self.close_attempt()
             self._refresh_selection()
         return True
+
+    def close_attempt(self) -> None:
+        if self._open is not None:
+            self._open.reduction.cancel()
+        self._open = None
+        self.roster.pool.end_attempt()
 
     def report(self, ledger: LedgerState) -> StageReport:
         if self._open is not None:

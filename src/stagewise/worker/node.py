@@ -11,6 +11,7 @@ from stagewise.protocol.worker import Admission, Drain, Progress, WeightsChunk
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.identity import WorkerKey
+from stagewise.transport.inline import select_compute_host
 from stagewise.transport.invitation import Invitation
 from stagewise.worker.engine import Engine, ExecutorFactory, can_batch
 from stagewise.worker.joining import Joiner
@@ -59,6 +60,8 @@ async def run_worker(
                 progress.activity = "testing the device"
                 layout = create_layout(admission.model, admission.stage_index)
                 executor = await host.run_blocking(create_executor, layout)
+                token_count = layout.model.sequence_length
+                host = select_compute_host(host, layout.parameter_count, token_count)
                 engine = Engine(layout, admission.compression, executor)
             session = _Session(host, connection, engine, progress)
             owner = await session.run(joiner, admission.owner, drain)
@@ -148,6 +151,9 @@ class _Session:
                 for future, reply in zip(futures, replies, strict=True):
                     if not future.done():
                         future.set_result(reply)
+            # A small stage computes on the event loop, which must get to send the replies.
+            for _ in range(2 if self._queue else 0):
+                await asyncio.sleep(0)
 
     def _take_batch(self) -> tuple[list[Message], list[asyncio.Future[Message]]]:
         batch: list[Message] = []
