@@ -1,0 +1,73 @@
+"""Measure the goodput of a local cluster, and check the run that it was measured on.
+
+    python benchmarks/goodput.py --preset home --steps 30 --attack mixed,count=48
+    taskset -c 0-15 python benchmarks/goodput.py --steps 60 --workers-per-stage 1
+
+Unknown options go to `stagewise local`. Prints one JSON line. The figures leave out the first
+`--warmup-steps`, in which workers join and attackers are evicted; `goodput_whole_run` does not.
+"""
+
+import argparse
+import itertools
+import json
+import resource
+import statistics
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+from stagewise.protocol.records import Commit, Refusal
+from stagewise.storage.files import read_records
+
+
+def summarize_run(directory: Path, warmup_step_count: int) -> dict:
+    summary = json.loads((directory / "summary.json").read_text())
+    records = list(read_records(directory / "nodes" / "coordinator-0", 0))
+    commits = [record for record in records if isinstance(record, Commit)][warmup_step_count:]
+    step_seconds = [end.unix_time - start.unix_time for start, end in itertools.pairwise(commits)]
+    workers = summary["workers"]
+    attackers = [worker for worker in workers if worker["attack"]]
+    contributor_counts = [sum(len(stage.contributors) for stage in c.stages) for c in commits]
+    return {
+        "goodput": sum(commit.admitted_count for commit in commits[1:]) / sum(step_seconds),
+        "goodput_whole_run": summary["goodput"],
+        "median_step_seconds": statistics.median(step_seconds),
+        "p99_step_seconds": float(np.percentile(step_seconds, 99)),
+        **{
+            f"{phase}_seconds": statistics.median(c.phase_seconds[phase] for c in commits)
+            for phase in commits[0].phase_seconds
+        },
+        "contributor_fraction": statistics.mean(contributor_counts) / len(workers),
+        "refusal_count": sum(isinstance(record, Refusal) for record in records),
+        "dropped_microbatch_count": summary["dropped_microbatch_count"],
+        "attacker_count": len(attackers),
+        "evicted_attacker_count": sum(worker["evicted_step"] is not None for worker in attackers),
+        "max_attempts_to_evict": max((w["attempts_to_evict"] or 0 for w in attackers), default=0),
+        "evicted_honest_count": sum(
+            worker["evicted_step"] is not None and not worker["attack"] for worker in workers
+        ),
+        "validation_loss": summary["validation_loss"],
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("--warmup-steps", type=int, default=5)
+    parser.add_argument("--run-dir", type=Path, help="keep the run in this directory")
+    options, local_arguments = parser.parse_known_args()
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        directory = options.run_dir or Path(temporary_directory, "run")
+        command = [sys.executable, "-m", "stagewise", "local", "--run-dir", str(directory)]
+        subprocess.run([*command, *local_arguments], check=True, stdout=subprocess.DEVNULL)
+        result = summarize_run(directory, options.warmup_steps)
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    result["cpu_seconds"] = usage.ru_utime + usage.ru_stime
+    rounded = {key: round(v, 4) if isinstance(v, float) else v for key, v in result.items()}
+    print(json.dumps(rounded))
+
+
+if __name__ == "__main__":
+    main()
