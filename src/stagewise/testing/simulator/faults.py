@@ -36,10 +36,10 @@ class FaultInjector:
             self.lose_disk,
         ]
         """The faults of one machine that the others must route around."""
+        self.disk_faults: list[Fault] = [self.fill_disk, self.lose_disk, self.damage_running_disk]
         self.faults: list[Fault] = [
             *self.outages,
-            self.lose_disk,
-            self.damage_running_disk,
+            *self.disk_faults,
             self.cut_all_power,
             self.cut_one_route,
             self.split_cluster,

@@ -24,6 +24,9 @@ _TOLERANCE = 1e-4
 # AdamW divides by the root of the second moment, which amplifies rounding in small gradients.
 _WEIGHT_TOLERANCE = 1e-2
 
+ClippedShare = tuple[list[int], dict[str, float]]
+"""The samples of one upload, and the factor by which the detector scaled each clipped tensor."""
+
 
 class ReferenceChecker:
     """Follows the committed states of all stages."""
@@ -37,13 +40,24 @@ class ReferenceChecker:
         ]
 
     def check_step(
-        self, commit: Commit, sample_ids: list[int], states: Sequence[StageState]
+        self,
+        commit: Commit,
+        sample_ids: list[int],
+        clipped_shares: Sequence[Sequence[ClippedShare]],
+        states: Sequence[StageState],
     ) -> None:
         """Check that `states` result from one step over exactly `sample_ids`."""
         replicas = [state.replica.clone().requires_grad_() for state in self._states]
-        samples = torch.tensor(self._sampler.get_samples(sample_ids))
-        loss = compute_token_losses(self._config.model, replicas, samples).mean()
+        loss = self._compute_loss_sum(replicas, sample_ids) / len(sample_ids)
         loss.backward()
+        for index, shares in enumerate(clipped_shares):
+            layout, replica = create_layout(self._config.model, index), replicas[index]
+            for share_sample_ids, scales in shares:
+                share_loss = self._compute_loss_sum(replicas, share_sample_ids) / len(sample_ids)
+                share_tensors = layout.split(torch.autograd.grad(share_loss, replica)[0])
+                assert replica.grad is not None
+                for name, scale in scales.items():
+                    layout.split(replica.grad)[name] -= (1 - scale) * share_tensors[name]
         if not math.isclose(commit.loss, loss.item(), rel_tol=_TOLERANCE):
             raise ViolationError(
                 "P1", f"{commit.attempt} has loss {commit.loss}, not {loss.item()}"
@@ -60,6 +74,10 @@ class ReferenceChecker:
                         f"relative error of {error:.2g} against samples {sample_ids}",
                     )
         self._states = list(states)
+
+    def _compute_loss_sum(self, replicas: Sequence[Tensor], sample_ids: list[int]) -> Tensor:
+        samples = torch.tensor(self._sampler.get_samples(sample_ids))
+        return compute_token_losses(self._config.model, replicas, samples).mean(1).sum()
 
     def _run_optimizer(self, state: StageState, gradient: Tensor | None) -> dict[str, Tensor]:
         assert gradient is not None

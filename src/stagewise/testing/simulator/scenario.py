@@ -8,6 +8,8 @@ from stagewise.testing.attack import AttackSpec, parse_attack_spec, place_attack
 
 # No attack here is below the published detection limits, so none may reach a commit.
 _ATTACKS = ("zeros", "constant", "noise", "non_finite", "scale,factor=10")
+# No checksum covers the loss, and 16 token losses with honest moments do not show an attack.
+_LOSS_ATTACKS = ("zeros", "non_finite", "scale,factor=10")
 
 
 @dataclass(frozen=True)
@@ -80,7 +82,6 @@ def _draw_attack(generator: random.Random, stage_index: int, stage_count: int) -
     targets = ["weight_gradient", "loss" if stage_index == stage_count - 1 else "activation"]
     if stage_index > 0:
         targets.append("input_gradient")
-    return parse_attack_spec(
-        f"{generator.choice(_ATTACKS)},stage={stage_index},target={generator.choice(targets)},"
-        f"start_step={generator.randint(0, 5)}"
-    )
+    target, start_step = generator.choice(targets), generator.randint(0, 5)
+    name = generator.choice(_LOSS_ATTACKS if target == "loss" else _ATTACKS)
+    return parse_attack_spec(f"{name},stage={stage_index},target={target},start_step={start_step}")

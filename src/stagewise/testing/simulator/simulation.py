@@ -177,11 +177,12 @@ class Simulation:
         self, fault: Fault, labels: tuple[str, ...], victim: Machine | None = None
     ) -> Heal:
         """Inject `fault` between two effects, by default often on the machine that acts."""
-        generator, machines = self.world.random, self.cluster.machines
-        trigger_label, remaining_count = (
-            generator.choice(labels),
-            generator.choice([0, 0, 1, 2, 4, 8]),
+        generator, cluster = self.world.random, self.cluster
+        machines = (
+            cluster.trusted_machines if fault in self.injector.disk_faults else cluster.machines
         )
+        trigger_labels = generator.sample(labels, 1 if labels is TRIGGER_LABELS else 4)
+        remaining_count = generator.choice([0, 0, 1, 2, 4, 8])
         is_triggered = False
         heals: list[Heal] = []
 
@@ -189,7 +190,7 @@ class Simulation:
             self.world.on_effect = lambda process, label: None
             actors = [machine for machine in machines if machine.name == actor_name]
             leaders = [machine for machine in machines if machine.name == self.history.leader]
-            groups = [actors, actors, leaders, self.cluster.verifiers, machines]
+            groups = [actors, actors, leaders, cluster.verifiers, machines]
             machine = victim or generator.choice(generator.choice(groups) or machines)
             description = f"{fault.__name__} on {machine.name}"
             logger.info("fault: %s", description)
@@ -198,7 +199,7 @@ class Simulation:
 
         def count_effect(process: Process, label: str) -> None:
             nonlocal is_triggered, remaining_count
-            is_triggered |= label == trigger_label
+            is_triggered |= label in trigger_labels
             remaining_count -= is_triggered
             if remaining_count < 0:
                 inject_fault(process.name)
@@ -264,8 +265,14 @@ class Simulation:
                     self.durability.detector_ids
                 )
                 if isinstance(record, Commit):
-                    sample_ids = self.history.take_samples(record)
-                    self.history.check_routes(record, self.durability.read_routes(), sample_ids)
-                    self._reference.check_step(record, sample_ids, self.durability.rebuild_states())
+                    self._check_commit(record)
         except Exception as error:
             self.world.loop.fail(error)
+
+    def _check_commit(self, commit: Commit) -> None:
+        sample_ids = self.history.take_samples(commit)
+        self.history.check_routes(commit, self.durability.read_routes(), sample_ids)
+        clipped_shares = self._detectors.get_clipped_shares(commit)
+        self._counts["clipped_uploads"] += sum(map(len, clipped_shares))
+        states = self.durability.rebuild_states()
+        self._reference.check_step(commit, sample_ids, clipped_shares, states)
