@@ -10,7 +10,7 @@ MAX_DELAY_ATTEMPTS = 2
 
 
 class ShadowShares:
-    """Issues the shadow shares of one stage, and returns them after a random delay."""
+    """Issues the shadow shares of one stage, and delays those of slow workers at random."""
 
     def __init__(self, pool: WorkerPool) -> None:
         self._pool = pool
@@ -38,8 +38,10 @@ class ShadowShares:
             tasks += runner.create_tasks(share, [worker] * len(share))
             worker.standing.record_shadow(attempt_number, has_passed=False)
         tasks, _ = runner.run_backward(runner.run_forward(tasks)[0])
+        slowest_active = min((worker.capacity for worker in self._pool.active), default=0.0)
         for upload in runner.run_uploads(tasks):
-            delay = int(generator.integers(MAX_DELAY_ATTEMPTS + 1))
+            is_slow = upload.worker.capacity < slowest_active
+            delay = int(generator.integers(MAX_DELAY_ATTEMPTS + 1)) if is_slow else 0
             self._pending.append((attempt_number, attempt_number + delay, upload))
 
     def judge_shares(self, detector: Any, attempt_number: int) -> None:

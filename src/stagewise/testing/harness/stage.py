@@ -85,6 +85,7 @@ class SimulatedStage:
                 self._layout, self._config, self._secret, encoded
             )
             self._shadows = ShadowShares(self._pool)
+            self._pool.forget_standings()
         self._attempt_number = attempt_number
         self._pool.begin_attempt(state.version, attempt_number, state.replica)
         worker_ids = list(self._pool.enrolled)

@@ -124,6 +124,11 @@ class WorkerPool:
             self._router.remove_worker(worker.worker_id)
             worker.standing.record_failure(self._attempt_number)
 
+    def forget_standings(self) -> None:
+        """A verifier does not store the standings, so a restart resets them."""
+        for worker in self.slots:
+            worker.standing = Standing()
+
     def evict_worker(self, worker_id: int) -> None:
         worker = self.enrolled.pop(worker_id)
         self.record_miss(worker)
