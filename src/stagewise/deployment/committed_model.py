@@ -27,6 +27,7 @@ from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.deployment.weight_sources import (
     NoVerifierError,
     StagedWeights,
+    StageUnavailableError,
     download_weights,
     link_weights,
 )
@@ -36,6 +37,7 @@ from stagewise.model.layout import create_layout
 from stagewise.model.reference import VALIDATION_BATCH_TOKENS, run_stage
 
 DEFAULT_SAMPLE_COUNT = 256
+STAGING_ATTEMPT_COUNT = 5
 PROVENANCE_FILE_NAME = "stagewise.json"
 
 logger = logging.getLogger(__name__)
@@ -132,7 +134,15 @@ def open_committed_model(
     # Hard links need the file system of the nodes, and /tmp may be too small for a download.
     parent = run_directory.path if os.access(run_directory.path, os.W_OK) else None
     with tempfile.TemporaryDirectory(prefix=".staging-", dir=parent) as staging:
-        yield CommittedModel(config, _stage_weights(run_directory, config, step, Path(staging)))
+        # A fast run can delete a step's files between the reading of the ledger and their staging.
+        for remaining_count in reversed(range(STAGING_ATTEMPT_COUNT)):
+            try:
+                weights = _stage_weights(run_directory, config, step, Path(staging))
+                break
+            except StageUnavailableError:
+                if remaining_count == 0:
+                    raise
+        yield CommittedModel(config, weights)
 
 
 def _stage_weights(

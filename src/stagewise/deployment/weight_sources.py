@@ -53,6 +53,10 @@ class NoVerifierError(DeploymentError):
     """No verifier answered."""
 
 
+class StageUnavailableError(DeploymentError):
+    """The files of a stage are lost, or were deleted because the run has moved past its step."""
+
+
 def select_stages(state: LedgerState, step: int | None) -> list[StoredStage]:
     """Returns the stages after `step` committed steps, or after the last one."""
     if state.committed_step_count == 0:
@@ -73,15 +77,20 @@ def link_weights(run_directory: RunDirectory, step: int | None, staging: Path) -
     _, state = read_longest_ledger(run_directory)
     stages = select_stages(state, step)
     node_directories = run_directory.list_node_directories("verifier")
-    blob_ids = {blob_id for stage in stages for blob_id in (stage.snapshot, *stage.updates)}
-    for directory in node_directories:
-        (staging / directory.name / BLOB_DIRECTORY).mkdir(parents=True)
-        # If linking fails, as it does across file systems, the original is read instead.
-        for path in directory.glob(f"{BLOB_DIRECTORY}/*"):
-            if path.name in blob_ids:
-                with contextlib.suppress(OSError):
-                    os.link(path, staging / directory.name / get_blob_path(path.name))
-    directories = [staging / directory.name for directory in node_directories] + node_directories
+    link_directories = _link_blobs(node_directories, stages, staging)
+    directories = link_directories + node_directories
+
+    def create_error(stage_index: int, cause: object) -> StageUnavailableError:
+        return StageUnavailableError(
+            f"cannot rebuild stage {stage_index} of step {stages[0].version} from "
+            f"{run_directory.path}: {cause}. Start the verifiers, or copy their nodes/ directories "
+            "here, and try again."
+        )
+
+    for index, stage in enumerate(stages):
+        for blob_id in (stage.snapshot, *stage.updates):
+            if not any((directory / get_blob_path(blob_id)).exists() for directory in directories):
+                raise create_error(index, f"blob {blob_id} is missing")
 
     def load_stage(stage_index: int) -> Tensor:
         stored = stages[stage_index]
@@ -92,13 +101,9 @@ def link_weights(run_directory: RunDirectory, step: int | None, staging: Path) -
                 (_read_any_copy(directories, blob_id) for blob_id in stored.updates),
             )
         except (BlobUnavailableError, StateError) as error:
-            raise DeploymentError(
-                f"cannot rebuild stage {stage_index} of step {stored.version} from "
-                f"{run_directory.path}: {error}. Start the verifiers, or copy their nodes/ "
-                "directories here, and try again."
-            ) from error
+            raise create_error(stage_index, error) from error
         if rebuilt.weights_hash != stored.weights_hash:
-            raise DeploymentError(f"stage {stage_index} does not match the hash in the ledger")
+            raise create_error(stage_index, "the weights do not match the hash in the ledger")
         return rebuilt.weights
 
     return StagedWeights(state.model, state.run_id, stages, load_stage)
@@ -128,19 +133,22 @@ async def download_weights(
             if blob_id.endswith(stored.weights_hash):
                 return blob_id
             causes.append(f"{name}: the weights do not match the hash in the ledger")
-        raise DeploymentError(
+        raise StageUnavailableError(
             f"cannot get stage {stage_index} of step {stored.version}: {causes[0]}"
         )
 
     try:
         names, state = await _request_ledger_state(peers, Quorum(config.cluster).names)
         stages = select_stages(state, step)
-        blob_ids = await asyncio.gather(*map(download_stage, range(len(stages)), stages))
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(download_stage(*item)) for item in enumerate(stages)]
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from None
     finally:
         peers.close()
 
     def load_stage(stage_index: int) -> Tensor:
-        return decode_floats(_read_any_copy([staging], blob_ids[stage_index]), "float32")
+        return decode_floats(_read_any_copy([staging], tasks[stage_index].result()), "float32")
 
     return StagedWeights(state.model, state.run_id, stages, load_stage)
 
@@ -168,6 +176,19 @@ async def _request_ledger_state(peers: Peers, names: list[str]) -> tuple[list[st
             "their nodes/ directories into the run directory."
         )
     return list(states), max(states.values(), key=lambda state: state.length)
+
+
+def _link_blobs(directories: list[Path], stages: list[StoredStage], staging: Path) -> list[Path]:
+    """Links every copy of the stages' blobs, and returns a directory of links for each node."""
+    blob_ids = {blob_id for stage in stages for blob_id in (stage.snapshot, *stage.updates)}
+    for directory in directories:
+        (staging / directory.name / BLOB_DIRECTORY).mkdir(parents=True, exist_ok=True)
+        for path in directory.glob(f"{BLOB_DIRECTORY}/*"):
+            # If linking fails, as it does across file systems, the original is read instead.
+            if path.name in blob_ids:
+                with contextlib.suppress(OSError):
+                    os.link(path, staging / directory.name / get_blob_path(path.name))
+    return [staging / directory.name for directory in directories]
 
 
 def _read_any_copy(directories: list[Path], blob_id: BlobId) -> bytes:
