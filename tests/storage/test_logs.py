@@ -130,7 +130,7 @@ def test_etcd_fails_over_and_needs_a_majority(etcd_cluster, fault):  # noqa: F81
         etcd_cluster.start()
 
 
-def write_self_signed_certificate(path):
+def write_self_signed_certificate(path, key_path):
     key, now = ec.generate_private_key(ec.SECP256R1()), datetime.now(UTC)
     name = x509.Name([x509.NameAttribute(x509.NameOID.ORGANIZATION_NAME, "test")])
     address = x509.IPAddress(ipaddress.ip_address("127.0.0.1"))
@@ -144,19 +144,22 @@ def write_self_signed_certificate(path):
     )
     encoding, key_format = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
     key_data = key.private_bytes(encoding, key_format, serialization.NoEncryption())
-    path.write_bytes(certificate.public_bytes(encoding) + key_data)
+    path.write_bytes(certificate.public_bytes(encoding))
+    key_path.write_bytes(key_data)
 
 
 @requires_etcd
 def test_etcd_with_tls_needs_the_client_certificate(tmp_path):
-    write_self_signed_certificate(path := tmp_path / "certificate.pem")
-    arguments = [f"--{name}-file={path}" for name in ("cert", "key", "trusted-ca")]
+    path, key_path = tmp_path / "certificate.pem", tmp_path / "key.pem"
+    write_self_signed_certificate(path, key_path)
+    arguments = [f"--cert-file={path}", f"--key-file={key_path}", f"--trusted-ca-file={path}"]
 
     async def run_test(endpoints):
         files = {"etcd_authority_file": str(path), "etcd_certificate_file": str(path)}
+        files["etcd_key_file"] = str(key_path)
         async with create_opener(endpoints, **files)() as log:
             assert await log.append(0, [b"a"])
-        for omitted in files:
+        for omitted in ("etcd_authority_file", "etcd_certificate_file"):
             async with create_opener(endpoints, **files | {omitted: None})() as log:
                 with pytest.raises(ConnectionError):
                     await log._log.get_length()
