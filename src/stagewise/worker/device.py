@@ -43,7 +43,7 @@ def create_tested_executor(layout: StageLayout, device_name: str = "auto") -> St
     dtype = torch.bfloat16 if device.type == "cuda" else torch.float32
     _check_memory(layout, device, dtype)
     executor = StageExecutor(layout, device, dtype)
-    _compare_with_reference(layout, executor, device)
+    compare_with_reference(executor)
     return executor
 
 
@@ -61,11 +61,9 @@ def _check_memory(layout: StageLayout, device: torch.device, dtype: torch.dtype)
         )
 
 
-def _compare_with_reference(
-    layout: StageLayout, executor: StageExecutor, device: torch.device
-) -> None:
+def compare_with_reference(executor: StageExecutor) -> None:
     """Run one random microbatch on `executor` and in float32 on the CPU."""
-    model = layout.model
+    layout, model = executor.layout, executor.layout.model
     generator = torch.Generator().manual_seed(0)
     weights = torch.randn(layout.parameter_count, generator=generator) * model.hidden_size**-0.5
     for tensor in layout.split(weights).values():
@@ -89,7 +87,7 @@ def _compare_with_reference(
         error = float((actual - expected).norm() / expected.norm())
         if not error <= MAX_SELF_TEST_ERROR:
             raise WorkerError(
-                f"The self-test of {device} failed: its results differ from the CPU's by "
+                f"The self-test of {executor.device} failed: its results differ from the CPU's by "
                 f"{error:.1%} (limit {MAX_SELF_TEST_ERROR:.0%}). Update the driver, remove any "
                 "overclocking, or use --device cpu."
             )

@@ -1,0 +1,72 @@
+import random
+from collections import Counter
+
+import pytest
+
+from stagewise.verifier.routing import (
+    MAX_SHARE_RATIO,
+    Router,
+    choose_gradient_codec,
+    compute_upload_budget,
+)
+from stagewise.verifier.standing import FORGIVENESS_ATTEMPTS, MAX_BACKOFF_ATTEMPTS, Standing
+
+
+def draw_workers(router, count):
+    return [router.draw_worker() for _ in range(count)]
+
+
+def test_shares_follow_capacity_up_to_the_cap():
+    router = Router({0: 1.0, 1: 2.0, 2: 2.0, 3: 1000.0}, random.Random(0))
+    capped = 2 * MAX_SHARE_RATIO
+    counts = Counter(draw_workers(router, int(100 * (5 + capped))))
+    assert [counts[worker] for worker in range(4)] == pytest.approx(
+        [100, 200, 200, 100 * capped], abs=2
+    )
+
+
+def test_arrival_position_does_not_select_a_worker():
+    generator = random.Random(1)
+    orders = [
+        draw_workers(Router(dict.fromkeys(range(4), 1.0), generator), 12) for _ in range(2000)
+    ]
+    for position in (0, 5, 11):
+        counts = Counter(order[position] for order in orders)
+        assert list(counts.values()) == pytest.approx([500] * 4, abs=70)
+    repeat_count = sum(order[1] == order[5] for order in orders)
+    assert repeat_count == pytest.approx(500, abs=70)
+
+
+def test_removed_worker_is_never_drawn():
+    router = Router({0: 1.0, 1: 1.0}, random.Random(0))
+    router.remove_worker(0)
+    assert set(draw_workers(router, 10)) == {1}
+    router.remove_worker(1)
+    assert router.draw_worker() is None
+
+
+@pytest.mark.parametrize(("participation", "expected_count"), [(0.0, 1), (0.55, 6), (1.0, 10)])
+def test_budget_admits_the_fastest_fraction(participation, expected_count):
+    uplinks = {index: 100.0 * 2**index for index in range(10)}
+    budget = compute_upload_budget(uplinks, 1000, participation, free_seconds=0.0)
+    assert sum(rate * budget >= 1000 for rate in uplinks.values()) == expected_count
+
+
+def test_codec_is_the_most_precise_that_fits():
+    sizes = {"int1": 100, "int2": 200, "int4": 400}
+    chosen = [choose_gradient_codec(sizes, uplink, 1.0) for uplink in (10, 250, 9999)]
+    assert chosen == ["int1", "int2", "int4"]
+
+
+def test_repeated_failures_back_off_but_never_starve():
+    standing, delays = Standing(), []
+    for _ in range(12):
+        standing.record_failure(attempt_number=0)
+        delays.append(standing.next_shadow_attempt)
+        standing.record_shadow(0, has_passed=True)
+        assert not standing.needs_shadow
+    assert delays[:4] == [1, 2, 4, 8]
+    assert max(delays) == MAX_BACKOFF_ATTEMPTS
+    for _ in range(12 * FORGIVENESS_ATTEMPTS):
+        standing.record_delivery()
+    assert standing.failure_count == 0

@@ -1,0 +1,96 @@
+import pytest
+import torch
+
+from stagewise.codecs.replica import hash_weights
+from stagewise.config import CompressionConfig, ModelConfig
+from stagewise.model.executor import StageExecutor
+from stagewise.model.initialization import create_initial_weights
+from stagewise.model.layout import create_layout
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.worker import Backward, Forward, Ready, WeightsChunk
+from stagewise.worker import device
+from stagewise.worker.engine import MAX_BATCH_SIZE, Engine, can_batch
+from stagewise.worker.errors import WorkerError
+
+LAYOUT = create_layout(ModelConfig(stage_count=3, layer_count=3, sequence_length=8), 1)
+COMPRESSION = CompressionConfig(hand_off="float32", weight_gradient="float32", weights="float32")
+WEIGHTS = create_initial_weights(LAYOUT, seed=0)
+REPLICA_HASH = hash_weights(WEIGHTS)
+ATTEMPT = AttemptId(1, 0, 0)
+
+
+def create_engine():
+    return Engine(LAYOUT, COMPRESSION, StageExecutor(LAYOUT))
+
+
+def create_loaded_engine():
+    engine = create_engine()
+    engine.execute([WeightsChunk(REPLICA_HASH, 0, engine.codecs.replica.encode_full(WEIGHTS))])
+    return engine
+
+
+def create_forward(engine, microbatches, inputs):
+    payloads = engine.codecs.encode_outputs(inputs)
+    return Forward(ATTEMPT, REPLICA_HASH, microbatches, payloads, [b""] * len(microbatches))
+
+
+def test_interrupted_download_is_declared_and_resumes():
+    engine = create_engine()
+    content = engine.codecs.replica.encode_full(WEIGHTS)
+    engine.execute([WeightsChunk(REPLICA_HASH, 0, content[:1000])])
+    assert engine.declare_weights() == Ready(None, REPLICA_HASH, 1000)
+    engine.execute([WeightsChunk(REPLICA_HASH, 1000, content[1000:])])
+    assert engine.declare_weights() == Ready(REPLICA_HASH, None, 0)
+
+
+def test_weights_with_another_hash_are_not_used():
+    engine = create_engine()
+    content = engine.codecs.replica.encode_full(2 * WEIGHTS)
+    with pytest.raises(RequestError, match="replica is"):
+        engine.execute([WeightsChunk(REPLICA_HASH, 0, content)])
+    with pytest.raises(RequestError) as error:
+        engine.execute([create_forward(engine, [0], torch.ones(1, 8, 64))])
+    assert error.value.code == "old_weights"
+
+
+def test_batched_requests_get_the_results_of_separate_ones():
+    engine = create_loaded_engine()
+    inputs = torch.randn(3, 8, 64, generator=torch.Generator().manual_seed(0))
+    tasks = [create_forward(engine, [0, 1], inputs[:2]), create_forward(engine, [2], inputs[2:])]
+    for task, batched in zip(tasks, engine.execute(tasks), strict=True):
+        [separate] = engine.execute([task])
+        decode = engine.codecs.decode_outputs
+        torch.testing.assert_close(decode(batched.payloads), decode(separate.payloads))
+
+
+def test_only_the_non_finite_microbatch_is_declined():
+    engine = create_loaded_engine()
+    inputs = torch.ones(2, 8, 64)
+    inputs[0, 0, 0] = torch.inf
+    [reply] = engine.execute([create_forward(engine, [0, 1], inputs)])
+    assert [len(payload) for payload in reply.payloads] == [0, engine.codecs.output_size]
+
+
+def test_batches_hold_one_kind_of_one_attempt():
+    first = Backward(ATTEMPT, [0], [b""])
+    assert can_batch([first], Backward(ATTEMPT, [1], [b""]))
+    assert not can_batch([first], Backward(AttemptId(1, 1, 0), [1], [b""]))
+    assert not can_batch([first], Forward(ATTEMPT, "", [1], [b""], [b""]))
+    assert not can_batch([first] * MAX_BATCH_SIZE, first)
+
+
+def test_stage_that_does_not_fit_is_refused_with_the_remedy():
+    model = ModelConfig(hidden_size=2**18, intermediate_size=2**20, head_count=2**11)
+    with pytest.raises(WorkerError, match=r"Stage 1 needs .* GiB on cpu.*--device"):
+        device.create_tested_executor(create_layout(model, 1), "cpu")
+
+
+def test_faulty_device_fails_the_self_test():
+    class FaultyExecutor(StageExecutor):
+        def run_forward(self, keys, inputs, labels):
+            return 1.2 * super().run_forward(keys, inputs, labels)
+
+    assert device.create_tested_executor(LAYOUT, "cpu").dtype == torch.float32
+    with pytest.raises(WorkerError, match="self-test of cpu failed"):
+        device.compare_with_reference(FaultyExecutor(LAYOUT))
