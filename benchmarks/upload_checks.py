@@ -3,7 +3,7 @@
     python benchmarks/upload_checks.py --preset tiny --steps 0 1 3 10 30 100 300
     python benchmarks/upload_checks.py --checkpoint HuggingFaceTB/SmolLM2-135M --text README.md
 
-An honest run with int8 hand-offs is paused at each of `--steps`. There, every stage checks shares
+An honest run is paused at each of `--steps`. There, every stage checks shares
 of several sizes, from float32 and bfloat16 workers, under every gradient codec. Degenerate shares
 consist entirely of padded, constant or duplicated samples.
 """
@@ -18,6 +18,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from stagewise.codecs.gradient import INTEGER_CODECS
 from stagewise.config import RunConfig
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.run_file import load_config
@@ -33,7 +34,7 @@ from stagewise.verification.checksum import Checksum
 from stagewise.verification.checksum_hand_offs import sum_sketches
 from stagewise.verification.uploads import UploadJudge
 
-CODECS = ("float32", "int4", "int2", "int1")
+CODECS = ("float32", *reversed(INTEGER_CODECS[:-2]))
 DEGENERATE_KINDS = ("padded", "constant", "duplicated")
 TRAINING_BATCH_SIZE = 16
 
@@ -53,7 +54,9 @@ class Results:
         context = pipeline.create_context(layout.stage_index, next(self._seeds))
         judge = UploadJudge(layout, pipeline.config, b"secret", None)
         inspector = judge.begin_attempt(context)
-        checksum = Checksum(layout, "int8", context.replica, next(self._seeds))
+        checksum = Checksum(
+            layout, pipeline.config.compression.hand_off, context.replica, next(self._seeds)
+        )
         for codec in CODECS:
             cohort = []
             for worker_id, (kind, share) in enumerate(shares):
@@ -96,6 +99,14 @@ def create_corrupted_shares(share: Share, stale: Tensor) -> dict[str, Share]:
     layout = share.operands.layout
     gradients = {name: corrupt(share) for name, corrupt in GROSS_CORRUPTIONS.items()}
     gradients["stale"] = stale * (share.gradient.norm() / stale.norm())
+    gradients["MLP replaced"] = layout.flatten(
+        {
+            name: layout.split(gradients["matched noise"] if ".mlp." in name else share.gradient)[
+                name
+            ]
+            for name in layout.shapes
+        }
+    )
     gradients["times 1.2"] = 1.2 * share.gradient
     shares = {name: share._replace(gradient=gradient) for name, gradient in gradients.items()}
     for factor in (0, 0.5, 2) if layout.is_last else (2,):
@@ -142,12 +153,13 @@ def main() -> None:
     parser.add_argument("--preset", default="tiny")
     parser.add_argument("--checkpoint", help="a pretrained model; requires --text")
     parser.add_argument("--text", type=Path)
+    parser.add_argument("--hand-off", default="int8")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--steps", type=int, nargs="+", default=[0])
     parser.add_argument("--stages", type=int, nargs="+", default=list(range(16)))
     parser.add_argument("--shares", type=int, nargs="+", default=[1, 1, 2, 4, 8, 8, 40])
     arguments = parser.parse_args()
-    overrides = ["compression.hand_off=int8", f"training.seed={arguments.seed}"]
+    overrides = [f"compression.hand_off={arguments.hand_off}", f"training.seed={arguments.seed}"]
     if arguments.checkpoint:
         overrides.append(f"model.checkpoint={arguments.checkpoint}")
     config = load_config(preset=arguments.preset, overrides=overrides)

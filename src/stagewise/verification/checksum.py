@@ -14,31 +14,33 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from stagewise.codecs.floats import FLOAT_RELATIVE_ERRORS
-from stagewise.codecs.gradient import RELATIVE_ERRORS
-from stagewise.codecs.hand_off import INT8_RELATIVE_ERROR
-from stagewise.model.layout import FINAL_NORM_NAME, HEAD_NAME, StageLayout
-from stagewise.verification.checksum_gradients import GradientSketch, GradientSketcher
+from stagewise.codecs.gradient import GradientCodec
+from stagewise.codecs.hand_off import HandOffCodec
+from stagewise.model.layout import FINAL_NORM_NAME, StageLayout
+from stagewise.verification.checksum_gradients import (
+    MAX_ENERGY,
+    MIN_ENERGY,
+    GradientSketch,
+    GradientSketcher,
+)
 from stagewise.verification.checksum_hand_offs import BackwardSketch, LossBounds, Probes
+from stagewise.verification.checksum_scales import ScaleIdentities
 
-CODEC_ERRORS = FLOAT_RELATIVE_ERRORS | RELATIVE_ERRORS
 ARITHMETIC_ERROR = 0.02
 """The relative error allowed in a weight gradient: about five times that of bfloat16."""
 INNER_PRODUCT_ERROR = 0.1
 """The same for inner products with the weights, in which rounding errors are correlated."""
-EXACT_HAND_OFF_ERROR = 0.001
+MIN_HAND_OFF_ERROR = 0.005
+"""Above the error of bfloat16, which is concentrated in the largest values."""
 MAX_STANDARD_SCORE = 7.0
 MAX_ENERGY_RATIO = 5.0
 """The residual's squared norm over its expectation. Safe even if the noise has rank 1."""
-MAX_WHITENED_ENERGY_RATIO = 1.8
-WHITENING_NOISE_FRACTION = 0.01
+MAX_WHITENED_ENERGY_RATIO = 2.2
+WHITENING_NOISE_FRACTION = 0.05
 """The residual is whitened if the noise has more than this fraction of the signal's energy."""
 SLOPE_TOLERANCE = 0.02
 LOSS_TOLERANCE = 0.25
 """In nats per microbatch."""
-MIN_ENERGY = 1e-30
-MAX_ENERGY = 1e30
-"""The range in which sums of squares neither underflow nor overflow in float32."""
 
 
 class Slope(NamedTuple):
@@ -81,9 +83,10 @@ class Checksum:
         self._layout = layout
         self._sketcher = GradientSketcher(layout, replica, self.probes)
         self.grid = self._sketcher.grid
-        is_exact = hand_off_codec == "float32"
-        self._hand_off_error = EXACT_HAND_OFF_ERROR if is_exact else INT8_RELATIVE_ERROR
-        self._scale_identities = _create_scale_identities(layout)
+        model = layout.model
+        codec = HandOffCodec(hand_off_codec, model.sequence_length, model.hidden_size)
+        self._hand_off_error = max(codec.relative_error, MIN_HAND_OFF_ERROR)
+        self._scale_identities = ScaleIdentities(layout, replica, self.grid)
         self._max_head_input_norm = 0.0
         if layout.is_last:
             max_gain = layout.split(replica)[FINAL_NORM_NAME].abs().max().item()
@@ -95,21 +98,21 @@ class Checksum:
     ) -> ChecksumResult:
         """Compare a decoded `gradient` with the sum of its microbatches' sketches."""
         sketch = self._sketcher.sketch_gradient(gradient)
-        codec_variance = CODEC_ERRORS[codec_name] ** 2
+        codec_variance = GradientCodec(self._layout, codec_name).relative_error ** 2
         squared_norms = sketch.block_energies / np.float32(1 + codec_variance)
-        energy = sketch.rotation_energy + sketch.inner_product_energies.sum()
+        energy = sketch.rotation_energy + float(squared_norms.sum())
         if not energy <= MAX_ENERGY:
-            overflow = Comparison("the gradient's weighted squared norm", energy, MAX_ENERGY)
+            overflow = Comparison("the gradient's squared norm", energy, MAX_ENERGY)
             return ChecksumResult([overflow], Slope(0.0, 0.0), squared_norms)
         slope, comparisons = self._compare_rotation_sums(share, sketch, codec_variance)
-        variances = sketch.inner_product_energies * (
-            (codec_variance + INNER_PRODUCT_ERROR**2) / (1 + codec_variance)
-        )
-        comparisons.append(self._compare_inner_products(sketch.inner_products, variances))
+        block_noise = squared_norms * (codec_variance + INNER_PRODUCT_ERROR**2)
+        scale_residual = self._scale_identities.compute_residual(gradient, block_noise)
+        comparisons.append(Comparison("the scale residual", scale_residual, 1))
         if share.token_ids is not None:
             comparisons.append(self._compare_embedding_rows(share.token_ids, squared_norms))
         if share.loss_bounds is not None:
-            comparisons += self._compare_losses(share.loss_bounds, sketch, variances[-1])
+            product, error = self._scale_identities.compute_head_product(gradient, block_noise)
+            comparisons += self._compare_losses(share.loss_bounds, product, error, squared_norms)
         return ChecksumResult(comparisons, slope, squared_norms)
 
     def _compare_rotation_sums(
@@ -159,14 +162,6 @@ class Checksum:
         variances = noise_fraction * (eigenvalues + 0.01 * eigenvalues.mean())
         return basis, variances[:, None] + variances
 
-    def _compare_inner_products(
-        self, inner_products: np.ndarray, variances: np.ndarray
-    ) -> Comparison:
-        residuals = self._scale_identities @ inner_products
-        residual_variances = np.abs(self._scale_identities) @ variances + MIN_ENERGY
-        standard_score = math.sqrt((residuals**2 / residual_variances).max())
-        return Comparison("the scale residual", standard_score, MAX_STANDARD_SCORE)
-
     def _compare_embedding_rows(self, token_ids: np.ndarray, energies: np.ndarray) -> Comparison:
         vocabulary_size = self._layout.model.vocabulary_size
         row_energies = energies[: self.grid.tensor_starts[1]].reshape(vocabulary_size, -1).sum(1)
@@ -175,46 +170,21 @@ class Checksum:
         return Comparison(description, int(np.count_nonzero(row_energies)), 0)
 
     def _compare_losses(
-        self, bounds: LossBounds, sketch: GradientSketch, head_variance: float
+        self, bounds: LossBounds, inner_product: float, error: float, energies: np.ndarray
     ) -> Iterator[Comparison]:
-        inner_product = sketch.inner_products[-1]
         yield Comparison(
             "the distance between the reported loss and what the head's gradient allows",
             max(bounds.min_inner_product - inner_product, inner_product - bounds.max_inner_product),
-            LOSS_TOLERANCE * bounds.microbatch_count + MAX_STANDARD_SCORE * head_variance**0.5,
+            LOSS_TOLERANCE * bounds.microbatch_count + MAX_STANDARD_SCORE * error,
         )
         # A logit gradient has a norm of at most sqrt(2) * (1 - p). The rest is margin for noise.
         error_probability = bounds.error_probability + 1e-6 * bounds.microbatch_count
         yield Comparison(
             "for the reported losses, the norm of the head's gradient",
-            math.sqrt(sketch.block_energies[self.grid.tensor_starts[-1] :].sum()),
+            math.sqrt(energies[self.grid.tensor_starts[-1] :].sum()),
             3 * error_probability * self._max_head_input_norm,
         )
 
 
 def _antisymmetrize(matrix: np.ndarray) -> np.ndarray:
     return (matrix - matrix.T).astype(np.float64)
-
-
-def _create_scale_identities(layout: StageLayout) -> np.ndarray:
-    """Return [identities, tensors]: combinations of `<weights, gradient>` that are zero.
-
-    Multiplying one group of tensors by a constant and dividing the other leaves the output as is.
-    """
-    layer_groups = [
-        (("input_layernorm",), ("self_attn.q_proj", "self_attn.k_proj", "self_attn.v_proj")),
-        (("self_attn.v_proj",), ("self_attn.o_proj",)),
-        (("post_attention_layernorm",), ("mlp.gate_proj", "mlp.up_proj")),
-        (("mlp.up_proj",), ("mlp.down_proj",)),
-    ]
-    groups = [
-        [[f"model.layers.{layer_index}.{name}.weight" for name in side] for side in sides]
-        for layer_index in layout.layer_indices
-        for sides in layer_groups
-    ]
-    if layout.is_last:
-        groups.append([[FINAL_NORM_NAME], [HEAD_NAME]])
-    return np.array(
-        [[(name in left) - (name in right) for name in layout.shapes] for left, right in groups],
-        dtype=np.float64,
-    )

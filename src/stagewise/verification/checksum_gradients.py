@@ -19,6 +19,10 @@ from stagewise.model.layout import StageLayout, StageTensors
 from stagewise.model.matmul import multiply_matrices
 from stagewise.verification.checksum_hand_offs import Probes
 
+MIN_ENERGY = 1e-30
+MAX_ENERGY = 1e30
+"""The range in which sums of squares neither underflow nor overflow in float32."""
+
 
 class BlockGrid:
     """The partition of a flat vector into the gradient codec's blocks."""
@@ -37,14 +41,12 @@ class BlockGrid:
 
 
 class GradientSketch(NamedTuple):
-    """One upload. A `*_energy` is the expected square under noise as large as the upload."""
+    """One upload."""
 
     rotation_sum: np.ndarray
     """[probes, probes]"""
     rotation_energy: float
-    inner_products: np.ndarray
-    """[tensors]: the inner product of each weight tensor with its gradient."""
-    inner_product_energies: np.ndarray
+    """The expected squared norm of `rotation_sum` for noise as large as the upload."""
     block_energies: np.ndarray
     """[blocks]: the squared norm of each block."""
 
@@ -66,9 +68,7 @@ class GradientSketcher:
     def __init__(self, layout: StageLayout, replica: Tensor, probes: Probes) -> None:
         self.grid = BlockGrid(layout)
         self._probes = probes
-        self._weight_blocks = self.grid.view_blocks(replica)
-        self._weight_energies = np.vecdot(self._weight_blocks, self._weight_blocks)
-        self._rotation_weights = np.zeros_like(self._weight_energies)
+        self._rotation_weights = np.zeros(len(replica) // self.grid.block_size, np.float32)
         self._terms: list[_Term] = []
         for matrix, gain, is_transposed in _list_matrices(layout.split_fused(replica)):
             offset = int(matrix.storage_offset() - replica.storage_offset())
@@ -85,8 +85,6 @@ class GradientSketcher:
         return GradientSketch(
             torch.mm(total, self._probes.basis).numpy(),
             float(block_energies @ self._rotation_weights),
-            self.grid.sum_by_tensor(np.vecdot(blocks, self._weight_blocks)),
-            self.grid.sum_by_tensor(block_energies * self._weight_energies) / self.grid.block_size,
             block_energies,
         )
 

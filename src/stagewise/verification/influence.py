@@ -12,10 +12,11 @@ from collections.abc import Sequence
 import numpy as np
 from torch import Tensor
 
-from stagewise.verification.checksum import MIN_ENERGY
-from stagewise.verification.checksum_gradients import BlockGrid
+from stagewise.verification.checksum_gradients import MIN_ENERGY, BlockGrid
 
 CLIP_FACTOR = 8.0
+EMBEDDING_CLIP_FACTOR = 64.0
+"""A rare token has a small embedding, and the first norm makes its gradient large."""
 MIN_TENSOR_FRACTION = 0.015
 """A tensor's reference norm is at least this fraction of the whole gradient's. The query and key
 gradients of saturated attention are close to zero for most samples, and large for a few."""
@@ -49,10 +50,14 @@ def compute_median_norms(worker_ids: Sequence[int], log_norms: Sequence[np.ndarr
     return np.median(list(dict(zip(worker_ids, log_norms, strict=True)).values()), axis=0)
 
 
-def compute_clip_scales(log_norms: np.ndarray, reference: np.ndarray) -> np.ndarray:
+def compute_clip_scales(
+    log_norms: np.ndarray, reference: np.ndarray, has_embedding: bool
+) -> np.ndarray:
     """Return the factor, at most 1, that brings each tensor of [..., tensors] within its limit."""
     floor = np.logaddexp.reduce(reference) + 2 * math.log(MIN_TENSOR_FRACTION)
-    return np.minimum(CLIP_FACTOR * np.exp((np.maximum(reference, floor) - log_norms) / 2), 1.0)
+    factors = np.full(len(reference), CLIP_FACTOR)
+    factors[0] = EMBEDDING_CLIP_FACTOR if has_embedding else CLIP_FACTOR
+    return np.minimum(factors * np.exp((np.maximum(reference, floor) - log_norms) / 2), 1.0)
 
 
 def compute_norm_ratios(log_norms: np.ndarray, reference: np.ndarray) -> np.ndarray:

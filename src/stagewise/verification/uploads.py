@@ -149,7 +149,7 @@ class UploadJudge:
         verdicts = {upload: UploadVerdict(upload.passed_checksum) for upload in uploads}
         if reference is not None and self._accepted:
             log_norms = np.array([upload.log_norms for upload in self._accepted])
-            scales = influence.compute_clip_scales(log_norms, reference)
+            scales = influence.compute_clip_scales(log_norms, reference, self._layout.is_first)
             names = list(self._layout.shapes)
             for row, column in np.argwhere(scales < 1):
                 verdicts[self._accepted[row]].scales[names[column]] = float(scales[row, column])
