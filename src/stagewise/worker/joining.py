@@ -73,6 +73,8 @@ class Joiner:
                 connection, admission = await self._join(verifier)
         except (TimeoutError, ConnectionError, RequestError):
             return None
+        except WorkerError:
+            return verifier  # Joining there raises the refusal.
         connection.close("located the owner")
         return admission.owner
 
