@@ -27,9 +27,11 @@ from tests.dashboard.statuses import EVIDENCE, create_commit, create_status
 
 
 def publish_records(directory, records, stalls=(), **settings):
+    status = create_status(stalls=stalls)
+
     async def run_session():
         config = MonitoringConfig(dashboard_address="127.0.0.1:0", **settings)
-        async with run_monitor(config, directory, lambda: create_status(stalls=stalls)) as monitor:
+        async with run_monitor(config, "run-id", directory, lambda: status) as monitor:
             await asyncio.sleep(0)
             for record in records:
                 monitor.publish_record(record)
@@ -123,7 +125,7 @@ def test_tensorboard_reads_the_losses(tmp_path):
 def test_wandb_run_has_the_id_of_the_training_run(tmp_path, monkeypatch):
     monkeypatch.setitem(sys.modules, "wandb", wandb := mock.Mock())
     publish_records(tmp_path, [create_commit(7, 4.0)], wandb_project="project")
-    assert wandb.init.call_args.kwargs["id"] == create_status().run_id
+    assert wandb.init.call_args.kwargs["id"] == "run-id"
     log_call = wandb.init.return_value.log.call_args
     assert (log_call.args[0]["train/loss"], log_call.kwargs["step"]) == (4.0, 7)
     wandb.init.return_value.finish.assert_called_once()

@@ -1,6 +1,6 @@
 """Runs all monitoring beside one coordinator. No monitoring failure stops or delays training.
 
-async with run_monitor(config.monitoring, output_directory, get_status) as monitor:
+async with run_monitor(config.monitoring, run_id, output_directory, get_status) as monitor:
     ledger.on_record = monitor.publish_record
 """
 
@@ -25,7 +25,7 @@ from stagewise.dashboard.sinks import (
     open_tensorboard,
     open_wandb,
 )
-from stagewise.protocol.records import Commit, Record
+from stagewise.protocol.records import Record
 from stagewise.protocol.status import Stall
 
 EVENT_LOG_FILE_NAME = "events.jsonl"
@@ -39,12 +39,10 @@ logger = logging.getLogger(__name__)
 class Monitor:
     """Passes a coordinator's records and stalls to the configured outputs."""
 
-    def __init__(self, config: MonitoringConfig, directory: Path, get_status: GetStatus) -> None:
+    def __init__(self, config: MonitoringConfig, run_id: str, directory: Path) -> None:
         self.url: str | None = None
         """The dashboard's URL, or None if it is disabled or failed to start."""
         self.history = LossHistory(directory / "loss-curve.json")
-        self._get_status = get_status
-        self._run_id = ""
         sinks: dict[str, OpenSink] = {
             "event_log": functools.partial(
                 open_event_log, directory / EVENT_LOG_FILE_NAME, config.event_log_megabytes * 10**6
@@ -54,26 +52,22 @@ class Monitor:
         if config.tensorboard:
             sinks["tensorboard"] = functools.partial(open_tensorboard, directory / "tensorboard")
         if config.wandb_project is not None:
-            sinks["wandb"] = functools.partial(
-                open_wandb, config.wandb_project, directory, lambda: self._run_id
-            )
+            sinks["wandb"] = functools.partial(open_wandb, config.wandb_project, run_id, directory)
         self._sinks = [SinkThread(name, open_sink) for name, open_sink in sinks.items()]
 
     def publish_record(self, record: Record) -> None:
         """Queues a confirmed ledger record for every output. Does no I/O and never blocks."""
-        if not self._run_id and isinstance(record, Commit) and (status := self._get_status()):
-            self._run_id = status.run_id
         for event in describe_record(record, time.time()):
             self._publish_event(event)
 
     def get_dropped_event_counts(self) -> dict[str, int]:
         return {sink.name: sink.dropped_event_count for sink in self._sinks}
 
-    async def publish_stalls(self) -> None:
+    async def publish_stalls(self, get_status: GetStatus) -> None:
         """Publishes each change of the stalls, which the ledger does not record. Runs forever."""
         previous_stalls: tuple[Stall, ...] = ()
         while True:
-            status = self._get_status()
+            status = get_status()
             if status is not None and status.stalls != previous_stalls:
                 previous_stalls = status.stalls
                 name = "stall" if status.stalls else "stall_end"
@@ -96,13 +90,13 @@ class Monitor:
 
 @contextlib.asynccontextmanager
 async def run_monitor(
-    config: MonitoringConfig, output_directory: Path, get_status: GetStatus
+    config: MonitoringConfig, run_id: str, output_directory: Path, get_status: GetStatus
 ) -> AsyncIterator[Monitor]:
     """Starts the outputs in `output_directory` and the dashboard, and stops them on exit."""
-    monitor = Monitor(config, output_directory, get_status)
+    monitor = Monitor(config, run_id, output_directory)
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(asyncio.to_thread, monitor.stop_sinks)
-        stack.callback(asyncio.create_task(monitor.publish_stalls()).cancel)
+        stack.callback(asyncio.create_task(monitor.publish_stalls(get_status)).cancel)
         if config.dashboard:
             server = serve_dashboard(
                 get_status,

@@ -125,9 +125,7 @@ def open_tensorboard(directory: Path) -> Iterator[WriteEvent]:
 
 
 @contextlib.contextmanager
-def open_wandb(
-    project: str, directory: Path, get_run_id: Callable[[], str]
-) -> Iterator[WriteEvent]:
+def open_wandb(project: str, run_id: str, directory: Path) -> Iterator[WriteEvent]:
     """Logs the scalars of each commit.
 
     The W&B run has the ID of the training run and opens at the first commit, so a standby
@@ -145,7 +143,7 @@ def open_wandb(
             directory.mkdir(parents=True, exist_ok=True)
             settings = wandb.Settings(console="off", silent=True)
             run = wandb.init(
-                project=project, id=get_run_id(), resume="allow", dir=directory, settings=settings
+                project=project, id=run_id, resume="allow", dir=directory, settings=settings
             )
         run.log(get_scalars(event), step=event["step"], commit=True)
 

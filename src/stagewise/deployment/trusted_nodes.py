@@ -64,7 +64,9 @@ async def serve_coordinator(
         coordinator = Coordinator(host, config, name, sampler, local_log, shared_log)
         output_directory = run_directory.get_monitoring_directory(name)
         monitor = await stack.enter_async_context(
-            run_monitor(config.monitoring, output_directory, coordinator.get_status)
+            run_monitor(
+                config.monitoring, credentials.run_id, output_directory, coordinator.get_status
+            )
         )
         await coordinator.run(on_record=monitor.publish_record, listen_address=listen_address)
 

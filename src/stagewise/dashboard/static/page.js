@@ -91,15 +91,17 @@ function renderRunState(state, heading = null, lines = []) {
   getElement("run-state").textContent = state;
   getElement("run-state").className = `badge ${state}`;
   document.title = `${state} · stagewise`;
-  const content = [createElement("strong", {}, heading), ...lines.map((line) => createText("", line))];
-  updateChildren("notices", heading ? [createElement("div", { class: "notice" }, ...content)] : []);
+  const notice = createElement("div", { class: `notice ${state}` }, createElement("strong", {}, heading));
+  notice.append(...lines.map((line) => createText("", line)));
+  updateChildren("notices", heading ? [notice] : []);
 }
 
 function renderHeader({ status, unix_time }) {
   const lines = status.stalls.map(({ stage_index, cause }) =>
     stage_index === null ? cause : `Stage ${stage_index}: ${cause}`,
   );
-  const heading = `Step ${formatCount(status.committed_step_count)} cannot commit`;
+  const step = formatCount(status.committed_step_count);
+  const heading = status.state === "starting" ? "Waiting to start" : `Step ${step} cannot commit`;
   renderRunState(status.state, lines.length ? heading : null, lines);
   const details = [`run ${status.run_id}`, `${status.leader ?? "no leader"}, epoch ${status.epoch}`];
   const lastStep = status.recent_steps.at(-1);
@@ -219,7 +221,7 @@ function createEvictionRow(worker) {
     createNumberCell(worker.stage_index),
     createNumberCell(formatCount(worker.evicted_step)),
     createElement("td", { class: "evidence" }, `${check}, ${steps}`, createText("muted", detail)),
-    createNumberCell(`${formatNumber(score)} / ${formatNumber(threshold)}`),
+    createNumberCell(score === 0 ? "–" : `${formatNumber(score)} / ${formatNumber(threshold)}`),
   );
 }
 
