@@ -6,6 +6,7 @@ import functools
 import pytest
 
 from stagewise.protocol.records import Enrolment, Epoch, Pause
+from stagewise.protocol.storage import ReadEntries
 from stagewise.storage.chain import CHECKPOINT_INTERVAL
 from stagewise.storage.errors import LeadershipLostError, RecordError
 from stagewise.testing.simulator.loop import run_in_virtual_time
@@ -66,6 +67,23 @@ async def test_standby_commits_within_5_seconds(verifier_count, has_etcd, is_sil
         cluster.isolate(name) if is_silent else cluster.crash(name)
     await asyncio.sleep(0.1)
     assert await cluster.wait_for_appends(1) < 4.9
+
+
+@use_virtual_time
+async def test_failover_is_not_delayed_by_a_read_from_the_failed_machine():
+    cluster = await start_cluster(3, 2)
+    mirror, leader = cluster.nodes["verifier-0"], cluster.leader
+    handle_request = mirror.handle
+
+    def fail_on_read(request):
+        if isinstance(request, ReadEntries):
+            cluster.isolate(leader)
+            cluster.isolate("verifier-0")
+        return handle_request(request)
+
+    mirror.handle = fail_on_read
+    await cluster.wait_until(lambda: cluster.cut_links)
+    assert await cluster.wait_until(lambda: cluster.leader != leader) < 4.9
 
 
 @use_virtual_time

@@ -6,9 +6,11 @@ if all copies were hashed again. A copy with the same bytes needs no replay of i
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, field
+from itertools import zip_longest
 from pathlib import Path
 
 import msgspec
@@ -81,21 +83,23 @@ def audit_ledger(
         files = [stack.enter_context(closing(LedgerFile(path, True))) for path in directories]
         copies = [copy for file in files if (copy := _open_copy(file, report))]
         copies.sort(key=lambda copy: -copy.confirmed_length)
+        executor = stack.enter_context(ThreadPoolExecutor())
         while copies:
             reference = copies.pop(0)
+            differences = [executor.submit(_find_difference, copy, reference) for copy in copies]
             if (replay := _replay_copy(reference, copies, report)) is not None:
                 break
         else:
             return None
-        for copy in copies:
-            _compare_copy(copy, reference, report)
+        for copy, difference in zip(copies, differences, strict=True):
+            _report_difference(copy, reference, difference, report)
         report.checks.append(
             f"ledger: {replay.state.length} records in {len(copies) + 1} copies; "
             f"{replay.state.committed_step_count} committed steps, "
             f"{len(replay.state.evictions)} evictions"
         )
         if cluster.etcd_endpoints:
-            _compare_etcd(EtcdLog(cluster, replay.state.run_id), reference, report)
+            asyncio.run(_compare_etcd(EtcdLog(cluster, replay.state.run_id), reference, report))
     return replay
 
 
@@ -143,48 +147,44 @@ def _are_states_equal(first: LedgerState, second: LedgerState) -> bool:
     return all(a == b or msgspec.msgpack.encode(a) == msgspec.msgpack.encode(b) for a, b in pairs)
 
 
-def _find_difference(
-    read_entries: Callable[[int, int], list[bytes]], length: int, reference: _Copy
-) -> int | None:
-    """Return the first index below `length` at which a log differs from `reference`."""
-    for start in range(0, length, MAX_BATCH_COUNT):
-        count = min(MAX_BATCH_COUNT, length - start)
-        actual, expected = read_entries(start, count), reference.file.read(start, count)
-        if actual != expected:
-            offsets = (i for i in range(count) if actual[i : i + 1] != expected[i : i + 1])
-            return start + next(offsets)
-    return None
+def _find_difference(copy: _Copy, reference: _Copy) -> int | None:
+    """Runs in a thread, and so opens its own connection."""
+    with closing(LedgerFile(copy.file.path.parent, is_read_only=True)) as file:
+        return file.find_difference(reference.file.path, copy.confirmed_length)
 
 
-def _compare_copy(copy: _Copy, reference: _Copy, report: AuditReport) -> None:
+def _report_difference(
+    copy: _Copy, reference: _Copy, difference: Future[int | None], report: AuditReport
+) -> None:
     try:
-        index = _find_difference(copy.file.read, copy.confirmed_length, reference)
+        index = difference.result()
     except LogDamagedError as error:
         report.violations.append(f"ledger of {copy.name}: {error}")
         return
     # The replay names the exact fault, unless the copy is a different but valid history.
     if index is not None and _replay_copy(copy, [], report) is not None:
-        report.violations.append(
-            f"the ledgers of {reference.name} and {copy.name} differ at confirmed entry {index}"
-        )
+        report.violations.append(_describe_difference(reference.name, copy.name, index))
 
 
-def _compare_etcd(log: EtcdLog, reference: _Copy, report: AuditReport) -> None:
-    with asyncio.Runner() as runner:
-        try:
-            length = min(runner.run(log.get_length()), reference.confirmed_length)
-            index = _find_difference(
-                lambda start, count: runner.run(log.read(start, count)), length, reference
-            )
-        except ConnectionError as error:
-            report.warnings.append(f"the ledger in etcd is not checked: {error}")
-            return
-        finally:
-            runner.run(log.close())
+def _describe_difference(first_name: str, second_name: str, index: int) -> str:
+    return f"the ledgers of {first_name} and {second_name} differ at confirmed entry {index}"
+
+
+async def _compare_etcd(log: EtcdLog, reference: _Copy, report: AuditReport) -> None:
+    try:
+        length = min(await log.get_length(), reference.confirmed_length)
+        for start in range(0, length, MAX_BATCH_COUNT):
+            count = min(MAX_BATCH_COUNT, length - start)
+            pairs = zip_longest(await log.read(start, count), reference.file.read(start, count))
+            for index, (actual, expected) in enumerate(pairs, start):
+                if actual != expected:
+                    report.violations.append(_describe_difference(reference.name, "etcd", index))
+                    return
+    except ConnectionError as error:
+        report.warnings.append(f"the ledger in etcd is not checked: {error}")
+        return
+    finally:
+        await log.close()
     report.checks.append(f"etcd: {length} records")
-    if index is not None:
-        report.violations.append(
-            f"the ledgers of {reference.name} and etcd differ at confirmed entry {index}"
-        )
-    elif length < reference.confirmed_length:
+    if length < reference.confirmed_length:
         report.warnings.append(f"etcd has only {length} of {reference.confirmed_length} records")

@@ -61,6 +61,8 @@ class Election:
         self._quorum = Quorum(cluster)
         self._failover_seconds = cluster.failover_seconds
         self._grace_deadline: float | None = None
+        self._read_timeout_factor = 1
+        """Starts low, because the mirror that is read may fail together with the leader."""
 
     async def run_round(self) -> ElectionResult | None:
         """Return the result if elected, or None if another coordinator leads."""
@@ -164,10 +166,12 @@ class Election:
 
     async def _read_mirror(self, name: str, start: int) -> Sequence[bytes]:
         try:
-            async with asyncio.timeout(REQUEST_TIMEOUT_FACTOR * self._failover_seconds):
+            async with asyncio.timeout(self._read_timeout_factor * self._failover_seconds):
                 reply = await self._peers.call(name, ReadEntries(start), Entries, LEDGER_CHANNEL)
         except (OSError, RequestError) as error:
+            self._read_timeout_factor = min(2 * self._read_timeout_factor, REQUEST_TIMEOUT_FACTOR)
             raise ElectionBlockedError(f"cannot read the ledger of {name}: {error!r}") from None
+        self._read_timeout_factor = 1
         return reply.entries
 
     async def _copy_log(

@@ -199,9 +199,9 @@ class LedgerMirror:
         )
 
     async def _become_current(self) -> None:
-        if not self._promise.is_voter:
-            await self._save_promise(msgspec.structs.replace(self._promise, is_voter=True))
         if not self._is_current:
+            # This also syncs an entry that a killed predecessor wrote and did not sync.
+            await self._save_promise(msgspec.structs.replace(self._promise, is_voter=True))
             self._is_current, self._accepted_epoch = True, self._promise.epoch
 
     def _report_change(self) -> None:

@@ -28,7 +28,7 @@ Result = TypeVar("Result")
 
 
 class LedgerFile:
-    """Blocking access to the ledger file of a node's directory. The methods are `LocalLog`'s."""
+    """Blocking access to the ledger file of a node's directory. See `LocalLog`."""
 
     def __init__(self, directory: Path, is_read_only: bool = False) -> None:
         self.path = Path(directory).absolute() / LEDGER_FILE_NAME
@@ -65,6 +65,23 @@ class LedgerFile:
     def write_metadata(self, key: str, value: bytes, is_durable: bool) -> None:
         with self._begin_write(is_durable) as connection:
             connection.execute("INSERT OR REPLACE INTO metadata VALUES (?, ?)", (key, value))
+
+    def find_difference(self, reference_path: Path, length: int) -> int | None:
+        """Return the first index below `length` at which this file differs from a complete one.
+
+        It is one statement, so it runs without the interpreter lock.
+        """
+        query = (
+            "SELECT entry_index FROM reference.entries AS expected"
+            " LEFT JOIN main.entries AS actual USING (entry_index) WHERE entry_index < ?"
+            " AND CAST(actual.data AS BLOB) IS NOT CAST(expected.data AS BLOB)"
+            " ORDER BY entry_index LIMIT 1"
+        )
+        with self._connect() as connection:
+            connection.execute("ATTACH ? AS reference", (f"{reference_path.as_uri()}?mode=ro",))
+            rows = connection.execute(query, (length,)).fetchall()
+            connection.execute("DETACH reference")
+        return rows[0][0] if rows else None
 
     def set_aside(self) -> None:
         self.close()
