@@ -47,9 +47,10 @@ class DurabilityChecker:
     def check_copies(self) -> None:
         """Check the latest record, and the weights and detector state of every stage."""
         lost = self._lost_machine
-        # The second commit after a loss is the first that is certain to be prepared after it.
+        # The second commit after a loss is the first that cannot have relied on the lost disk.
         if lost is not None and len(self._commits) >= self._loss_commit_count + 2:
-            records = self._encoded_records[1:]
+            second_commit = msgspec.msgpack.encode(self._commits[self._loss_commit_count + 1])
+            records = self._encoded_records[: self._encoded_records.index(second_commit)]
             if all(_has_record(lost, record) for record in records) and not self._find_shortage(2):
                 self._lost_machine = None
         if shortage := self._find_shortage(2 if self._lost_machine is None else 1):

@@ -122,7 +122,9 @@ class HistoryChecker:
     def _add_attempt(self, record: Commit | Refusal) -> None:
         attempt = record.attempt
         if attempt.epoch != self.epoch:
-            raise ViolationError("P6", f"a stale leader ends {attempt} in epoch {self.epoch}")
+            raise ViolationError(
+                "P6", f"a stale leader reports a {type(record).__name__} in epoch {self.epoch}"
+            )
         if (attempt.number, attempt.step) != (len(self.attempts), len(self.commits)):
             raise ViolationError(
                 "P2",

@@ -20,6 +20,8 @@ class Scenario:
     workers_per_stage: int
     attacks: dict[tuple[int, int], AttackSpec]
     """By stage index and slot."""
+    uses_threads: bool
+    """Whether the stages compute in threads, as large ones do, which adds interleavings."""
 
     def describe(self) -> str:
         cluster = self.config.cluster
@@ -75,7 +77,7 @@ def create_scenario(generator: random.Random) -> Scenario:
         if generator.random() < 0.35
     ]
     attacks = place_attacks(specs, stage_count, workers_per_stage, generator.getrandbits(32))
-    return Scenario(config, workers_per_stage, attacks)
+    return Scenario(config, workers_per_stage, attacks, uses_threads=generator.random() < 0.7)
 
 
 def _draw_attack(generator: random.Random, stage_index: int, stage_count: int) -> AttackSpec:

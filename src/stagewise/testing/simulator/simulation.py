@@ -6,6 +6,7 @@ import logging
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from unittest import mock
 
 from blake3 import blake3
 
@@ -24,6 +25,7 @@ from stagewise.testing.simulator.network import FakeNetwork
 from stagewise.testing.simulator.reference import ReferenceChecker
 from stagewise.testing.simulator.scenario import create_scenario
 from stagewise.testing.simulator.world import ViolationError, World
+from stagewise.transport import inline
 
 logger = logging.getLogger(__name__)
 
@@ -81,8 +83,12 @@ class Simulation:
 
     def run(self) -> SimulationResult:
         logger.info("%s", self.scenario.describe())
+        inline_size = 0 if self.scenario.uses_threads else inline.MAX_INLINE_STAGE_SIZE
         try:
-            with self._detectors.observe_detectors():
+            with (
+                self._detectors.observe_detectors(),
+                mock.patch.object(inline, "MAX_INLINE_STAGE_SIZE", inline_size),
+            ):
                 self.world.loop.run_simulation(self.run_episodes())
         finally:
             processes = [machine.process for machine in self.cluster.machines]
