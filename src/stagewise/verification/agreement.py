@@ -3,7 +3,8 @@
 import torch
 from torch import Tensor
 
-RELATIVE_TOLERANCE = 0.05
+RELATIVE_TOLERANCE = 0.12
+"""On SmolLM2-135M, input gradients in bfloat16 and float32 differ by up to 0.1."""
 
 
 def do_results_agree(first: Tensor, second: Tensor) -> Tensor:

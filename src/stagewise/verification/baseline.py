@@ -1,13 +1,12 @@
 """The running average of clean traffic, and the linear predictor that is fitted to it."""
 
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
 DECAY = 0.6
 RELATIVE_RIDGE = 0.02
-ABSOLUTE_RIDGE = 1e-4
-"""Rounding noise, as a fraction of a token's energy. No direction is whitened below this level."""
 
 
 @dataclass(frozen=True)
@@ -24,14 +23,18 @@ class Predictor:
     """[2 * sketch, sketch]: `residual_matrix`, followed by whitening."""
     error_offset: np.ndarray
     """[sketch]: the mean of `row @ error_matrix`."""
+    rounding_energy: float
+    """The energy of rounding noise, as a fraction of a token's."""
     error_floor: float
     """The energy of rounding noise after whitening."""
+    token_floor: float
+    """This fraction of the reference's mean token energy is added to each token's energy."""
 
 
-def compute_whitener(covariance: np.ndarray, absolute_ridge: float = ABSOLUTE_RIDGE) -> np.ndarray:
-    """Return W such that `rows @ W` has about unit covariance."""
+def compute_whitener(covariance: np.ndarray, noise_energy: float) -> np.ndarray:
+    """Return W such that `rows @ W` has about unit covariance, with a floor at the noise."""
     size = len(covariance)
-    ridge = (RELATIVE_RIDGE * abs(np.trace(covariance)) + absolute_ridge) / size
+    ridge = (RELATIVE_RIDGE * abs(np.trace(covariance)) + noise_energy) / size
     return np.linalg.inv(np.linalg.cholesky(covariance + ridge * np.eye(size))).T
 
 
@@ -49,24 +52,29 @@ def update_moments(moments: np.ndarray | None, rows: np.ndarray) -> np.ndarray:
     return moments + np.float32(weight) * (current - moments)
 
 
-def fit_predictor(moments: np.ndarray | None, size: int) -> Predictor:
+def fit_predictor(
+    moments: np.ndarray | None, size: int, token_floor: float, rounding_energy: float
+) -> Predictor:
     """Fit the update to the reference by ridge regression. Without moments, predict no update."""
     if moments is None:
         moments = np.diag([1 / size] * 2 * size + [1.0])
     moments = moments.astype(np.float64)
     means = moments[-1, :-1]
     covariance = moments[:-1, :-1] - np.outer(means, means)
-    inverse_factor = compute_whitener(covariance[:size, :size])
+    whiten = partial(compute_whitener, noise_energy=rounding_energy)
+    inverse_factor = whiten(covariance[:size, :size])
     coefficients = inverse_factor @ (inverse_factor.T @ covariance[:size, size:])
     identity = np.eye(size)
     update_to_residual = np.concatenate((-coefficients, identity))
-    error_whitener = compute_whitener(update_to_residual.T @ covariance @ update_to_residual)
+    error_whitener = whiten(update_to_residual.T @ covariance @ update_to_residual)
     residual_matrix = np.concatenate((-coefficients - identity, identity))
     return Predictor(
-        update_whitener=compute_whitener(covariance[size:, size:]).astype(np.float32),
-        reference_whitener=compute_whitener(moments[:size, :size]).astype(np.float32),
+        update_whitener=whiten(covariance[size:, size:]).astype(np.float32),
+        reference_whitener=whiten(moments[:size, :size]).astype(np.float32),
         residual_matrix=residual_matrix.astype(np.float32),
         error_matrix=(residual_matrix @ error_whitener).astype(np.float32),
         error_offset=(means @ update_to_residual @ error_whitener).astype(np.float32),
-        error_floor=float(ABSOLUTE_RIDGE * np.square(error_whitener).sum() / size),
+        error_floor=float(rounding_energy * np.square(error_whitener).sum() / size),
+        token_floor=token_floor,
+        rounding_energy=rounding_energy,
     )

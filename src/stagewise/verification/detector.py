@@ -15,19 +15,28 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.records import Conviction
+from stagewise.verification.baseline import fit_predictor
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.evidence import EvidenceLog
+from stagewise.verification.fences import HandOffFences
 from stagewise.verification.inspector import Inspector
 from stagewise.verification.judge import DirectionJudge, JudgeState
+from stagewise.verification.losses import LossFences
 from stagewise.verification.observation import Observation
 from stagewise.verification.sketch import MAX_SKETCH_SIZE, Sketcher, create_projection
 from stagewise.verification.strikes import Tally
 from stagewise.verification.uploads import UploadJudge, UploadObservation, UploadVerdict
 
 FORMAT_VERSION = 1
+MIN_ROUNDING_ENERGY = 1e-4
+"""The squared relative error of int8 encoding plus bfloat16 arithmetic, rounded up."""
+FORWARD_TOKEN_FLOOR = 1e-9
+BACKWARD_TOKEN_FLOOR = 0.03
+"""A token with almost no gradient of its own receives some through attention, and weighs less."""
 
 
 class _DetectorState(msgspec.Struct):
@@ -70,9 +79,22 @@ class StageDetector:
         self._layout = layout
         self._projection = create_projection(layout, secret)
         self._state = _DetectorState(FORMAT_VERSION) if state is None else _decode_state(state)
-        forward_name = "loss" if layout.is_last else "activation"
-        self._forward = DirectionJudge(forward_name, True, self._state.forward)
-        self._backward = DirectionJudge("input gradient", False, self._state.backward)
+        codec = HandOffCodec(config.compression.hand_off, 1, layout.model.hidden_size)
+        self._rounding_energy = max(MIN_ROUNDING_ENERGY, 2 * codec.relative_error**2)
+        self._forward = DirectionJudge(
+            "loss" if layout.is_last else "activation",
+            LossFences(layout.model) if layout.is_last else HandOffFences(not layout.is_first),
+            is_randomized=True,
+            secret=secret,
+            state=self._state.forward,
+        )
+        self._backward = DirectionJudge(
+            "input gradient",
+            HandOffFences(is_residual=not layout.is_last),
+            is_randomized=layout.is_last,
+            secret=secret,
+            state=self._state.backward,
+        )
         self._uploads = UploadJudge(layout, config, secret, self._state.uploads)
         self._logs: tuple[EvidenceLog, ...] = (
             self._forward.strikes,
@@ -86,21 +108,29 @@ class StageDetector:
         """Freeze the baselines for one attempt. The previous attempt need not have ended."""
         self._context = context
         size = min(self._layout.model.hidden_size, MAX_SKETCH_SIZE)
+        predictors = (
+            fit_predictor(
+                self._state.forward.moments, size, FORWARD_TOKEN_FLOOR, self._rounding_energy
+            ),
+            fit_predictor(
+                self._state.backward.moments, size, BACKWARD_TOKEN_FLOOR, self._rounding_energy
+            ),
+        )
         return Inspector(
             self._layout,
             context.attempt_number,
             Sketcher(self._layout, context.replica, self._projection),
-            (self._forward.begin_attempt(size), self._backward.begin_attempt(size)),
+            predictors,
             self._uploads.begin_attempt(context),
         )
 
     def seal_forward(self, observations: list[Observation]) -> set[int]:
         """Return the flagged microbatches among the attempt's untainted forward results."""
-        return self._forward.seal_cohort(observations, self._get_context())
+        return self._forward.seal_cohort(observations, self._get_context(), self._is_untrained())
 
     def seal_backward(self, observations: list[Observation]) -> set[int]:
         """Return the flagged microbatches among the attempt's untainted backward results."""
-        return self._backward.seal_cohort(observations, self._get_context())
+        return self._backward.seal_cohort(observations, self._get_context(), self._is_untrained())
 
     def seal_uploads(self, uploads: list[UploadObservation]) -> list[UploadVerdict]:
         """Judge all current uploads. One that was passed before adds no more evidence."""
@@ -110,10 +140,10 @@ class StageDetector:
         self, forward: list[Observation], backward: list[Observation], upload: UploadObservation
     ) -> bool:
         """Return whether one worker's shadow share passes, and add its evidence."""
-        context = self._get_context()
+        step = self._get_context().step
         verdicts = (
-            self._forward.judge_shadow(forward, context),
-            self._backward.judge_shadow(backward, context),
+            self._forward.judge_shadow(forward, step),
+            self._backward.judge_shadow(backward, step),
             self._uploads.judge_shadow(upload),
         )
         return all(verdicts)
@@ -121,12 +151,13 @@ class StageDetector:
     def add_malformed_strike(self, worker_id: int, detail: str) -> None:
         """Count a reply that could not be decoded as a violation."""
         step = 0 if self._context is None else self._context.step
-        self._forward.strikes.add_tallies({worker_id: Tally(1, 1, 1, detail)}, 0, step)
+        self._forward.strikes.add_tallies({worker_id: Tally(1, 1, 1, 1, detail)}, step)
 
     def end_attempt(self, clean_microbatches: set[int]) -> None:
         """Update the baselines from `clean_microbatches`, on a commit or a refusal."""
-        self._forward.end_attempt(clean_microbatches)
-        self._backward.end_attempt(clean_microbatches)
+        attempt_number = self._get_context().attempt_number
+        self._forward.end_attempt(clean_microbatches, attempt_number)
+        self._backward.end_attempt(clean_microbatches, attempt_number)
         self._uploads.end_attempt(clean_microbatches)
 
     def get_convictions(self) -> list[Conviction]:
@@ -155,6 +186,9 @@ class StageDetector:
         """Return the baselines, the evidence and the pending convictions."""
         self._state.uploads = self._uploads.encode_state()
         return msgspec.msgpack.encode(self._state, enc_hook=_encode_array)
+
+    def _is_untrained(self) -> bool:
+        return self._layout.model.checkpoint is None and self._get_context().step == 0
 
     def _get_context(self) -> AttemptContext:
         if self._context is None:

@@ -4,12 +4,15 @@ Each feature has a rank test on either side. One more test learns the direction 
 mean prediction error from earlier attempts, and ranks all workers' errors along it.
 """
 
+from collections.abc import Sequence
+
 import msgspec
 import numpy as np
 
 from stagewise.verification.baseline import compute_whitener
+from stagewise.verification.context import AttemptContext
 from stagewise.verification.evidence import EvidenceLog, EvidenceState
-from stagewise.verification.features import FEATURE_COUNT, SCORED_COUNT, Feature
+from stagewise.verification.fences import Tolerances
 from stagewise.verification.ranks import (
     Bet,
     Cohort,
@@ -18,26 +21,19 @@ from stagewise.verification.ranks import (
 )
 
 THRESHOLD = 23.0
+MIN_WORKER_COUNT = 3
 RANDOMIZED_BETS = (Bet(0.45, 0.5), Bet(0.15, 0.3), Bet(0.03, 0.05))
 TARGETABLE_BETS = (Bet(0.15, 0.5, adversarial_fraction=0.5),)
 """A downstream neighbour picks its input gradient after the backward worker is fixed."""
 
-FEATURE_TOLERANCES = np.array([0.004, 0.004, 0.01, 0.02, 0.03, 0.004], np.float32)
-DIRECTION_TOLERANCE = 0.002
 DIRECTION_DECAY = 0.85
 COVARIANCE_DECAY = 0.8
-
-TEST_NAMES = [
-    f"{side} {feature.name.lower().replace('_', ' ')}"
-    for side in ("high", "low")
-    for feature in list(Feature)[:SCORED_COUNT]
-] + ["drift direction"]
 
 
 class DriftState(msgspec.Struct, array_like=True):
     """The durable part of a `DriftLog`."""
 
-    evidence: EvidenceState
+    evidence: EvidenceState = msgspec.field(default_factory=EvidenceState)
     directions: dict[int, np.ndarray] = {}
     """By worker id, the decayed sum of its mean errors minus the cohort's."""
     covariance: np.ndarray | None = None
@@ -47,26 +43,38 @@ class DriftState(msgspec.Struct, array_like=True):
 class DriftLog(EvidenceLog):
     """The rank tests of one direction of a stage."""
 
-    def __init__(self, result_name: str, is_randomized: bool, state: DriftState | None) -> None:
-        self.drift_state = state or DriftState(EvidenceState())
+    def __init__(
+        self, result_name: str, feature_names: Sequence[str], is_randomized: bool, state: DriftState
+    ) -> None:
+        self._drift_state = state
         self._bets = RANDOMIZED_BETS if is_randomized else TARGETABLE_BETS
-        checks = [f"{result_name} rank: {name}" for name in TEST_NAMES for _ in self._bets]
-        super().__init__(checks, THRESHOLD, self.drift_state.evidence)
+        names = [f"{side} {name}" for side in ("high", "low") for name in feature_names]
+        checks = [f"{result_name} rank: {name}" for name in (*names, "drift") for _ in self._bets]
+        super().__init__(checks, THRESHOLD, state.evidence)
 
     def add_cohort(
-        self, features: np.ndarray, cohort: Cohort, enrolled_count: int, step: int
+        self,
+        features: np.ndarray,
+        tolerances: Tolerances,
+        errors: np.ndarray,
+        cohort: Cohort,
+        context: AttemptContext,
     ) -> None:
-        """Rank the workers of `cohort` against each other."""
-        if len(cohort.worker_ids) < 3:
+        """Rank the workers by `features` [rows, features] and by `errors` [rows, sketch or 0]."""
+        if len(cohort.worker_ids) < MIN_WORKER_COUNT:
             return
-        scores = features[:, :SCORED_COUNT].T
-        tolerances = np.tile(FEATURE_TOLERANCES, 2)[:, None]
+        scores = features[:, : len(tolerances.features)].T
         higher_counts = np.concatenate(
             (
-                count_higher_scores(cohort, np.concatenate((scores, -scores))[:, None], tolerances),
-                self._rank_directions(features, cohort),
+                count_higher_scores(
+                    cohort,
+                    np.concatenate((scores, -scores))[:, None],
+                    np.concatenate((tolerances.features, tolerances.features))[:, None],
+                ),
+                self._rank_directions(errors, tolerances.direction, cohort),
             )
         )
+        enrolled_count = len(context.worker_ids)
         log_e_values = compute_rank_evidence(cohort, higher_counts, enrolled_count, self._bets)
 
         def describe(row: int, column: int) -> str:
@@ -76,25 +84,22 @@ class DriftLog(EvidenceLog):
                 f"{int(np.median(counts)) + 1} of {cohort.counts.sum()}, beyond rounding tolerance"
             )
 
-        self.add_evidence(cohort.worker_ids, log_e_values, step, describe)
+        self.add_evidence(cohort.worker_ids, log_e_values, context.step, describe)
 
     def forget_worker(self, worker_id: int) -> None:
         super().forget_worker(worker_id)
-        self.drift_state.directions.pop(worker_id, None)
+        self._drift_state.directions.pop(worker_id, None)
 
-    def _rank_directions(self, features: np.ndarray, cohort: Cohort) -> np.ndarray:
+    def _rank_directions(self, errors: np.ndarray, tolerance: float, cohort: Cohort) -> np.ndarray:
         """Rank along the directions of earlier attempts, then update those directions."""
-        state = self.drift_state
-        errors = features[:, FEATURE_COUNT:]
+        state = self._drift_state
         size = errors.shape[1]
         if size == 0:
-            return np.full((1, *cohort.rows.shape), len(features))
+            return np.full((1, *cohort.rows.shape), len(errors))
         zero_direction = np.zeros(size, np.float32)
         directions = np.array(
             [state.directions.get(worker_id, zero_direction) for worker_id in cohort.worker_ids]
         )
-        update_size = np.exp(np.median(features[:, Feature.UPDATE_SIZE]))
-        tolerance = DIRECTION_TOLERANCE * update_size
         probes = directions
         if state.covariance is not None:
             whitener = compute_whitener(state.covariance, size * tolerance**2).astype(np.float32)

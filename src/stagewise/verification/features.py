@@ -13,8 +13,8 @@ from stagewise.verification.baseline import Predictor
 
 RETAINED_TOKEN_COUNT = 64
 TINY = np.float32(1e-36)
-ROUNDING_ENERGY = 1e-4
-"""The squared relative error of int8 encoding plus bfloat16 arithmetic, rounded up."""
+SLOPE_PRIOR_FRACTION = 0.1
+"""A reference that varies less than this fraction of the rounding noise has a slope near 1."""
 
 
 class Feature(IntEnum):
@@ -38,8 +38,6 @@ class Feature(IntEnum):
     """The reciprocal of the number of directions that the reference's tokens span."""
     NOVELTY = 8
     """The log RMS of the whitened reference."""
-    VARIATION = 9
-    """The variance of the output over tokens, relative to that of the reference."""
 
 
 SCORED_COUNT = Feature.SLOPE_ERROR.value
@@ -64,7 +62,8 @@ def measure_hand_offs(
     token_weights = np.full(token_count, 1 / token_count, np.float32)
     rows = np.concatenate((references, outputs), 2)
     pairs = rows.reshape(batch_size, token_count, 2, size)
-    energies = np.vecdot(pairs, pairs) + TINY
+    energies = np.vecdot(pairs, pairs)
+    energies += (predictor.token_floor * (energies[..., 0] @ token_weights) + TINY)[:, None, None]
     totals = energies[..., 0] + energies[..., 1]
     rows *= np.sqrt(2 / totals)[..., None]
 
@@ -79,18 +78,15 @@ def measure_hand_offs(
     features = np.empty((batch_size, FEATURE_COUNT + size), np.float32)
     log_energies = token_weights @ np.log(energies)
     total_energies = token_weights @ energies
-    cosines = np.vecdot(pairs[:, :, 0], pairs[:, :, 1]) @ token_weights
-    features[:, Feature.UPDATE_SIZE] = np.maximum(2 - 2 * cosines, 0) + ROUNDING_ENERGY
+    update_energies = _sum_squares(rows[..., size:] - rows[..., :size]) / token_count
+    features[:, Feature.UPDATE_SIZE] = update_energies + predictor.rounding_energy
     features[:, Feature.ERROR] = error_energies @ token_weights + predictor.error_floor
     features[:, Feature.WORST_ERROR] = error_energies.max(1) + predictor.error_floor
     features[:, Feature.TOTAL_GAIN] = total_energies[:, 1] / total_energies[:, 0]
     logarithms = features[:, Feature.UPDATE_SIZE : Feature.TOTAL_GAIN + 1]
     logarithms[:] = 0.5 * np.log(logarithms)
     features[:, Feature.GAIN] = 0.5 * (log_energies[:, 1] - log_energies[:, 0])
-    features[:, Feature.NOVELTY] = 0.5 * np.log(_sum_squares(whitened_references) + TINY)
-    centered = centered.reshape(batch_size, token_count, 2, size)
-    variances = token_weights @ np.vecdot(centered, centered) + ROUNDING_ENERGY
-    features[:, Feature.VARIATION] = variances[:, 1] / variances[:, 0]
+    features[:, Feature.NOVELTY] = 0.5 * np.log(_sum_squares(whitened_references) + 1)
     _measure_slopes(products, predictor.error_floor * token_count, features)
     features[:, FEATURE_COUNT:] = mean_rows @ predictor.residual_matrix
     stride = -(-token_count // RETAINED_TOKEN_COUNT)
@@ -111,37 +107,10 @@ def _measure_slopes(products: np.ndarray, noise_energy: float, features: np.ndar
     """
     size = products.shape[1]
     gram, cross = products[..., :size], products[..., size:]
-    energies = np.trace(gram, axis1=1, axis2=2) + TINY
-    slopes = np.trace(cross, axis1=1, axis2=2) / energies
+    prior_energy = SLOPE_PRIOR_FRACTION * noise_energy
+    energies = gram.trace(0, 1, 2) + prior_energy
+    slopes = (cross.trace(0, 1, 2) + prior_energy) / energies
     deviations = cross - slopes[:, None, None] * gram
     features[:, Feature.SLOPE] = slopes
     features[:, Feature.SLOPE_ERROR] = np.sqrt(_sum_squares(deviations) / size) / energies
-    features[:, Feature.INVERSE_RANK] = _sum_squares(gram) / energies**2 + noise_energy / energies
-
-
-def measure_losses(alignments: np.ndarray, losses: np.ndarray) -> Measurements:
-    """Measure token losses [batch, tokens] against the alignments of inputs and labels."""
-    token_count = losses.shape[1]
-    alignments, losses = alignments.astype(np.float64), losses.astype(np.float64)
-    mean_losses = losses.mean(1)
-    references = alignments.mean(1, keepdims=True) - alignments
-    centered = losses - mean_losses[:, None]
-    reference_variances = np.vecdot(references, references) / token_count + ROUNDING_ENERGY
-    loss_variances = np.vecdot(centered, centered) / token_count + ROUNDING_ENERGY
-    slopes = np.vecdot(references, centered) / token_count / reference_variances
-    error_energies = np.square(centered - slopes[:, None] * references) + ROUNDING_ENERGY
-    error_variances = error_energies.mean(1)
-    distinct_counts = 1 + (np.diff(np.sort(references), axis=1) > 1e-3).sum(1)
-    columns = {
-        Feature.SLOPE: slopes,
-        Feature.GAIN: np.log(mean_losses + 1),
-        Feature.UPDATE_SIZE: 0.5 * np.log(loss_variances / reference_variances),
-        Feature.ERROR: 0.5 * np.log(error_variances / loss_variances),
-        Feature.WORST_ERROR: np.log(losses.max(1) + 1),
-        Feature.TOTAL_GAIN: np.log(np.abs(mean_losses + alignments.mean(1)) + 1),
-        Feature.SLOPE_ERROR: np.sqrt(error_variances / reference_variances / distinct_counts),
-        Feature.INVERSE_RANK: 1 / distinct_counts,
-        Feature.NOVELTY: np.zeros(len(losses)),
-        Feature.VARIATION: loss_variances / reference_variances,
-    }
-    return Measurements(np.array(list(columns.values()), np.float32).T, None)
+    features[:, Feature.INVERSE_RANK] = (_sum_squares(gram) / energies + noise_energy) / energies

@@ -12,10 +12,16 @@ from torch import Tensor
 
 from stagewise.model.layout import StageLayout
 from stagewise.verification.baseline import Predictor
-from stagewise.verification.features import Measurements, measure_hand_offs, measure_losses
+from stagewise.verification.features import Measurements, measure_hand_offs
+from stagewise.verification.losses import find_impossible_losses, measure_losses
 from stagewise.verification.observation import Observation
 from stagewise.verification.sketch import Sketcher
 from stagewise.verification.uploads import UploadInspector, UploadObservation
+
+LOSS_RESOLUTION = 1e-6
+"""A float32 loss below this value may be rounded to zero while its gradient is not."""
+MIN_MAGNITUDE = 1e-6
+"""Above this magnitude of the reference, an honest result does not underflow to zero."""
 
 
 class Inspector:
@@ -50,19 +56,20 @@ class Inspector:
         if self._layout.is_first:
             references = sketcher.get_embeddings(references)
         sketches = self._upload_inspector.sketch_forward(inputs, outputs, labels)
+        observations = self._create_observations(worker_ids, microbatches, sketches)
         if not self._layout.is_last:
-            measurements = measure_hand_offs(
-                sketcher.project_rows(references),
-                sketcher.project_rows(results),
-                self._forward_predictor,
-            )
-            return self._create_observations(worker_ids, microbatches, measurements, sketches)
+            references, results = sketcher.project_rows(references), sketcher.project_rows(results)
+            measurements = measure_hand_offs(references, results, self._forward_predictor)
+            _attach_measurements(observations, measurements)
+            _reject_zeros(observations, references, results)
+            return observations
         if labels is None:
             raise ValueError("labels are required at the last stage")
         alignments, gradients = sketcher.compute_label_references(references, labels.numpy())
-        gradients *= -np.expm1(-results)[..., None]
-        measurements = measure_losses(alignments, results)
-        observations = self._create_observations(worker_ids, microbatches, measurements, sketches)
+        gradients *= (LOSS_RESOLUTION - np.expm1(-results))[..., None]
+        _attach_measurements(observations, measure_losses(alignments, results, labels.numpy()))
+        for row in np.flatnonzero(find_impossible_losses(alignments, results)).tolist():
+            observations[row].violation = "the token losses are negative, or all equal"
         for observation, gradient in zip(observations, gradients, strict=True):
             observation.gradient_reference = gradient
         return observations
@@ -78,17 +85,20 @@ class Inspector:
         sketches = self._upload_inspector.sketch_backward(
             [item.checksum_sketch for item in forward], output_gradients, input_gradients
         )
-        measurements = None
-        if input_gradients is not None:
-            if output_gradients is None:
-                references = np.array([item.gradient_reference for item in forward])
-            else:
-                references = self._sketcher.project_rows(output_gradients.numpy())
-            results = self._sketcher.project_rows(input_gradients.numpy())
-            measurements = measure_hand_offs(references, results, self._backward_predictor)
-        worker_ids = [item.worker_id for item in forward]
-        microbatches = [item.microbatch for item in forward]
-        return self._create_observations(worker_ids, microbatches, measurements, sketches)
+        observations = self._create_observations(
+            [item.worker_id for item in forward], [item.microbatch for item in forward], sketches
+        )
+        if input_gradients is None:
+            return observations
+        results = self._sketcher.project_rows(input_gradients.numpy())
+        if output_gradients is None:
+            references = np.array([item.gradient_reference for item in forward])
+        else:
+            references = self._sketcher.project_rows(output_gradients.numpy())
+        measurements = measure_hand_offs(references, results, self._backward_predictor)
+        _attach_measurements(observations, measurements)
+        _reject_zeros(observations, references, results)
+        return observations
 
     def observe_upload(
         self, backward: list[Observation], gradient: Tensor, codec_name: str
@@ -109,23 +119,28 @@ class Inspector:
         )
 
     def _create_observations(
-        self,
-        worker_ids: Sequence[int],
-        microbatches: Sequence[int],
-        measurements: Measurements | None,
-        checksum_sketches: Sequence[Any],
+        self, worker_ids: Sequence[int], microbatches: Sequence[int], sketches: Sequence[Any]
     ) -> list[Observation]:
-        observations = [
+        return [
             Observation(worker_id, microbatch, self._attempt_number, sketch)
             for worker_id, microbatch, sketch in zip(
-                worker_ids, microbatches, checksum_sketches, strict=True
+                worker_ids, microbatches, sketches, strict=True
             )
         ]
-        if measurements is not None:
-            is_finite = np.isfinite(measurements.features).all(1).tolist()
-            for index, observation in enumerate(observations):
-                observation.features = measurements.features[index]
-                observation.rows = None if measurements.rows is None else measurements.rows[index]
-                if not is_finite[index]:
-                    observation.violation = "the result is not finite"
-        return observations
+
+
+def _attach_measurements(observations: list[Observation], measurements: Measurements) -> None:
+    is_finite = np.isfinite(measurements.features).all(1).tolist()
+    for row, observation in enumerate(observations):
+        observation.features = measurements.features[row]
+        observation.rows = None if measurements.rows is None else measurements.rows[row]
+        if not is_finite[row]:
+            observation.violation = "the result is not finite, or too large to measure"
+
+
+def _reject_zeros(
+    observations: list[Observation], references: np.ndarray, results: np.ndarray
+) -> None:
+    for observation, reference, result in zip(observations, references, results, strict=True):
+        if result[0, 0] == 0 and not result.any() and np.abs(reference).max() > MIN_MAGNITUDE:
+            observation.violation = "the result is zero, but its input is not"

@@ -1,19 +1,18 @@
 """The verdicts, the evidence and the baseline of one direction of a stage."""
 
-from collections import Counter
+from collections import defaultdict
 
+import blake3
 import msgspec
 import numpy as np
 
-from stagewise.verification import baseline, fences
+from stagewise.verification.baseline import update_moments
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.drift import DriftLog, DriftState
-from stagewise.verification.evidence import EvidenceState
-from stagewise.verification.features import FEATURE_COUNT, Feature
-from stagewise.verification.fences import Statistics
+from stagewise.verification.fences import Fences, Flag, Statistics, compute_statistics
 from stagewise.verification.observation import Observation
-from stagewise.verification.ranks import create_cohort
-from stagewise.verification.strikes import StrikeLog, Tally
+from stagewise.verification.ranks import Cohort, create_cohort
+from stagewise.verification.strikes import StrikeLog, StrikeState, Tally
 
 MAX_BASELINE_MICROBATCHES = 24
 
@@ -23,97 +22,127 @@ class JudgeState(msgspec.Struct, array_like=True):
 
     moments: np.ndarray | None = None
     statistics: Statistics | None = None
-    strikes: EvidenceState | None = None
-    drift: DriftState | None = None
+    strikes: StrikeState = msgspec.field(default_factory=StrikeState)
+    drift: DriftState = msgspec.field(default_factory=DriftState)
+
+
+def _select_measured(observations: list[Observation]) -> list[Observation]:
+    return [item for item in observations if item.features is not None and item.passed_gate]
+
+
+def _count_results(
+    observations: list[Observation], flags: dict[Observation, Flag]
+) -> dict[int, Tally]:
+    """Return each worker's tally. `flags` holds the flagged results that passed the gate."""
+    groups = defaultdict(list)
+    for item in observations:
+        groups[item.worker_id].append(item)
+    tallies = {worker_id: Tally(len(group), 0, 0, 0, "") for worker_id, group in groups.items()}
+    for worker_id in {item.worker_id for item in observations if item.violation or item in flags}:
+        group = groups[worker_id]
+        malformed = [Flag(True, item.violation) for item in group if item.violation]
+        flagged = malformed + [flags[item] for item in group if item in flags]
+        violation_count = sum(flag.is_violation for flag in flagged)
+        tallies[worker_id] = Tally(
+            len(group), len(flagged), violation_count, len(malformed), max(flagged).detail
+        )
+    return tallies
 
 
 class DirectionJudge:
     """Judges the activations, the losses or the input gradients of one stage."""
 
-    def __init__(self, result_name: str, is_randomized: bool, state: JudgeState) -> None:
+    def __init__(
+        self,
+        result_name: str,
+        fences: Fences,
+        is_randomized: bool,
+        secret: bytes,
+        state: JudgeState,
+    ) -> None:
+        """`is_randomized`: whether the worker is drawn after its task's inputs are fixed."""
         self.strikes = StrikeLog(result_name, is_randomized, state.strikes)
-        self.drift = DriftLog(result_name, is_randomized, state.drift)
-        state.strikes, state.drift = self.strikes.state, self.drift.drift_state
+        self.drift = DriftLog(result_name, fences.ranked_names, is_randomized, state.drift)
+        self._fences = fences
+        self._secret = secret
         self._state = state
         self._passed: list[Observation] = []
 
-    def begin_attempt(self, sketch_size: int) -> baseline.Predictor:
-        self._passed = []
-        return baseline.fit_predictor(self._state.moments, sketch_size)
-
-    def seal_cohort(self, observations: list[Observation], context: AttemptContext) -> set[int]:
+    def seal_cohort(
+        self, observations: list[Observation], context: AttemptContext, is_untrained: bool
+    ) -> set[int]:
         """Return the flagged microbatches, and add the cohort's evidence."""
-        violations = {item: item.violation for item in observations if item.violation}
-        outliers: dict[Observation, str] = {}
-        measured = [item for item in observations if item.features is not None and item.passed_gate]
-        if measured:
-            features = np.array([item.features for item in measured])
-            cohort = create_cohort([item.worker_id for item in measured])
-            scalars = features[:, :FEATURE_COUNT]
-            current = fences.compute_statistics(scalars, cohort, self._state.statistics)
-            self._apply_fences(measured, scalars, current, violations, outliers)
-            self.drift.add_cohort(features, cohort, len(context.worker_ids), context.step)
-        self._add_strikes(observations, violations, outliers, context)
-        flagged = {item.microbatch for item in (*violations, *outliers)}
-        self._passed = [item for item in measured if item.microbatch not in flagged]
-        return flagged
+        measured = self._shuffle_observations(_select_measured(observations), context)
+        flags = self._judge_measured(measured, context, is_untrained) if measured else {}
+        if observations:
+            self.strikes.add_cohort(_count_results(observations, flags), context.step)
+        self._passed = [item for item in measured if item not in flags]
+        return {item.microbatch for item in observations if item.violation or item in flags}
 
-    def judge_shadow(self, observations: list[Observation], context: AttemptContext) -> bool:
+    def judge_shadow(self, observations: list[Observation], step: int) -> bool:
         """Return whether one worker's shadow results pass, and add their strikes."""
-        violations = {item: item.violation for item in observations if item.violation}
-        outliers: dict[Observation, str] = {}
-        measured = [item for item in observations if item.features is not None and item.passed_gate]
+        measured = _select_measured(observations)
+        flags = {}
         if measured and self._state.statistics is not None:
-            scalars = np.array([item.features for item in measured])[:, :FEATURE_COUNT]
-            self._apply_fences(measured, scalars, self._state.statistics, violations, outliers)
-        self._add_strikes(observations, violations, outliers, context)
-        return not (violations or outliers)
+            features = self._stack_scalars(measured)
+            row_flags = self._fences.find_shadow_flags(features, self._state.statistics)
+            flags = {measured[row]: flag for row, flag in row_flags.items()}
+        self.strikes.add_tallies(_count_results(observations, flags), step)
+        return not flags and all(item.passed_gate for item in observations)
 
-    def end_attempt(self, clean_microbatches: set[int]) -> None:
+    def end_attempt(self, clean_microbatches: set[int], attempt_number: int) -> None:
         """Move the baseline toward the clean results, with equal weight for each worker."""
         state = self._state
-        clean = [item for item in self._passed if item.microbatch in clean_microbatches]
+        clean = [
+            item
+            for item in self._passed
+            if item.microbatch in clean_microbatches and item.attempt_number == attempt_number
+        ]
         self._passed = []
         if not clean:
             return
         cohort = create_cohort([item.worker_id for item in clean], MAX_BASELINE_MICROBATCHES)
-        scalars = np.array([item.features for item in clean])[:, :FEATURE_COUNT]
-        current = fences.compute_statistics(scalars, cohort, state.statistics)
-        state.statistics = fences.update_statistics(state.statistics, current)
+        features = self._stack_scalars(clean)
+        state.statistics = self._fences.update_baseline(state.statistics, features, cohort)
         indices = cohort.rows.T[cohort.is_valid.T][:MAX_BASELINE_MICROBATCHES].tolist()
         rows = [rows for index in indices if (rows := clean[index].rows) is not None]
         if rows:
-            state.moments = baseline.update_moments(state.moments, np.concatenate(rows))
+            state.moments = update_moments(state.moments, np.concatenate(rows))
+
+    def _shuffle_observations(
+        self, observations: list[Observation], context: AttemptContext
+    ) -> list[Observation]:
+        """Order secretly, so that no worker knows or picks which of its results are ranked."""
+        stream = blake3.blake3(b"cohort order %d " % context.attempt_number + self._secret)
+        keys = np.frombuffer(stream.digest(8 * len(observations)), "<u8")
+        ordered = sorted(observations, key=lambda item: item.microbatch)
+        return [ordered[index] for index in keys.argsort().tolist()]
+
+    def _stack_scalars(self, observations: list[Observation]) -> np.ndarray:
+        return np.array([item.features for item in observations])[:, : self._fences.feature_count]
+
+    def _judge_measured(
+        self, measured: list[Observation], context: AttemptContext, is_untrained: bool
+    ) -> dict[Observation, Flag]:
+        features = np.array([item.features for item in measured])
+        scalars, errors = np.split(features, [self._fences.feature_count], 1)
+        cohort, current, flags = self._apply_fences(measured, scalars, is_untrained)
+        violations = {item: flag for item, flag in flags.items() if flag.is_violation}
+        rows = [row for row, item in enumerate(measured) if item not in violations]
+        if violations and rows:
+            # Violations must not decide what is typical for the others.
+            measured, scalars, errors = [measured[row] for row in rows], scalars[rows], errors[rows]
+            cohort, current, flags = self._apply_fences(measured, scalars, is_untrained)
+        if rows:
+            tolerances = self._fences.get_rank_tolerances(current)
+            self.drift.add_cohort(scalars, tolerances, errors, cohort, context)
+        return flags | violations
 
     def _apply_fences(
-        self,
-        measured: list[Observation],
-        scalars: np.ndarray,
-        current: Statistics,
-        violations: dict[Observation, str],
-        outliers: dict[Observation, str],
-    ) -> None:
-        verdicts = fences.judge_features(scalars, current, self._state.statistics)
-        for row in np.flatnonzero(verdicts.is_violation | (verdicts.excesses.max(1) > 1)).tolist():
-            is_violation = verdicts.is_violation[row]
-            column = Feature.SLOPE if is_violation else int(verdicts.excesses[row].argmax())
-            (violations if is_violation else outliers)[measured[row]] = (
-                f"{Feature(column).name.lower()} was {scalars[row, column]:.3g}, "
-                f"the stage's median {current.centers[column]:.3g}"
-            )
-
-    def _add_strikes(
-        self,
-        observations: list[Observation],
-        violations: dict[Observation, str],
-        outliers: dict[Observation, str],
-        context: AttemptContext,
-    ) -> None:
-        details = {item.worker_id: detail for item, detail in (outliers | violations).items()}
-        violation_counts = Counter(item.worker_id for item in violations)
-        flagged_counts = violation_counts + Counter(item.worker_id for item in outliers)
-        tallies = {
-            key: Tally(count, flagged_counts[key], violation_counts[key], details.get(key, ""))
-            for key, count in Counter(item.worker_id for item in observations).items()
-        }
-        self.strikes.add_tallies(tallies, len(context.worker_ids), context.step)
+        self, measured: list[Observation], scalars: np.ndarray, is_untrained: bool
+    ) -> tuple[Cohort, Statistics, dict[Observation, Flag]]:
+        baseline = self._state.statistics
+        cohort = create_cohort([item.worker_id for item in measured])
+        current = compute_statistics(scalars, cohort, self._fences.get_tie_breakers(baseline))
+        flags = self._fences.find_flags(scalars, cohort, current, baseline, is_untrained)
+        return cohort, current, {measured[row]: flag for row, flag in flags.items()}

@@ -30,6 +30,8 @@ class Cohort:
     """The rows of one attempt grouped by worker. Slots beyond a worker's share are invalid."""
 
     worker_ids: list[int]
+    groups: list[list[int]]
+    """All rows of each worker, also those beyond the slots."""
     rows: np.ndarray
     """[workers, slots]: the index of each sample in the caller's arrays, or 0 if invalid."""
     is_valid: np.ndarray
@@ -49,7 +51,9 @@ def create_cohort(
     padding = [-1] * slot_count
     rows = np.array([(group + padding)[:slot_count] for group in groups.values()])
     is_valid = rows >= 0
-    return Cohort(list(groups), np.maximum(rows, 0), is_valid, is_valid.sum(1))
+    return Cohort(
+        list(groups), list(groups.values()), np.maximum(rows, 0), is_valid, is_valid.sum(1)
+    )
 
 
 def count_honest_peer_samples(counts: np.ndarray, enrolled_count: int) -> np.ndarray:

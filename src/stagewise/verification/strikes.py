@@ -1,94 +1,123 @@
-"""Strikes: the evidence from hand-offs that were flagged.
+"""Strikes: the evidence from results that were flagged.
 
-A violation is a result that honest arithmetic does not produce, so a few of them evict. An outlier
-may be unusual data, so it counts only in comparison with the peers' outliers, or if most of the
-worker's results are outliers.
+A strike weighs the log of how improbable a flag is for an honest worker. That probability is at
+least twice the stage's rate of isolated flags, those of workers that also send passing results. So
+data that is flagged on any worker evicts none, and a worker that never passes gains nothing from it.
 """
 
 import math
-from collections.abc import Sequence
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from stagewise.verification.evidence import EvidenceLog, EvidenceState
-from stagewise.verification.ranks import count_honest_peer_samples
 
 THRESHOLD = 20.0
-VIOLATION_PROBABILITY = 1e-4
-VIOLATION_STAKE = 0.1
-OUTLIER_PROBABILITY = 1 / 3
+MALFORMED_PROBABILITY = 1e-4
+VIOLATION_PROBABILITY = 3e-4
+OUTLIER_PROBABILITY = 0.01
+TARGETABLE_OUTLIER_PROBABILITY = 1 / 3
+"""For input gradients, since a hostile neighbour can aim at a worker's backward tasks."""
+INTERMITTENT_PROBABILITY = 1e-3
 PERSISTENT_STAKE = 0.9
 INTERMITTENT_STAKE = 0.1
-MAX_OUTLIERS_PER_ATTEMPT = 8
-MAX_PEER_SAMPLES = 32
-SUSPICION_SCORE = 1.0
-CHECKS = ("violations", "persistent outliers", "outliers against peers", "intermittent outliers")
+RATE_DECAY = 0.9
+RATE_MARGIN = 2.0
+SUSPICION_SCORE = 7.0
+"""A worker with this score is left out of the rate of isolated flags, if it is in a minority."""
+CHECKS = ("malformed", "violations", "outliers", "intermittent flags")
 
 
 class Tally(NamedTuple):
-    """One worker's results in one direction of one attempt."""
+    """One worker's results in one direction of one attempt. Each count includes the next."""
 
     result_count: int
     flagged_count: int
-    """Outliers and violations."""
     violation_count: int
+    malformed_count: int
     detail: str
-    """Describes the last flagged result."""
+    """Describes a flagged result."""
 
 
-def _compute_log_e_value(stake: float, hit_probabilities: Sequence[float], count: int) -> float:
-    """Return the evidence of `count` results, of which one hit for each of `hit_probabilities`."""
-    hit_evidence = sum(math.log(1 - stake + stake / value) for value in hit_probabilities)
-    return hit_evidence + (count - len(hit_probabilities)) * math.log(1 - stake)
+class StrikeState(msgspec.Struct, array_like=True):
+    """The durable part of a `StrikeLog`. The counts decay by `RATE_DECAY` in each cohort."""
+
+    evidence: EvidenceState = msgspec.field(default_factory=EvidenceState)
+    result_count: float = 0.0
+    isolated_flag_count: float = 0.0
+
+
+def _compute_log_e_value(stake: float, probability: float, hit_count: int, count: int) -> float:
+    """Return the evidence of `hit_count` flags in `count` results, each with `probability`."""
+    return hit_count * math.log(1 - stake + stake / min(probability, 1)) + (
+        count - hit_count
+    ) * math.log(1 - stake)
 
 
 class StrikeLog(EvidenceLog):
     """The strikes of one direction of a stage."""
 
-    def __init__(self, result_name: str, is_randomized: bool, state: EvidenceState | None) -> None:
-        super().__init__([f"{result_name} {check}" for check in CHECKS], THRESHOLD, state)
+    def __init__(self, result_name: str, is_randomized: bool, state: StrikeState) -> None:
+        super().__init__([f"{result_name} {check}" for check in CHECKS], THRESHOLD, state.evidence)
         self._is_randomized = is_randomized
+        self._rates = state
 
-    def add_tallies(self, tallies: dict[int, Tally], enrolled_count: int, step: int) -> None:
-        """Weigh the tallies of one cohort, by worker id."""
-        if not self.state.workers and not any(item.flagged_count for item in tallies.values()):
-            return
-        values = list(tallies.values())
-        # The choice of reference peers depends only on earlier attempts, so it is unbiased.
-        is_reference = np.array([self.get_score(key) < SUSPICION_SCORE for key in tallies])
-        counts = np.minimum([item.result_count for item in values], MAX_PEER_SAMPLES) * is_reference
-        flagged_counts = [
-            item.flagged_count - item.violation_count for item in values
-        ] * is_reference
-        peer_counts = count_honest_peer_samples(counts, enrolled_count).tolist()
-        peer_flagged_counts = (flagged_counts.sum() - flagged_counts).tolist()
-        log_e_values = np.array(
-            list(map(self._weigh_tally, values, peer_counts, peer_flagged_counts))
-        )
+    def add_cohort(self, tallies: dict[int, Tally], step: int) -> None:
+        """Update the rate of isolated flags from a sealed cohort, and weigh its tallies."""
+        suspects = [key for key in tallies if self.get_score(key) >= SUSPICION_SCORE]
+        excluded = suspects if 2 * len(suspects) < len(tallies) else []
+        result_count = isolated_count = 0
+        for worker_id, tally in tallies.items():
+            if worker_id not in excluded:
+                # A worker with one result in each attempt passes only in a later attempt.
+                entry = self.state.workers.get(worker_id)
+                was_flagged = entry is not None and entry.scores[CHECKS.index("outliers")] > 0
+                flagged_count = tally.flagged_count - tally.malformed_count
+                passed_count = tally.result_count - tally.flagged_count
+                isolated_count += min(flagged_count or was_flagged, passed_count)
+                result_count += tally.result_count
+        rates = self._rates
+        rates.result_count = RATE_DECAY * rates.result_count + result_count
+        rates.isolated_flag_count = RATE_DECAY * rates.isolated_flag_count + isolated_count
+        # One isolated flag is no sign of a change of data.
+        self.add_tallies(tallies, step, (isolated_count - 1) / max(result_count, 1))
+
+    def add_tallies(self, tallies: dict[int, Tally], step: int, current_rate: float = 0.0) -> None:
+        """Weigh `tallies`, by worker id."""
+        worker_ids = [
+            key for key, item in tallies.items() if item.flagged_count or key in self.state.workers
+        ]
+        recent_rate = self._rates.isolated_flag_count / max(self._rates.result_count, 1)
+        rate = RATE_MARGIN * max(current_rate, recent_rate)
+        log_e_values = np.array([self._weigh_tally(tallies[key], rate) for key in worker_ids])
 
         def describe(row: int, _: int) -> str:
-            tally = values[row]
+            tally = tallies[worker_ids[row]]
             return f"{tally.flagged_count} of {tally.result_count} results flagged: {tally.detail}"
 
-        self.add_evidence(list(tallies), log_e_values, step, describe)
+        self.add_evidence(worker_ids, log_e_values, step, describe)
 
-    def _weigh_tally(self, tally: Tally, peer_count: int, peer_flagged_count: int) -> list[float]:
-        violations = [VIOLATION_PROBABILITY] * tally.violation_count
-        outliers = [OUTLIER_PROBABILITY] * tally.flagged_count
-        persistent = _compute_log_e_value(PERSISTENT_STAKE, outliers, tally.result_count)
-        log_e_values = [
-            _compute_log_e_value(VIOLATION_STAKE, violations, tally.result_count),
-            persistent * min(1, MAX_OUTLIERS_PER_ATTEMPT / tally.result_count),
-        ]
-        if not (self._is_randomized and peer_count):
-            return [*log_e_values, 0.0, 0.0]
-        # Placing the flagged results first gives each the largest possible probability.
-        probabilities = [
-            min((peer_flagged_count + index) / (peer_count + index), 1)
-            for index in range(1, tally.flagged_count + 1)
-        ]
-        return log_e_values + [
-            _compute_log_e_value(stake, probabilities, tally.result_count)
-            for stake in (PERSISTENT_STAKE, INTERMITTENT_STAKE)
+    def _weigh_tally(self, tally: Tally, rate: float) -> list[float]:
+        """Return a log e-value for each of `CHECKS`."""
+        if self._is_randomized:
+            outlier_probability, intermittent_count = OUTLIER_PROBABILITY, tally.flagged_count
+        else:
+            outlier_probability = TARGETABLE_OUTLIER_PROBABILITY
+            intermittent_count = tally.violation_count
+        bets = (
+            (INTERMITTENT_STAKE, MALFORMED_PROBABILITY, tally.malformed_count),
+            (PERSISTENT_STAKE, max(VIOLATION_PROBABILITY, rate), tally.violation_count),
+            (PERSISTENT_STAKE, max(outlier_probability, rate), tally.flagged_count),
+            (INTERMITTENT_STAKE, max(INTERMITTENT_PROBABILITY, rate), intermittent_count),
+        )
+        malformed, violations, outliers, intermittent = (
+            _compute_log_e_value(*bet, tally.result_count) for bet in bets
+        )
+        # The outliers of one attempt can have a common cause, so one attempt alone never evicts.
+        return [
+            malformed,
+            violations,
+            min(outliers, THRESHOLD / 2),
+            min(intermittent, THRESHOLD / 2),
         ]

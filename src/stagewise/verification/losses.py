@@ -1,0 +1,172 @@
+"""Features and fences for the token losses that the last stage reports.
+
+A token's loss is the log-sum-exp of its logits minus the label's logit. The verifier computes only
+the *alignment*: the product of the stage's input with the label's row of the head. It approximates
+the label's logit, so honest losses correlate with it and vary about as much as it does.
+"""
+
+import math
+from enum import IntEnum
+
+import numpy as np
+
+from stagewise.config import ModelConfig
+from stagewise.verification.features import Measurements
+from stagewise.verification.fences import Fences, Flag, Statistics, Tolerances, compute_votes
+from stagewise.verification.ranks import Cohort
+
+ROUNDING_VARIANCE = 1e-4
+LOSS_OFFSET = 0.1
+"""Added to a mean loss before its logarithm is taken."""
+MIN_TYPICAL_CORRELATION = 0.5
+"""Below this the alignments say too little about the losses, as on memorized data."""
+MIN_LABEL_COUNT = 7
+MIN_SHARE_SIZE = 3
+SAMPLE_INFLATION, SHARE_INFLATION, STAGE_INFLATION = 0.4, 0.3, 0.45
+"""The limits of the log inflation, which is 0.69 for doubled losses."""
+SAMPLE_CORRELATION, SHARE_CORRELATION = 0.35, 0.45
+"""The lower limits of the correlation, as fractions of the typical one."""
+RANK_TOLERANCES = np.array([0.02, 0.08, 0.05, 0.05], np.float32)
+
+
+class LossFeature(IntEnum):
+    """The columns of a feature row. The last three do not depend on the worker."""
+
+    MEAN = 0
+    """The log of the mean loss."""
+    DEVIATION = 1
+    """The log standard deviation of the losses over that of the alignments."""
+    CORRELATION = 2
+    """Of the losses with the negated alignments."""
+    NORMALIZER = 3
+    """The mean loss plus the mean alignment, which estimates the mean log-sum-exp."""
+    MEAN_ALIGNMENT = 4
+    ALIGNMENT_DEVIATION = 5
+    """The log standard deviation of the alignments."""
+    LABEL_COUNT = 6
+    """The number of distinct labels."""
+
+
+def measure_losses(alignments: np.ndarray, losses: np.ndarray, labels: np.ndarray) -> Measurements:
+    """Measure `losses`. All arguments are [batch, tokens]."""
+    pairs = np.stack((losses, alignments), 1).astype(np.float64)
+    means = pairs.mean(2)
+    pairs -= means[..., None]
+    covariances = pairs @ pairs.mT / losses.shape[1]
+    loss_variances = covariances[:, 0, 0] + ROUNDING_VARIANCE
+    alignment_variances = covariances[:, 1, 1] + ROUNDING_VARIANCE
+    ordered_labels = np.sort(labels)
+    columns = (
+        np.log(means[:, 0] + LOSS_OFFSET),
+        0.5 * np.log(loss_variances / alignment_variances),
+        -covariances[:, 0, 1] / np.sqrt(loss_variances * alignment_variances),
+        means[:, 0] + means[:, 1],
+        means[:, 1],
+        0.5 * np.log(alignment_variances),
+        1 + (ordered_labels[:, 1:] != ordered_labels[:, :-1]).sum(1),
+    )
+    return Measurements(np.array(columns, np.float32).T, None)
+
+
+def find_impossible_losses(alignments: np.ndarray, losses: np.ndarray) -> np.ndarray:
+    """Return whether each row is negative, or a positive constant although its inputs vary."""
+    minima = losses.min(1)
+    is_constant = (minima == losses.max(1)) & (minima > LOSS_OFFSET)
+    is_constant &= losses.shape[1] >= MIN_LABEL_COUNT
+    return (minima < -LOSS_OFFSET) | (is_constant & (np.ptp(alignments, axis=1) > 0.1))
+
+
+def _compute_inflations(features: np.ndarray, centers: np.ndarray) -> np.ndarray:
+    """Return the log factor by which both the mean and the deviation of the losses are too high.
+
+    Difficult data raises them too, but it also lowers the alignment, which is allowed for.
+    """
+    typical_loss = math.exp(centers[LossFeature.MEAN])
+    decreases = centers[LossFeature.MEAN_ALIGNMENT] - features[:, LossFeature.MEAN_ALIGNMENT]
+    ratios = decreases / typical_loss
+    allowances = np.where(ratios > 0, np.log1p(0.8 * np.abs(ratios)), 0.5 * ratios)
+    return np.minimum(
+        features[:, LossFeature.MEAN] - centers[LossFeature.MEAN] - allowances,
+        features[:, LossFeature.DEVIATION] - centers[LossFeature.DEVIATION],
+    )
+
+
+def _find_row_flags(
+    features: np.ndarray, centers: np.ndarray, max_inflation: float, min_correlation: float
+) -> dict[int, Flag]:
+    """Compare the rows whose inputs are about as varied as the typical one with `centers`."""
+    correlation = centers[LossFeature.CORRELATION]
+    if correlation < MIN_TYPICAL_CORRELATION:
+        return {}
+    shifts = features - centers
+    is_comparable = np.abs(shifts[:, LossFeature.ALIGNMENT_DEVIATION]) < 0.5
+    is_comparable &= features[:, LossFeature.LABEL_COUNT] >= MIN_LABEL_COUNT
+    inflations = _compute_inflations(features, centers)
+    # The losses of a memorized sample are nearly zero, and correlate with nothing.
+    is_memorized = (features[:, LossFeature.MEAN] < math.log(3 * LOSS_OFFSET)) & (
+        shifts[:, LossFeature.MEAN_ALIGNMENT] > 0.5 * math.exp(centers[LossFeature.MEAN])
+    )
+    is_uncorrelated = features[:, LossFeature.CORRELATION] < min_correlation * correlation
+    flags = {}
+    for row in np.flatnonzero(is_comparable & is_uncorrelated & ~is_memorized).tolist():
+        value = features[row, LossFeature.CORRELATION]
+        detail = f"their correlation with the input was {value:.2f}, expected {correlation:.2f}"
+        flags[row] = Flag(False, detail)
+    for row in np.flatnonzero(is_comparable & (inflations > max_inflation)).tolist():
+        factor = math.exp(inflations[row])
+        flags[row] = Flag(False, f"their mean and deviation were {factor:.2f} times the expected")
+    return flags
+
+
+class LossFences(Fences):
+    """The rules for token losses. A worker's median is tested too, because it is less noisy."""
+
+    feature_count = len(LossFeature)
+    ranked_names = ("mean", "deviation", "correlation", "normalizer")
+
+    def __init__(self, model: ModelConfig) -> None:
+        self._model = model
+
+    def get_tie_breakers(self, baseline: Statistics | None) -> Statistics:
+        """Prefer the vote that flags less: no checksum would stop a peer that drags the center."""
+        centers = np.full(self.feature_count, np.inf, np.float32)
+        centers[LossFeature.CORRELATION] = -np.inf
+        return Statistics(centers, np.zeros_like(centers))
+
+    def get_rank_tolerances(self, current: Statistics) -> Tolerances:
+        return Tolerances(RANK_TOLERANCES)
+
+    def find_flags(
+        self,
+        features: np.ndarray,
+        cohort: Cohort,
+        current: Statistics,
+        baseline: Statistics | None,
+        is_untrained: bool,
+    ) -> dict[int, Flag]:
+        centers = current.centers
+        if baseline is not None or is_untrained:
+            expected = baseline.centers if baseline else self._predict_untrained_centers(centers)
+            if _find_row_flags(centers[None], expected, STAGE_INFLATION, SAMPLE_CORRELATION):
+                centers = expected
+        flags = _find_row_flags(features, centers, SAMPLE_INFLATION, SAMPLE_CORRELATION)
+        votes = compute_votes(features, cohort)
+        share_flags = _find_row_flags(votes, centers, SHARE_INFLATION, SHARE_CORRELATION)
+        for worker, flag in share_flags.items():
+            if cohort.counts[worker] >= MIN_SHARE_SIZE:
+                flags |= dict.fromkeys(cohort.groups[worker], flag)
+        return flags
+
+    def find_shadow_flags(self, features: np.ndarray, baseline: Statistics) -> dict[int, Flag]:
+        return _find_row_flags(features, baseline.centers, STAGE_INFLATION, SAMPLE_CORRELATION)
+
+    def _predict_untrained_centers(self, current: np.ndarray) -> np.ndarray:
+        """Random logits have the variance of the alignments, which determines the loss."""
+        centers = current.copy()
+        variance = math.exp(2 * current[LossFeature.ALIGNMENT_DEVIATION])
+        loss = math.log(self._model.vocabulary_size) + variance / 2
+        centers[LossFeature.MEAN] = math.log(loss + LOSS_OFFSET)
+        centers[LossFeature.DEVIATION] = 0
+        # The input is this fraction of the final residual stream, if all stages add as much.
+        centers[LossFeature.CORRELATION] = 1 - 1 / self._model.stage_count
+        return centers
