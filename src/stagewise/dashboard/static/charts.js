@@ -83,7 +83,9 @@ export function drawStackedChart(container, points, { label, series }) {
   drawChart(container, points, { label, minValue: 0, describePoint }, (getX, getY) =>
     series.map(({ color }, index) => {
       const rectangles = points.map(({ step, values }) => {
-        const [lower, upper] = [index, index + 1].map((end) => getY(sumValues(values.slice(0, end))));
+        const [lower, upper] = [index, index + 1].map((end) =>
+          getY(sumValues(values.slice(0, end))),
+        );
         return `M${getX(step - 0.5)},${lower}V${upper}H${getX(step + 0.5)}V${lower}Z`;
       });
       return createSvgElement("path", { d: rectangles.join(""), style: { fill: color } });

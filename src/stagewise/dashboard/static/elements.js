@@ -32,7 +32,12 @@ export function formatCount(count) {
 
 export function formatDuration(seconds) {
   if (seconds === null) return "–";
-  const units = [["d", 86400, 2], ["h", 3600, 2], ["min", 60, 2], ["s", 1, 1]];
+  const units = [
+    ["d", 86400, 2],
+    ["h", 3600, 2],
+    ["min", 60, 2],
+    ["s", 1, 1],
+  ];
   const [unit, unitSeconds] = units.find(([, size, min]) => seconds >= size * min) ?? ["ms", 1e-3];
   return `${formatNumber(seconds / unitSeconds, seconds < 120 ? 3 : 2)} ${unit}`;
 }

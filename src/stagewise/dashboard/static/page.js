@@ -91,7 +91,11 @@ function renderRunState(state, heading = null, lines = []) {
   getElement("run-state").textContent = state;
   getElement("run-state").className = `badge ${state}`;
   document.title = `${state} · stagewise`;
-  const notice = createElement("div", { class: `notice ${state}` }, createElement("strong", {}, heading));
+  const notice = createElement(
+    "div",
+    { class: `notice ${state}` },
+    createElement("strong", {}, heading),
+  );
   notice.append(...lines.map((line) => createText("", line)));
   updateChildren("notices", heading ? [notice] : []);
 }
@@ -103,7 +107,10 @@ function renderHeader({ status, unix_time }) {
   const step = formatCount(status.committed_step_count);
   const heading = status.state === "starting" ? "Waiting to start" : `Step ${step} cannot commit`;
   renderRunState(status.state, lines.length ? heading : null, lines);
-  const details = [`run ${status.run_id}`, `${status.leader ?? "no leader"}, epoch ${status.epoch}`];
+  const details = [
+    `run ${status.run_id}`,
+    `${status.leader ?? "no leader"}, epoch ${status.epoch}`,
+  ];
   const lastStep = status.recent_steps.at(-1);
   if (lastStep) {
     const age = Math.max(1, Math.round(unix_time - lastStep.unix_time));
@@ -123,15 +130,27 @@ function renderSummary(status) {
   const liveCount = countWorkers(status, "active", "shadow", "downloading");
   const refusedCount = formatCount(status.refused_attempt_count);
   const items = [
-    [`Steps, of ${formatCount(targetCount)}`, formatCount(committedCount), createBar(committedCount / targetCount)],
+    [
+      `Steps, of ${formatCount(targetCount)}`,
+      formatCount(committedCount),
+      createBar(committedCount / targetCount),
+    ],
     ["Training loss", status.recent_steps.at(-1)?.loss?.toFixed(3) ?? "–", "nats per token"],
     ["Goodput", formatNumber(status.goodput), "microbatches per second"],
     ["Median step time", formatDuration(stepSeconds), remaining],
     ["Workers online", formatCount(liveCount), `of ${formatCount(status.workers.length)} enrolled`],
-    ["Evicted workers", formatCount(countWorkers(status, "evicted")), `refused attempts: ${refusedCount}`],
+    [
+      "Evicted workers",
+      formatCount(countWorkers(status, "evicted")),
+      `refused attempts: ${refusedCount}`,
+    ],
   ];
   const panels = items.map(([label, value, note]) => {
-    const lines = [createText("muted", label), createText("summary-value", value), createText("muted", note)];
+    const lines = [
+      createText("muted", label),
+      createText("summary-value", value),
+      createText("muted", note),
+    ];
     return createElement("div", { class: "panel" }, ...lines);
   });
   updateChildren("summary", panels);
@@ -173,7 +192,11 @@ function renderStages(status) {
   });
   updateChildren("stages", stages);
   const legend = Object.entries(WORKER_STATES).map(([state, description]) =>
-    createLabelledMarker({ class: `marker ${state}` }, `${countWorkers(status, state)} ${state}`, description),
+    createLabelledMarker(
+      { class: `marker ${state}` },
+      `${countWorkers(status, state)} ${state}`,
+      description,
+    ),
   );
   updateChildren("worker-legend", legend);
 }
@@ -182,20 +205,30 @@ function renderLossChart({ status, loss_curve }) {
   const recentPoints = status.recent_steps.map(({ step, loss }) => ({ step, values: [loss] }));
   const curvePoints = loss_curve.points.map(([step, , loss]) => ({ step, values: [loss] }));
   const isCurveLonger = curvePoints[0]?.step < recentPoints[0]?.step;
-  const points = getElement("loss-range").value === "all" && isCurveLonger ? curvePoints : recentPoints;
-  drawLineChart(getElement("loss-chart"), points, { label: "Training loss", color: "var(--accent)" });
+  const points =
+    getElement("loss-range").value === "all" && isCurveLonger ? curvePoints : recentPoints;
+  drawLineChart(getElement("loss-chart"), points, {
+    label: "Training loss",
+    color: "var(--accent)",
+  });
 }
 
 function renderTimeCharts({ recent_steps: steps }) {
   const intervals = computeStepIntervals(steps);
   drawLineChart(
     getElement("goodput-chart"),
-    intervals.map(({ step, admitted_count, seconds }) => ({ step, values: [admitted_count / seconds] })),
+    intervals.map(({ step, admitted_count, seconds }) => ({
+      step,
+      values: [admitted_count / seconds],
+    })),
     { label: "Goodput", color: "var(--active)", minValue: 0 },
   );
   const phases = [...new Set(steps.flatMap((step) => Object.keys(step.phase_seconds)))];
   const series = [
-    ...phases.map((name, index) => ({ name, color: `var(--series-${index % SERIES_COLOR_COUNT})` })),
+    ...phases.map((name, index) => ({
+      name,
+      color: `var(--series-${index % SERIES_COLOR_COUNT})`,
+    })),
     { name: "between attempts", color: "var(--offline)" },
   ];
   const intervalSeconds = new Map(intervals.map(({ step, seconds }) => [step, seconds]));
@@ -208,7 +241,10 @@ function renderTimeCharts({ recent_steps: steps }) {
   const totals = series.map((_, index) => sumValues(points.map((point) => point.values[index])));
   const legend = series.map(({ name, color }, index) => {
     const percentage = Math.round((100 * totals[index]) / (sumValues(totals) || 1));
-    return createLabelledMarker({ class: "marker", style: { background: color } }, `${name} ${percentage}%`);
+    return createLabelledMarker(
+      { class: "marker", style: { background: color } },
+      `${name} ${percentage}%`,
+    );
   });
   updateChildren("phase-legend", steps.length ? legend : []);
 }
@@ -231,7 +267,10 @@ function renderEvictions(status) {
     .sort((left, right) => right.evicted_step - left.evicted_step)
     .map(createEvictionRow);
   getElement("eviction-count").textContent = rows.length ? `${rows.length}, newest first` : "";
-  updateChildren("evictions", rows.length ? rows : [createMessageRow("No worker has been evicted.")]);
+  updateChildren(
+    "evictions",
+    rows.length ? rows : [createMessageRow("No worker has been evicted.")],
+  );
 }
 
 function createVolunteerRow(worker, committedStepCount) {
@@ -240,7 +279,11 @@ function createVolunteerRow(worker, committedStepCount) {
   return createRow(
     createWorkerCell(worker),
     createNumberCell(worker.stage_index),
-    createElement("td", {}, createLabelledMarker({ class: `marker ${worker.state}` }, worker.state)),
+    createElement(
+      "td",
+      {},
+      createLabelledMarker({ class: `marker ${worker.state}` }, worker.state),
+    ),
     createNumberCell(formatBitRate(worker.uplink_bits_per_second)),
     createNumberCell(createElement("span", { class: "labelled" }, count, bar)),
   );
@@ -258,7 +301,9 @@ function renderVolunteers(status) {
     .slice(0, MAX_VOLUNTEER_ROW_COUNT)
     .map((worker) => createVolunteerRow(worker, status.committed_step_count));
   if (workers.length > rows.length) {
-    rows.push(createMessageRow(`${formatCount(workers.length - rows.length)} more. Use the filter.`));
+    rows.push(
+      createMessageRow(`${formatCount(workers.length - rows.length)} more. Use the filter.`),
+    );
   }
   const emptyMessage = query ? "No worker matches." : "No worker has enrolled.";
   updateChildren("volunteers", rows.length ? rows : [createMessageRow(emptyMessage)]);
@@ -290,12 +335,17 @@ async function pollStatus() {
   setTimeout(pollStatus, POLL_INTERVAL_MS);
   mainElement.classList.toggle("stale", reply === null);
   if (reply === null) {
-    renderRunState("disconnected", "The coordinator does not respond", ["The last known status is shown."]);
+    renderRunState("disconnected", "The coordinator does not respond", [
+      "The last known status is shown.",
+    ]);
     return;
   }
   latestReply = reply;
   if (reply.status) renderHeader(reply);
-  else renderRunState("standby", "This coordinator is not the leader", ["Open the leader's dashboard."]);
+  else
+    renderRunState("standby", "This coordinator is not the leader", [
+      "Open the leader's dashboard.",
+    ]);
   renderPanels();
 }
 
