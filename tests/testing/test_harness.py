@@ -65,12 +65,14 @@ def test_harness_agrees_with_the_cluster(tmp_path):
         "noise,stage=2,target=input_gradient,start_step=4",
     ]
     sizes = {"steps": 26, "workers_per_stage": 5, "microbatch_count": 40}
-    with start_cluster(tmp_path, attacks, **sizes) as cluster:
+    # At the default learning rate, the loss of this model oscillates by several percent.
+    overrides = ["optimizer.learning_rate=1e-3"]
+    with start_cluster(tmp_path, attacks, overrides, **sizes) as cluster:
         cluster.wait_until_finished()
     summary = create_summary(RunDirectory(tmp_path))
 
     scenario = Scenario(workers_per_stage=5, bfloat16_fraction=0, capacity_sigma=0)
-    harness = Harness(create_config(**sizes), scenario, StageDetector)
+    harness = Harness(create_config(overrides, **sizes), scenario, StageDetector)
     harness.add_attacks(list(map(parse_attack_spec, attacks)))
     harness.run_steps(sizes["steps"])
 
