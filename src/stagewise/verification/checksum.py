@@ -100,9 +100,11 @@ class Checksum:
         sketch = self._sketcher.sketch_gradient(gradient)
         codec_variance = GradientCodec(self._layout, codec_name).relative_error ** 2
         squared_norms = sketch.block_energies / np.float32(1 + codec_variance)
-        energy = sketch.rotation_energy + float(squared_norms.sum())
+        energy = sketch.rotation_energy + float(squared_norms.sum()) + share.get_squared_norm()
         if not energy <= MAX_ENERGY:
-            overflow = Comparison("the gradient's squared norm", energy, MAX_ENERGY)
+            overflow = Comparison(
+                "the squared norm of the gradient and the hand-offs", energy, MAX_ENERGY
+            )
             return ChecksumResult([overflow], Slope(0.0, 0.0), squared_norms)
         slope, comparisons = self._compare_rotation_sums(share, sketch, codec_variance)
         block_noise = squared_norms * (codec_variance + INNER_PRODUCT_ERROR**2)

@@ -24,6 +24,7 @@ from stagewise.verification.evidence import EvidenceLog, EvidenceState
 
 CHECKS = (
     "weight gradient checksum",
+    "weight gradient unconfirmed",
     "weight gradient too large",
     "weight gradient too small",
     "weight gradient norm",
@@ -35,6 +36,8 @@ MAX_SLOPE_DEVIATION = 0.7
 MAX_STANDARD_ERROR = 0.15
 """The standard error grows with the upload's norm, which the worker chooses. This limit and
 `MAX_SLOPE_DEVIATION` do not, so noise cannot hide a wrong gradient."""
+UNCONFIRMED_PROBABILITY = 0.02
+UNCONFIRMED_STAKE = 0.5
 MIN_STANDARD_ERROR = 0.01
 MAX_SLOPE_EVIDENCE = 6.0
 OUTLIER_NORM_RATIO = 2.5
@@ -242,6 +245,7 @@ def _weigh_upload(upload: UploadObservation, norm_ratio: float | None) -> list[f
     is_measured = math.isfinite(deviation + standard_error)
     return [
         _weigh_event(upload.violation is not None, VIOLATION_PROBABILITY, VIOLATION_STAKE),
+        _weigh_event(not upload.passed_checksum, UNCONFIRMED_PROBABILITY, UNCONFIRMED_STAKE),
         _weigh_slope(deviation, standard_error) if is_measured else 0.0,
         _weigh_slope(-deviation, standard_error) if is_measured else 0.0,
         0.0

@@ -1,0 +1,157 @@
+"""Verdicts, clipping and convictions for uploads."""
+
+import pytest
+import torch
+
+from stagewise.config import ModelConfig, RunConfig
+from stagewise.data.sampler import Sampler
+from stagewise.testing.shares import GROSS_CORRUPTIONS, Pipeline, observe_share
+from stagewise.verification.influence import CLIP_FACTOR
+from stagewise.verification.uploads import UploadJudge, UploadVerdict
+
+CONFIG = RunConfig(model=ModelConfig(stage_count=3, layer_count=3, sequence_length=24))
+GATE_NAME = "model.layers.1.mlp.gate_proj.weight"
+SHARE_SIZES = (4, 1, 2, 8, 30)
+
+
+class Stage:
+    """The middle stage's judge. Worker `i` uploads `shares[i]`."""
+
+    def __init__(self):
+        self.pipeline = Pipeline(CONFIG)
+        self.layout = self.pipeline.layouts[1]
+        samples = torch.from_numpy(Sampler(CONFIG).get_samples(range(sum(SHARE_SIZES))))
+        operands = self.pipeline.run_batch(samples)[1]
+        self.shares = [
+            self.pipeline.compute_share(operands.select_rows(rows.tolist()))
+            for rows in torch.arange(len(samples)).split(SHARE_SIZES)
+        ]
+        self.judge = UploadJudge(self.layout, CONFIG, b"secret", None)
+        self.attempt_count = 0
+
+    def observe_shares(self, shares, codec_name="float32"):
+        """Restart the judge from its encoded state, begin an attempt and observe `shares`."""
+        self.judge = UploadJudge(self.layout, CONFIG, b"secret", self.judge.encode_state())
+        self.attempt_count += 1
+        inspector = self.judge.begin_attempt(self.pipeline.create_context(1, self.attempt_count))
+        return [
+            observe_share(inspector, worker_id, share, codec_name, self.attempt_count)
+            for worker_id, share in enumerate(shares)
+        ]
+
+    def run_attempt(self, shares, codec_name="float32", clean_microbatches=range(30)):
+        uploads = self.observe_shares(shares, codec_name)
+        verdicts = self.judge.seal_uploads(uploads)
+        self.judge.end_attempt(set(clean_microbatches))
+        return verdicts
+
+    def run_until_conviction(self, shares, codec_name="float32"):
+        while not self.judge.get_convictions() and self.attempt_count < 20:
+            self.run_attempt(shares, codec_name)
+        (conviction,) = self.judge.get_convictions()
+        assert conviction.worker_id == 0
+        return conviction.evidence
+
+    def add_invisible_noise(self, share, relative_norm):
+        """Add noise to the gate matrix that satisfies every identity: `Wᵀ·noise` is zero."""
+        weights = self.layout.split(self.pipeline.states[1].replica)[GATE_NAME]
+        basis = torch.linalg.qr(weights).Q
+        noise = torch.randn(weights.shape, generator=torch.Generator().manual_seed(0))
+        noise -= basis @ basis.T @ noise
+        gradient = share.gradient.clone()
+        noise *= relative_norm * share.gradient.norm() / noise.norm()
+        self.layout.split(gradient)[GATE_NAME].add_(noise)
+        return share._replace(gradient=gradient)
+
+
+@pytest.fixture
+def stage():
+    return Stage()
+
+
+@pytest.mark.parametrize("worker_count", [1, 2, 5])
+@pytest.mark.parametrize("codec_name", ["float32", "int1"])
+def test_honest_uploads_of_unequal_shares_are_accepted_unclipped(stage, worker_count, codec_name):
+    for _ in range(5):
+        verdicts = stage.run_attempt(stage.shares[-worker_count:], codec_name)
+        assert verdicts == [UploadVerdict(True)] * worker_count
+    assert all(fraction < 0.3 for _, fraction in stage.judge.get_peak_evidence().values())
+
+
+@pytest.mark.parametrize("corruption", GROSS_CORRUPTIONS)
+def test_only_worker_of_a_stage_is_convicted_in_three_attempts(stage, corruption):
+    share = stage.shares[0]
+    corrupted = share._replace(gradient=GROSS_CORRUPTIONS[corruption](share))
+    evidence = stage.run_until_conviction([corrupted], "int1")
+    assert (stage.attempt_count, evidence.check) == (3, "weight gradient checksum")
+    assert "above the limit" in evidence.detail
+    stage.judge.forget_worker(0)
+    assert not stage.judge.get_convictions()
+
+
+def test_upload_counts_once_over_the_rounds_of_an_attempt(stage):
+    negated = stage.shares[0]._replace(gradient=-stage.shares[0].gradient)
+    uploads = stage.observe_shares([negated, *stage.shares[1:]])
+    for _ in range(3):
+        verdicts = stage.judge.seal_uploads(uploads)
+        assert [verdict.is_accepted for verdict in verdicts] == [False, True, True, True, True]
+    assert not stage.judge.get_convictions()
+    assert stage.judge.seal_uploads([]) == []
+
+
+def test_shadow_uploads_convict_after_their_attempt_has_ended(stage):
+    doubled = stage.shares[0]._replace(gradient=2 * stage.shares[0].gradient)
+    for _ in range(3):
+        hostile, honest = stage.observe_shares([doubled, stage.shares[1]], "int2")
+        stage.run_attempt([])
+        assert not stage.judge.judge_shadow(hostile)
+        assert stage.judge.judge_shadow(honest)
+    assert [conviction.worker_id for conviction in stage.judge.get_convictions()] == [0]
+
+
+@pytest.mark.parametrize(("factor", "check"), [(1.12, "too large"), (0.88, "too small")])
+def test_bias_below_the_codec_noise_accumulates(stage, factor, check):
+    scaled = stage.shares[0]._replace(gradient=factor * stage.shares[0].gradient)
+    assert stage.run_attempt([scaled], "int1")[0].is_accepted
+    assert check in stage.run_until_conviction([scaled], "int1").check
+
+
+@pytest.mark.parametrize("relative_norm", [3, 10, 100, 10_000])
+def test_invisible_noise_does_not_hide_a_missing_gradient(stage, relative_norm):
+    share = stage.shares[0]
+    noise = stage.add_invisible_noise(share, relative_norm).gradient - share.gradient
+    stage.run_until_conviction([share._replace(gradient=noise)], "int1")
+
+
+def test_large_tensor_that_passes_the_checksum_is_clipped_and_convicted(stage):
+    hostile = stage.add_invisible_noise(stage.shares[0], relative_norm=10)
+    verdict, *others = stage.run_attempt([hostile, *stage.shares[1:]])
+    assert others == [UploadVerdict(True)] * 4
+    assert verdict.is_accepted
+    assert list(verdict.scales) == [GATE_NAME]
+    hostile_norm, honest_norm = (
+        stage.layout.split(share.gradient)[GATE_NAME].norm() for share in (hostile, stage.shares[0])
+    )
+    assert verdict.scales[GATE_NAME] * hostile_norm / honest_norm < 2 * CLIP_FACTOR
+    assert stage.run_until_conviction([hostile, *stage.shares[1:]]).check == "weight gradient norm"
+
+
+def test_norm_counts_more_where_the_second_moment_is_small(stage):
+    hostile = stage.add_invisible_noise(stage.shares[0], relative_norm=10)
+    stage.layout.split(hostile.gradient)[GATE_NAME][0] *= 20
+    second_moment = stage.layout.split(stage.pipeline.states[1].second_moment)[GATE_NAME]
+    norms = []
+    for first_row_moment in (1.0, 1e-4):
+        second_moment.fill_(1.0)[0] = first_row_moment
+        norms.append(stage.observe_shares([hostile])[0].log_norms)
+    index = list(stage.layout.shapes).index(GATE_NAME)
+    assert norms[1][index] > norms[0][index] + 1
+
+
+def test_without_a_quorum_only_clean_history_sets_the_limit(stage):
+    hostile = stage.add_invisible_noise(stage.shares[0], relative_norm=30)
+    stage.run_attempt(stage.shares)
+    first = stage.run_attempt([hostile], clean_microbatches=[])
+    assert list(first[0].scales) == [GATE_NAME]
+    second = stage.run_attempt([hostile], clean_microbatches=[])
+    assert second[0].scales == pytest.approx(first[0].scales, rel=0.2)
