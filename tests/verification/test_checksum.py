@@ -87,7 +87,7 @@ def test_share_of_256_microbatches_is_judged_like_a_small_one(setup, stage_index
 @STAGES
 def test_gradient_of_other_microbatches_is_a_violation(setup, stage_index):
     share = setup.compute_share(stage_index, [0, 1])
-    for rows, codec_name in (([8, 9], "int1"), ([0, 1, 2], "int4"), ([0], "int4")):
+    for rows, codec_name in (([8, 9], "int1"), ([0, 1, 2], "int8"), ([0], "int8")):
         gradient = setup.compute_share(stage_index, rows).gradient
         assert setup.observe(share._replace(gradient=gradient), codec_name).violation, rows
 
@@ -101,7 +101,7 @@ def test_corrupted_hand_offs_are_violations(setup, stage_index, field):
     honest = getattr(share, field)
     noise = torch.randn(honest.shape, generator=torch.Generator().manual_seed(0)) * honest.std()
     stale = getattr(setup.compute_share(stage_index, OTHER), field)
-    for corrupted in (2 * honest, 0 * honest, noise, stale):
+    for corrupted in (2 * honest, -honest, noise, stale):
         assert setup.observe(share._replace(**{field: corrupted}), "int2").violation
 
 

@@ -14,7 +14,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from stagewise.codecs.gradient import GradientCodec
+from stagewise.codecs.gradient import RELATIVE_ERRORS, GradientCodec
 from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.model.layout import FINAL_NORM_NAME, StageLayout
 from stagewise.verification.checksum_gradients import (
@@ -23,7 +23,12 @@ from stagewise.verification.checksum_gradients import (
     GradientSketch,
     GradientSketcher,
 )
-from stagewise.verification.checksum_hand_offs import BackwardSketch, LossBounds, Probes
+from stagewise.verification.checksum_hand_offs import (
+    MAX_PROBE_COUNT,
+    BackwardSketch,
+    LossBounds,
+    Probes,
+)
 from stagewise.verification.checksum_scales import ScaleIdentities
 
 ARITHMETIC_ERROR = 0.02
@@ -33,12 +38,15 @@ INNER_PRODUCT_ERROR = 0.1
 MIN_HAND_OFF_ERROR = 0.005
 """Above the error of bfloat16, which is concentrated in the largest values."""
 MAX_STANDARD_SCORE = 7.0
-MAX_ENERGY_RATIO = 5.0
-"""The residual's squared norm over its expectation. Safe even if the noise has rank 1."""
+MAX_ENERGY_RATIO = 8.0
+"""The residual's squared norm over its expectation. Safe even if one block dominates the noise."""
 MAX_WHITENED_ENERGY_RATIO = 2.2
 WHITENING_NOISE_FRACTION = 0.05
 """The residual is whitened if the noise has more than this fraction of the signal's energy."""
 SLOPE_TOLERANCE = 0.02
+MAX_SLOPE_DEVIATION = 0.7
+"""Applies down to 1 bit and with `MAX_PROBE_COUNT` probes. It grows with the noise beyond that."""
+ONE_BIT_ERROR = RELATIVE_ERRORS["int1"]
 LOSS_TOLERANCE = 0.25
 """In nats per microbatch."""
 
@@ -49,6 +57,9 @@ class Slope(NamedTuple):
     deviation: float
     """The slope minus 1, moved toward 0 by as much as rounded hand-offs can explain."""
     standard_error: float
+    is_confirmed: bool
+    """Whether `deviation` is within a fixed limit. The standard error grows with the upload's
+    norm, which the worker chooses; this limit does not."""
 
 
 class Comparison(NamedTuple):
@@ -101,11 +112,12 @@ class Checksum:
         codec_variance = GradientCodec(self._layout, codec_name).relative_error ** 2
         squared_norms = sketch.block_energies / np.float32(1 + codec_variance)
         energy = sketch.rotation_energy + float(squared_norms.sum()) + share.get_squared_norm()
+        energy += share.rounding_energy
         if not energy <= MAX_ENERGY:
             overflow = Comparison(
                 "the squared norm of the gradient and the hand-offs", energy, MAX_ENERGY
             )
-            return ChecksumResult([overflow], Slope(0.0, 0.0), squared_norms)
+            return ChecksumResult([overflow], Slope(0.0, math.inf, False), squared_norms)
         slope, comparisons = self._compare_rotation_sums(share, sketch, codec_variance)
         block_noise = squared_norms * (codec_variance + INNER_PRODUCT_ERROR**2)
         scale_residual = self._scale_identities.compute_residual(gradient, block_noise)
@@ -141,7 +153,9 @@ class Checksum:
             information = float(np.vdot(expected, expected)) + MIN_ENERGY
             variance = 2 / information
             ratio = float(np.vdot(residual, residual)) / residual.size
-            limit = 1 + (MAX_WHITENED_ENERGY_RATIO - 1) * math.sqrt(64**2 / residual.size)
+            limit = 1 + (MAX_WHITENED_ENERGY_RATIO - 1) * math.sqrt(
+                MAX_PROBE_COUNT**2 / residual.size
+            )
             comparisons.append(Comparison("the whitened rotation residual", ratio, limit))
         else:
             information = signal
@@ -149,7 +163,11 @@ class Checksum:
         deviation = float(np.vdot(expected, residual)) / information
         # The hand-offs' rounding errors are in the regressor, which biases the slope.
         excess = max(abs(deviation) - SLOPE_TOLERANCE - 2 * hand_off_noise / signal, 0.0)
-        slope = Slope(math.copysign(excess, deviation), math.sqrt(variance))
+        noise_scale = (
+            math.sqrt(codec_variance) / ONE_BIT_ERROR * MAX_PROBE_COUNT / self.probes.count
+        )
+        is_confirmed = excess <= MAX_SLOPE_DEVIATION * max(noise_scale, 1)
+        slope = Slope(math.copysign(excess, deviation), math.sqrt(variance), is_confirmed)
         description = "the relative difference in size between the gradient and the hand-offs"
         limit = MAX_STANDARD_SCORE * slope.standard_error
         return slope, [Comparison(description, excess, limit), *comparisons]

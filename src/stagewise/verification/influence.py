@@ -50,6 +50,7 @@ def compute_median_norms(worker_ids: Sequence[int], log_norms: Sequence[np.ndarr
     return np.median(list(dict(zip(worker_ids, log_norms, strict=True)).values()), axis=0)
 
 
+@np.errstate(all="ignore")
 def compute_clip_scales(
     log_norms: np.ndarray, reference: np.ndarray, has_embedding: bool
 ) -> np.ndarray:
@@ -60,6 +61,7 @@ def compute_clip_scales(
     return np.minimum(factors * np.exp((np.maximum(reference, floor) - log_norms) / 2), 1.0)
 
 
+@np.errstate(all="ignore")
 def compute_norm_ratios(log_norms: np.ndarray, reference: np.ndarray) -> np.ndarray:
     """Return the norm of each whole gradient in [..., tensors] as a multiple of the reference's."""
     return np.exp((np.logaddexp.reduce(log_norms, axis=-1) - np.logaddexp.reduce(reference)) / 2)

@@ -32,10 +32,6 @@ CHECKS = (
 THRESHOLD = 22.0
 VIOLATION_PROBABILITY = 1e-5
 VIOLATION_STAKE = 0.1
-MAX_SLOPE_DEVIATION = 0.7
-MAX_STANDARD_ERROR = 0.15
-"""The standard error grows with the upload's norm, which the worker chooses. This limit and
-`MAX_SLOPE_DEVIATION` do not, so noise cannot hide a wrong gradient."""
 UNCONFIRMED_PROBABILITY = 0.02
 UNCONFIRMED_STAKE = 0.5
 MIN_STANDARD_ERROR = 0.01
@@ -54,12 +50,20 @@ class UploadObservation:
     violation: str | None
     slope: Slope
     log_norms: np.ndarray
+    norm_ratio: float | None = None
+    """The norm as a multiple of the cohort's. The judge sets it if there is a quorum."""
     is_counted: bool = False
     """Whether the judge has added this upload's evidence."""
 
     @property
     def passed_checksum(self) -> bool:
-        return self.violation is None and abs(self.slope.deviation) <= MAX_SLOPE_DEVIATION
+        return self.violation is None and self.slope.is_confirmed
+
+    @property
+    def is_accepted(self) -> bool:
+        """An unconfirmed slope is excused if the worker did not inflate the norm, and the noise."""
+        has_ordinary_norm = self.norm_ratio is not None and self.norm_ratio <= OUTLIER_NORM_RATIO
+        return self.passed_checksum or (self.violation is None and has_ordinary_norm)
 
 
 @dataclass
@@ -135,40 +139,44 @@ class UploadJudge:
         self._state = msgspec.msgpack.decode(state, type=_UploadState) if state else _UploadState()
         self._evidence = EvidenceLog(CHECKS, THRESHOLD, self._state.evidence)
         self._step = 0
-        self._accepted: list[UploadObservation] = []
+        self._cohort: list[UploadObservation] = []
 
     def begin_attempt(self, context: AttemptContext) -> UploadInspector:
         """Draw the attempt's probes, which no worker can predict without the secret."""
-        self._step, self._accepted = context.step, []
+        self._step, self._cohort = context.step, []
         purpose = f"checksum/{self._layout.stage_index}/{context.attempt_number}/".encode()
         seed = int.from_bytes(blake3.blake3(purpose + self._secret).digest())
         return UploadInspector(self._layout, self._config, context, seed)
 
     def seal_uploads(self, uploads: list[UploadObservation]) -> list[UploadVerdict]:
         """Judge a round's uploads. One that was passed before adds no more evidence."""
-        self._accepted = [upload for upload in uploads if upload.passed_checksum]
-        reference = self._compute_reference(self._accepted)
-        self._add_evidence(uploads, reference if _has_quorum(self._accepted) else None)
-        verdicts = {upload: UploadVerdict(upload.passed_checksum) for upload in uploads}
-        if reference is not None and self._accepted:
-            log_norms = np.array([upload.log_norms for upload in self._accepted])
+        self._cohort = [upload for upload in uploads if upload.passed_checksum]
+        reference = self._compute_reference(self._cohort)
+        verdicts = [UploadVerdict(upload.passed_checksum) for upload in uploads]
+        if reference is not None and uploads:
+            log_norms = np.array([upload.log_norms for upload in uploads])
+            if _has_quorum(self._cohort):
+                ratios = influence.compute_norm_ratios(log_norms, reference).tolist()
+                for upload, verdict, ratio in zip(uploads, verdicts, ratios, strict=True):
+                    upload.norm_ratio = ratio
+                    verdict.is_accepted = upload.is_accepted
             scales = influence.compute_clip_scales(log_norms, reference, self._layout.is_first)
             names = list(self._layout.shapes)
             for row, column in np.argwhere(scales < 1):
-                verdicts[self._accepted[row]].scales[names[column]] = float(scales[row, column])
-        return [verdicts[upload] for upload in uploads]
+                if verdicts[row].is_accepted:
+                    verdicts[row].scales[names[column]] = float(scales[row, column])
+        self._add_evidence(uploads)
+        return verdicts
 
     def judge_shadow(self, upload: UploadObservation) -> bool:
         """Apply the checksum alone: a shadow share has older weights than the cohort."""
-        self._add_evidence([upload], None)
+        self._add_evidence([upload])
         return upload.passed_checksum
 
     def end_attempt(self, clean_microbatches: set[int]) -> None:
         """Update the reference norms from the uploads that contain only `clean_microbatches`."""
-        clean = [
-            item for item in self._accepted if clean_microbatches.issuperset(item.microbatches)
-        ]
-        self._accepted = []
+        clean = [item for item in self._cohort if clean_microbatches.issuperset(item.microbatches)]
+        self._cohort = []
         if not clean:
             return
         norms = _compute_median_norms(clean)
@@ -189,32 +197,28 @@ class UploadJudge:
     def encode_state(self) -> bytes:
         return msgspec.msgpack.encode(self._state)
 
-    def _compute_reference(self, accepted: list[UploadObservation]) -> np.ndarray | None:
-        if _has_quorum(accepted):
-            return _compute_median_norms(accepted)
+    def _compute_reference(self, cohort: list[UploadObservation]) -> np.ndarray | None:
+        if _has_quorum(cohort):
+            return _compute_median_norms(cohort)
         if self._state.reference_norms is None:
             return None
         return np.array(self._state.reference_norms) + influence.HISTORY_MARGIN
 
-    def _add_evidence(self, uploads: list[UploadObservation], reference: np.ndarray | None) -> None:
+    def _add_evidence(self, uploads: list[UploadObservation]) -> None:
+        new_uploads = [upload for upload in uploads if not upload.is_counted]
         log_e_values: dict[int, np.ndarray] = {}
-        latest: dict[int, tuple[UploadObservation, float | None]] = {}
-        for upload in sorted(uploads, key=lambda item: not item.passed_checksum):
-            if upload.is_counted:
-                continue
+        examples: dict[int, UploadObservation] = {}
+        for upload in sorted(new_uploads, key=lambda item: not item.is_accepted):
             upload.is_counted = True
-            norm_ratio = None
-            if reference is not None and upload.passed_checksum:
-                norm_ratio = float(influence.compute_norm_ratios(upload.log_norms, reference))
-            row = np.array(_weigh_upload(upload, norm_ratio))
-            log_e_values[upload.worker_id] = log_e_values.get(upload.worker_id, 0.0) + row
-            latest[upload.worker_id] = (upload, norm_ratio)
-        details = list(latest.values())
+            previous = log_e_values.get(upload.worker_id, 0.0)
+            log_e_values[upload.worker_id] = previous + np.array(_weigh_upload(upload))
+            examples[upload.worker_id] = upload
+        worker_ids = list(log_e_values)
         self._evidence.add_evidence(
-            list(log_e_values),
+            worker_ids,
             np.array(list(log_e_values.values())),
             self._step,
-            lambda row, column: _describe_upload(*details[row], CHECKS[column]),
+            lambda row, column: _describe_upload(examples[worker_ids[row]], CHECKS[column]),
         )
 
 
@@ -233,29 +237,29 @@ def _weigh_event(has_occurred: bool, probability: float, stake: float) -> float:
 
 
 def _weigh_slope(deviation: float, standard_error: float) -> float:
-    """Return the log likelihood ratio of a positive bias against none, limited in both signs."""
-    standard_error = min(max(standard_error, MIN_STANDARD_ERROR), MAX_STANDARD_ERROR)
-    log_ratio = 2 * deviation / standard_error - 2
+    """Return the log likelihood ratio of a bias of 2 standard errors against none, limited."""
+    log_ratio = 2 * deviation / max(standard_error, MIN_STANDARD_ERROR) - 2
     return min(max(log_ratio, -MAX_SLOPE_EVIDENCE), MAX_SLOPE_EVIDENCE)
 
 
-def _weigh_upload(upload: UploadObservation, norm_ratio: float | None) -> list[float]:
+def _weigh_upload(upload: UploadObservation) -> list[float]:
     """Return one log e-value for each of `CHECKS`."""
-    deviation, standard_error = upload.slope
-    is_measured = math.isfinite(deviation + standard_error)
+    deviation, standard_error, _ = upload.slope
+    norm_evidence = 0.0
+    if upload.norm_ratio is not None:
+        is_outlier = upload.norm_ratio > OUTLIER_NORM_RATIO
+        norm_evidence = _weigh_event(is_outlier, OUTLIER_PROBABILITY, OUTLIER_STAKE)
     return [
         _weigh_event(upload.violation is not None, VIOLATION_PROBABILITY, VIOLATION_STAKE),
-        _weigh_event(not upload.passed_checksum, UNCONFIRMED_PROBABILITY, UNCONFIRMED_STAKE),
-        _weigh_slope(deviation, standard_error) if is_measured else 0.0,
-        _weigh_slope(-deviation, standard_error) if is_measured else 0.0,
-        0.0
-        if norm_ratio is None
-        else _weigh_event(norm_ratio > OUTLIER_NORM_RATIO, OUTLIER_PROBABILITY, OUTLIER_STAKE),
+        _weigh_event(not upload.is_accepted, UNCONFIRMED_PROBABILITY, UNCONFIRMED_STAKE),
+        _weigh_slope(deviation, standard_error),
+        _weigh_slope(-deviation, standard_error),
+        norm_evidence,
     ]
 
 
-def _describe_upload(upload: UploadObservation, norm_ratio: float | None, check: str) -> str:
-    if check == CHECKS[-1] and norm_ratio is not None:
-        return f"the gradient's norm is {norm_ratio:.1f} times the cohort's"
+def _describe_upload(upload: UploadObservation, check: str) -> str:
+    if check == CHECKS[-1]:
+        return f"the gradient's norm is {upload.norm_ratio:.1f} times the cohort's"
     slope = 1 + upload.slope.deviation
     return upload.violation or f"the gradient is about {slope:.2f} times the hand-offs' value"
