@@ -16,7 +16,7 @@ from torch import Tensor
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from stagewise.codecs.gradient import INTEGER_CODECS, GradientCodec
-from stagewise.codecs.hand_off import HandOffCodec
+from stagewise.codecs.hand_off import MAX_LEVELS, HandOffCodec
 from stagewise.config import ModelConfig
 from stagewise.model.layout import create_layout
 
@@ -55,7 +55,6 @@ def run_model(model, samples: Tensor, round_trip: Callable[[Tensor], Tensor]):
 def measure_hand_offs(model, samples: Tensor) -> dict[str, Tensor]:
     """Print the noise of each hand-off encoding, and return the exact gradients."""
     hidden_size = model.config.hidden_size
-    codec = HandOffCodec("int8", TOKEN_COUNT, hidden_size)
     exact_loss, exact, exact_gradients = run_model(model, samples, lambda tensor: tensor)
     ratio = (exact.abs().flatten(1).amax(1) / exact.abs().flatten(1).median(1).values).max()
     print(f"loss {exact_loss:.4f}, largest activation {ratio:.0f} times the median")
@@ -65,8 +64,10 @@ def measure_hand_offs(model, samples: Tensor) -> dict[str, Tensor]:
         "int8, scale per token": lambda tensor: round_blocks(tensor, hidden_size),
         "int8, scale per 64": lambda tensor: round_blocks(tensor, 64),
         "int8, scale per 32": lambda tensor: round_blocks(tensor, 32),
-        "int8 (production)": lambda tensor: codec.decode(codec.encode(tensor)),
     }
+    for name in MAX_LEVELS:
+        codec = HandOffCodec(name, TOKEN_COUNT, hidden_size)
+        variants[name] = lambda tensor, codec=codec: codec.decode(codec.encode(tensor))
     expected = torch.cat([gradient.flatten() for gradient in exact_gradients.values()])
     for name, round_trip in variants.items():
         noise = torch.stack([round_trip(tensor) - tensor for tensor in exact])

@@ -11,6 +11,7 @@ list; gradient scales are not rounded; the optimizer is `torch.optim.AdamW`.
 import argparse
 import itertools
 import json
+import math
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -55,6 +56,8 @@ class Experiment(OptimizerConfig, frozen=True, kw_only=True):
     gradient: str = "float32"
     replica: str = "float32"
     hand_off: str = "float32"
+    min_bit_count: float = 1.0
+    """The bits of the slowest worker under `auto`."""
     replica_gain: float = 1.0
     """A factor on the scales of the replica delta."""
 
@@ -66,7 +69,7 @@ class UnchunkedPacking(BlockPacking):
         yield slice(0, self.block_count)
 
 
-def plan_uploads(experiment: Experiment) -> list[tuple[slice, int | None]]:
+def plan_uploads(experiment: Experiment) -> list[tuple[slice, float | None]]:
     """Return each worker's microbatches and bit count, for uplinks at lognormal quantiles."""
     if experiment.gradient == "float32":
         return [(slice(0, experiment.microbatch_count), None)]
@@ -75,28 +78,31 @@ def plan_uploads(experiment: Experiment) -> list[tuple[slice, int | None]]:
     ends = np.rint(uplinks.cumsum() / uplinks.sum() * experiment.microbatch_count).astype(int)
     shares = [slice(start, end) for start, end in itertools.pairwise([0, *ends.tolist()])]
     if experiment.gradient != "auto":
-        return [(share, int(experiment.gradient.removeprefix("int"))) for share in shares]
-    bit_counts = [min(2 ** int(np.log2(uplink / uplinks[0])), 8) for uplink in uplinks]
-    return list(zip(shares, bit_counts, strict=True))
+        return [(share, float(experiment.gradient.removeprefix("int"))) for share in shares]
+    bit_counts = np.minimum(
+        2 ** np.floor(np.log2(uplinks / uplinks[0])) * experiment.min_bit_count, 8
+    )
+    return list(zip(shares, bit_counts.tolist(), strict=True))
 
 
-def round_hand_off(tensor: Tensor) -> Tensor:
+def round_hand_off(tensor: Tensor, max_level: int) -> Tensor:
     block_size = select_block_size(tensor.shape[-1], hand_off_codec.MAX_BLOCK_SIZE)
     blocks = tensor.reshape(-1, block_size)
-    scales = blocks.abs().amax(1, keepdim=True).clamp_min(1e-30) / hand_off_codec.MAX_LEVEL
+    scales = blocks.abs().amax(1, keepdim=True).clamp_min(1e-30) / max_level
     return ((blocks / scales).round() * scales).view_as(tensor)
 
 
 class RoundedHandOff(torch.autograd.Function):
-    """Rounds the activation and its gradient to int8."""
+    """Rounds the activation and its gradient to integer levels."""
 
     @staticmethod
-    def forward(context, tensor: Tensor) -> Tensor:
-        return round_hand_off(tensor)
+    def forward(context, tensor: Tensor, max_level: int) -> Tensor:
+        context.max_level = max_level
+        return round_hand_off(tensor, max_level)
 
     @staticmethod
-    def backward(context, gradient: Tensor) -> Tensor:
-        return round_hand_off(gradient)
+    def backward(context, gradient: Tensor) -> tuple[Tensor, None]:
+        return round_hand_off(gradient, context.max_level), None
 
 
 class ParameterUseRecorder(torch.overrides.TorchFunctionMode):
@@ -134,8 +140,10 @@ def compute_share_gradients(
     with DEVICE, autocast, ParameterUseRecorder() as recorder:
         for layout, flat in zip(layouts, stage_weights, strict=True):
             hidden = run_stage(layout, layout.split(flat), hidden, samples[:, 1:])
-            if experiment.hand_off == "int8" and not layout.is_last:
-                hidden = RoundedHandOff.apply(hidden)
+            if experiment.hand_off != "float32" and not layout.is_last:
+                hidden = RoundedHandOff.apply(
+                    hidden, hand_off_codec.MAX_LEVELS[experiment.hand_off]
+                )
     gradients = torch.autograd.grad(hidden.mean(1).sum(), [use[2] for use in recorder.uses])
     groups = defaultdict(list)
     for (parameter, inputs, _), gradient in zip(recorder.uses, gradients, strict=True):
@@ -168,8 +176,9 @@ def capture_graph(function: Callable[[], None]) -> Callable[[], None]:
     return graph.replay
 
 
-def quantize_upload(gradient: Tensor, block_size: int, bit_count: int, seed: int) -> None:
-    packing = UnchunkedPacking(len(gradient) // block_size, block_size, bit_count)
+def quantize_upload(gradient: Tensor, block_size: int, bit_count: float, seed: int) -> None:
+    code_count = math.ceil(block_size * min(bit_count, 1))
+    packing = UnchunkedPacking(len(gradient) // block_size, code_count, math.ceil(bit_count))
     dequantize_blocks(*quantize_blocks(gradient, packing, seed), packing, seed, gradient)
 
 

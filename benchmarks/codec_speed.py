@@ -45,11 +45,11 @@ def print_duration(description: str, function: Callable[[], object]) -> None:
     print(f"{description:<44} median {median:9.3f} ms, max {maximum:9.3f} ms", flush=True)
 
 
-def measure_hand_off(model: ModelConfig) -> None:
-    codec = HandOffCodec("int8", model.sequence_length, model.hidden_size)
+def measure_hand_off(model: ModelConfig, name: str) -> None:
+    codec = HandOffCodec(name, model.sequence_length, model.hidden_size)
     tensors = torch.randn(1, model.sequence_length, model.hidden_size)
     payloads = codec.encode(tensors)
-    print(f"int8 hand-off: {8 * codec.payload_size / tensors.numel():.3f} bits per value")
+    print(f"{name} hand-off: {8 * codec.payload_size / tensors.numel():.3f} bits per value")
     print_duration("  encode", lambda: codec.encode(tensors))
     print_duration("  decode", lambda: codec.decode(payloads))
 
@@ -79,7 +79,7 @@ def measure_update(layout: StageLayout, gradient: torch.Tensor) -> None:
     )
     print_duration("  apply_gradient", lambda: apply_gradient(state, layout, config, gradient, 1.0))
     print_duration("  replay_update", lambda: replay_update(state, layout, log))
-    codecs = [GradientCodec(layout, name) for name in INTEGER_CODECS[:3]]
+    codecs = [GradientCodec(layout, name) for name in ("int1", "int2", "int4")]
     uploads = [(codec, codec.encode(gradient, 1)) for codec in codecs] * (UPLOAD_COUNT // 3)
 
     def reduce_and_update() -> None:
@@ -101,7 +101,8 @@ def main() -> None:
     layout = create_layout(SHAPES[arguments.shape], 1)
     print(f"{arguments.shape}: {layout.parameter_count:,} parameters, {arguments.threads} threads")
     gradient = torch.randn(layout.parameter_count).mul_(1e-4)
-    measure_hand_off(layout.model)
+    for name in ("int8", "int6"):
+        measure_hand_off(layout.model, name)
     measure_gradients(layout, gradient)
     measure_update(layout, gradient)
 

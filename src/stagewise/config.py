@@ -67,8 +67,10 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
 class CompressionConfig(Section, frozen=True, kw_only=True):
     """The encodings on the links between workers and verifiers."""
 
-    hand_off: Literal["float32", "bfloat16", "int8"] = "int8"
-    weight_gradient: Literal["auto", "float32", "bfloat16", "int8", "int4", "int2", "int1"] = "auto"
+    hand_off: Literal["float32", "bfloat16", "int8", "int6", "int5"] = "int8"
+    weight_gradient: Literal[
+        "auto", "float32", "bfloat16", "int8", "int4", "int2", "int1", "int0.5"
+    ] = "auto"
     """`auto` selects, for each worker, the most precise integer code that fits its uplink."""
     weights: Literal["float32", "int2", "int1"] = "int1"
     """The encoding of the delta by which a worker's replica follows the master weights."""

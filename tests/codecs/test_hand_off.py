@@ -5,7 +5,7 @@ import torch
 from stagewise.codecs.errors import CodecError
 from stagewise.codecs.hand_off import HandOffCodec
 
-NAMES = ("float32", "bfloat16", "int8")
+NAMES = ("float32", "bfloat16", "int8", "int6", "int5")
 
 
 def create_tensors(token_count=32, hidden_size=256):

@@ -6,6 +6,8 @@ a short mantissa, minus the offset. The codes span 32 octaves below the largest 
 is the scale 0, so a block of zeros decodes to exact zeros.
 """
 
+import math
+
 import numpy as np
 import torch
 from torch import Tensor
@@ -24,8 +26,9 @@ from stagewise.codecs.floats import (
 from stagewise.codecs.quantizer import dequantize_blocks, quantize_blocks
 from stagewise.model.layout import StageLayout
 
-INTEGER_CODECS = ("int1", "int2", "int4", "int8")
-RELATIVE_ERRORS = {"int1": 0.755, "int2": 0.366, "int4": 0.11, "int8": 0.0092}
+INTEGER_CODECS = ("int0.5", "int1", "int2", "int4", "int8")
+"""In order of size. The number is the bits for each value, without the scales."""
+RELATIVE_ERRORS = {"int0.5": 1.46, "int1": 0.755, "int2": 0.366, "int4": 0.106, "int8": 0.0092}
 MAX_BLOCK_SIZE = 128
 OFFSET_SIZE = 4
 SCALE_RANGE_BITS = 28
@@ -66,9 +69,13 @@ class GradientCodec:
             return
         if name not in INTEGER_CODECS:
             raise ValueError(f"unknown gradient codec {name!r}")
-        bit_count = int(name.removeprefix("int"))
+        bit_count = float(name.removeprefix("int"))
         block_size = select_block_size(layout.model.hidden_size, MAX_BLOCK_SIZE)
-        self.packing = BlockPacking(self._parameter_count // block_size, block_size, bit_count)
+        self.packing = BlockPacking(
+            block_count=self._parameter_count // block_size,
+            block_size=math.ceil(block_size * min(bit_count, 1)),
+            bit_count=math.ceil(bit_count),
+        )
         self._scale_type = np.dtype("<u1" if bit_count <= 2 else "<u2")
         self._scales_size = OFFSET_SIZE + self.packing.block_count * self._scale_type.itemsize
         self.relative_error = RELATIVE_ERRORS[name]

@@ -3,7 +3,8 @@
 A rotated block is close to Gaussian whatever its original distribution, so fixed levels are close
 to optimal and the noise level is known in advance. The scale `|y|^2 / <y, levels>` makes the error
 orthogonal to the block, and the random rotation makes its expectation zero. No random number is
-drawn per element. See journal/gradient-codec.md.
+drawn per element. If a block has fewer codes than values, only that many rotated coordinates are
+kept, and the same scale keeps the estimate unbiased. See journal/gradient-codec.md.
 """
 
 import functools
@@ -34,9 +35,14 @@ def _get_block_signs(chunk: Tensor) -> Tensor:
     return _create_block_signs(block_size, period_count, chunk.device)[:block_count]
 
 
-def _quantize_rotated(rotated: Tensor, bit_count: int) -> tuple[Tensor, Tensor]:
-    """Return the codes and the scales of [blocks, block_size]. Overwrites `rotated`."""
-    norms = torch.linalg.vector_norm(rotated, dim=1)
+def _create_projection(blocks: Tensor, packing: BlockPacking, seed: int) -> Tensor:
+    """Return the [codes, values] rows of the rotation that map a block to its kept coordinates."""
+    rotation = create_rotation(blocks.shape[1], seed)
+    return rotation[: packing.block_size].to(blocks.device, non_blocking=True)
+
+
+def _quantize_rotated(rotated: Tensor, norms: Tensor, bit_count: int) -> tuple[Tensor, Tensor]:
+    """Return the codes and the scales of blocks with the given `norms`. Overwrites `rotated`."""
     if bit_count == 1:
         codes = encode_signs(rotated)
         products = rotated.abs_().sum(dim=1)
@@ -53,14 +59,15 @@ def _quantize_rotated(rotated: Tensor, bit_count: int) -> tuple[Tensor, Tensor]:
 
 def quantize_blocks(values: Tensor, packing: BlockPacking, seed: int) -> tuple[Tensor, Tensor]:
     """Return the packed codes and the float32 scale of each block, on the device of `values`."""
-    values = values.reshape(packing.block_count, packing.block_size)
-    rotation = create_rotation(packing.block_size, seed).to(values.device, non_blocking=True)
+    values = values.reshape(packing.block_count, -1)
+    rotation = _create_projection(values, packing, seed)
     packed = values.new_empty(packing.packed_size, dtype=torch.uint8)
     scales = values.new_empty(packing.block_count)
     for blocks in packing.iterate_chunks():
         chunk = values[blocks]
         rotated = multiply_matrices(chunk * _get_block_signs(chunk), rotation.T)
-        codes, scales[blocks] = _quantize_rotated(rotated, packing.bit_count)
+        norms = torch.linalg.vector_norm(chunk, dim=1)
+        codes, scales[blocks] = _quantize_rotated(rotated, norms, packing.bit_count)
         packed[packing.get_byte_range(blocks)] = packing.pack_codes(codes)
     return packed, scales
 
@@ -69,8 +76,8 @@ def dequantize_blocks(
     packed: Tensor, scales: Tensor, packing: BlockPacking, seed: int, output: Tensor
 ) -> None:
     """Write the estimate of the values that `quantize_blocks` encoded to the flat `output`."""
-    output = output.view(packing.block_count, packing.block_size)
-    rotation = create_rotation(packing.block_size, seed).to(output.device, non_blocking=True)
+    output = output.view(packing.block_count, -1)
+    rotation = _create_projection(output, packing, seed)
     # An int8 product is 4 times faster. Rounding the rotation adds 1% of zero-mean noise, which is
     # negligible beside the noise of 4 bits or fewer.
     uses_integers = _has_integer_kernel and output.is_cpu and packing.bit_count < 8
