@@ -61,6 +61,8 @@ class CommittedModel:
     ) -> float:
         """Returns the mean token loss of the first `sample_count` held-out samples, in nats."""
         samples = torch.from_numpy(Sampler(self.config).get_validation_samples(sample_count))
+        # A small held-out split repeats its samples. Each is computed once and weighted.
+        samples, counts = samples.unique(dim=0, return_counts=True)
         batches = samples.split(max(1, VALIDATION_BATCH_TOKENS // samples.shape[1]))
         outputs = [batch[:, :-1] for batch in batches]
         for stage_index in range(self.config.model.stage_count):
@@ -70,7 +72,7 @@ class CommittedModel:
                 inputs, labels = outputs[index].to(device), batch[:, 1:].to(device)
                 outputs[index] = run_stage(layout, parameters, inputs, labels).cpu()
             del parameters  # Frees this stage before the next one is loaded.
-        return torch.cat(outputs).mean(1).mean().item()
+        return (torch.cat(outputs).mean(1) * counts).sum().item() / sample_count
 
     def export(
         self,
