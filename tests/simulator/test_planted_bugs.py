@@ -1,0 +1,179 @@
+"""Each test plants one bug, and requires that an ordinary seed reports the matching violation."""
+
+import asyncio
+import random
+import re
+
+import pytest
+
+from stagewise.coordinator import leader
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.records import Commit
+from stagewise.protocol.storage import AppendEntries, AppendResult
+from stagewise.storage.blobs import BlobStore
+from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.mirror import STALE_EPOCH_CODE, LedgerMirror
+from stagewise.testing.simulator.disk import FakeDisk
+from stagewise.testing.simulator.scenario import create_scenario
+from stagewise.testing.simulator.simulation import Simulation, run_seed
+from stagewise.testing.simulator.world import ViolationError
+from stagewise.verification.detector import StageDetector
+from stagewise.verification.uploads import UploadVerdict
+from stagewise.verifier.durability import StageStorage
+from stagewise.verifier.reduction import Reduction
+from stagewise.verifier.tasks import StageTasks
+
+pytestmark = pytest.mark.usefixtures("single_thread")
+
+MAX_SEED_COUNT = 100
+
+
+async def return_nothing(*arguments):
+    return None
+
+
+def skip_file_fsync(monkeypatch):
+    monkeypatch.setattr(FakeDisk, "sync_directory", lambda disk, directory: None)
+
+
+def skip_ledger_fsync(monkeypatch):
+    monkeypatch.setattr(FakeDisk, "sync_log", lambda disk: None)
+
+
+def skip_backup(monkeypatch):
+    monkeypatch.setattr(BlobStore, "_send_to_backup", return_nothing)
+
+
+def forget_evictions(monkeypatch):
+    apply_record = LedgerState.apply
+
+    def apply_and_forget(state, record, entry_hash=""):
+        apply_record(state, record, entry_hash)
+        if isinstance(record, Commit):
+            while state.evictions:
+                worker = state.workers[state.evictions.popitem()[0]]
+                state.eligible_worker_ids[worker.stage_index].add(worker.worker_id)
+
+    monkeypatch.setattr(LedgerState, "apply", apply_and_forget)
+
+
+def keep_uploads_of_dropped_microbatches(monkeypatch):
+    discard_outdated = Reduction._discard_outdated
+
+    def discard_only_rejected(reduction, admitted):
+        uploaded = {work.microbatch for item in reduction._contributions for work in item.works}
+        kept = uploaded.difference(reduction._rejected, reduction.admitted)
+        return [
+            index for index in discard_outdated(reduction, [*admitted, *kept]) if index in admitted
+        ]
+
+    monkeypatch.setattr(Reduction, "_discard_outdated", discard_only_rejected)
+
+
+def acknowledge_stale_leaders(monkeypatch):
+    handle_message = LedgerMirror.handle
+
+    async def handle_without_fencing(mirror, message):
+        try:
+            return await handle_message(mirror, message)
+        except RequestError as error:
+            if error.code != STALE_EPOCH_CODE or not isinstance(message, AppendEntries):
+                raise
+            length = message.start + len(message.entries)
+            return AppendResult(length, mirror._incarnation, is_voter=True, is_current=True)
+
+    monkeypatch.setattr(LedgerMirror, "handle", handle_without_fencing)
+
+
+def accept_every_upload(monkeypatch):
+    def accept_uploads(detector, uploads):
+        return [UploadVerdict(is_accepted=True) for _ in uploads]
+
+    monkeypatch.setattr(StageDetector, "seal_uploads", accept_uploads)
+
+
+def restart_without_baselines(monkeypatch):
+    monkeypatch.setattr(StageStorage, "load_detector", return_nothing)
+
+
+def convict_on_timeouts(monkeypatch):
+    request_upload = StageTasks.request_upload
+
+    async def request_or_strike(tasks, works, *arguments):
+        if (upload := await request_upload(tasks, works, *arguments)) is None:
+            for _ in range(10):
+                tasks.detector.add_malformed_strike(works[0].link.worker_id, "timeout")
+        return upload
+
+    monkeypatch.setattr(StageTasks, "request_upload", request_or_strike)
+
+
+def disable_failover(monkeypatch):
+    place_stages = leader.place_stages
+
+    def keep_placements(stage_count, current, *arguments):
+        return current or place_stages(stage_count, current, *arguments)
+
+    monkeypatch.setattr(leader, "place_stages", keep_placements)
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "expected"),
+    [
+        (skip_file_fsync, "P2: blob .* is durable only on"),
+        (skip_ledger_fsync, "P2: the last reported record is durable only on"),
+        (skip_backup, "P2: blob .* is durable only on"),
+        (forget_evictions, "P3: evicted"),
+        (keep_uploads_of_dropped_microbatches, "P1: .* the change of first_moment"),
+        (accept_every_upload, "P1: .* the change of first_moment"),
+        (restart_without_baselines, "P8: .* without state"),
+        (convict_on_timeouts, "P5: honest"),
+        (disable_failover, "progress: expected that .* steps are committed"),
+    ],
+    ids=lambda value: getattr(value, "__name__", ""),
+)
+def test_planted_bug_is_caught(monkeypatch, plant_bug, expected):
+    plant_bug(monkeypatch)
+    other_violations = []
+    for seed in range(MAX_SEED_COUNT):
+        try:
+            run_seed(seed)
+        except ViolationError as violation:
+            if re.match(expected, str(violation)):
+                return
+            other_violations.append(f"seed {seed}: {violation}")
+    pytest.fail(f"no seed reports {expected!r}; other violations: {other_violations}")
+
+
+class DeposedLeaderSimulation(Simulation):
+    """Pauses the leader just before it commits, and resumes it after its successor's commit."""
+
+    async def run_episodes(self):
+        self.start_machines()
+        await self.require_commits(1)
+        [machine] = [item for item in self.cluster.coordinators if item.name == self.history.leader]
+        prepared_names, heals = [], []
+
+        def pause_after_last_prepare(process, label):
+            if label == "Prepared" and not heals:
+                prepared_names.append(process.name)
+                if len(prepared_names) == len(self.cluster.stage_workers):
+                    heals.append(self.injector.pause_process(machine))
+
+        self.world.on_effect = pause_after_last_prepare
+        await self.require_commits(1)
+        heals[0]()
+        await asyncio.sleep(1)
+
+
+def test_commit_of_a_stale_leader_is_caught(monkeypatch):
+    def has_standby_without_etcd(seed):
+        scenario = create_scenario(random.Random(seed))
+        cluster = scenario.config.cluster
+        return len(cluster.coordinators) > 1 and not cluster.etcd_endpoints and not scenario.attacks
+
+    seed = next(filter(has_standby_without_etcd, range(MAX_SEED_COUNT)))
+    DeposedLeaderSimulation(seed).run()
+    acknowledge_stale_leaders(monkeypatch)
+    with pytest.raises(ViolationError, match="P6: a stale leader reports a Commit"):
+        DeposedLeaderSimulation(seed).run()
