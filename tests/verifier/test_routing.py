@@ -45,11 +45,11 @@ def test_removed_worker_is_never_drawn():
     assert router.draw_worker() is None
 
 
-@pytest.mark.parametrize(("participation", "expected_count"), [(0.0, 1), (0.55, 6), (1.0, 10)])
-def test_budget_admits_the_fastest_fraction(participation, expected_count):
-    uplinks = {index: 100.0 * 2**index for index in range(10)}
-    budget = compute_upload_budget(uplinks, 1000, participation, free_seconds=0.0)
-    assert sum(rate * budget >= 1000 for rate in uplinks.values()) == expected_count
+@pytest.mark.parametrize(("worker_count", "expected_count"), [(0, 1), (6, 6), (12, 10)])
+def test_budget_admits_the_fastest_workers(worker_count, expected_count):
+    uplinks = [100.0 * 2**index for index in range(10)]
+    budget = compute_upload_budget(uplinks, 1000, worker_count, free_seconds=0.0)
+    assert sum(rate * budget >= 1000 for rate in uplinks) == expected_count
 
 
 def test_codec_is_the_most_precise_that_fits():

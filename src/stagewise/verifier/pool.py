@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import statistics
 from collections import defaultdict
 from collections.abc import Iterable
@@ -66,21 +67,21 @@ class WorkerPool:
     def select_workers(self, excluded: Iterable[int]) -> None:
         """Select the reliable workers whose upload fits the budget, but none in `excluded`."""
         excluded = set(excluded)
-        candidates = [
+        available = [
             link
             for link in self.links.values()
             if link.is_measured and not link.is_draining and link.worker_id not in excluded
         ]
         # An unreliable worker is better than none: its results are checked like any other.
-        candidates = [link for link in candidates if not link.standing.needs_shadow] or candidates
+        candidates = [link for link in available if not link.standing.needs_shadow] or available
         self.selected = {}
         if not candidates:
             return
         upload_size = min(self.upload_sizes.values())
         self._upload_budget_seconds = compute_upload_budget(
-            {link.worker_id: link.uplink for link in candidates},
+            [link.uplink for link in candidates],
             upload_size,
-            self._config.scheduling.participation,
+            math.ceil(self._config.scheduling.participation * len(available)),
             max(FREE_UPLOAD_SECONDS, FREE_UPLOAD_FLOW_FRACTION * self.flow_seconds),
         )
         for link in candidates:
@@ -134,7 +135,10 @@ class WorkerPool:
 
     def choose_gradient_codec(self, link: WorkerLink, spare_seconds: float = 0.0) -> str:
         """`spare_seconds` is how long before the Reduce phase the upload starts."""
-        budget_seconds = self._upload_budget_seconds + spare_seconds
+        # The stages' budgets differ by about a factor of two, and the smallest should set the pace.
+        budget_seconds = max(
+            self._upload_budget_seconds, spare_seconds + self._upload_budget_seconds / 2
+        )
         return choose_gradient_codec(self.upload_sizes, link.uplink, budget_seconds)
 
     async def enforce_deadlines(self) -> None:
@@ -158,6 +162,7 @@ class WorkerPool:
         elif (
             link.waited_seconds > deadline
             and self.is_active(link)
+            and link.pending[-1].kind is not RequestKind.WEIGHTS  # No task waits for it.
             and len(self.active) > self._min_active_count
         ):
             logger.info(

@@ -6,10 +6,9 @@ workers in advance, and never picks "the next free worker".
 """
 
 import heapq
-import math
 import random
 import statistics
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 # No worker's expected share exceeds this multiple of the median share, however fast its link is.
 MAX_SHARE_RATIO = 4.0
@@ -51,15 +50,15 @@ class Router:
 
 
 def compute_upload_budget(
-    uplinks: Mapping[int, float], upload_size: int, participation: float, free_seconds: float
+    uplinks: Iterable[float], upload_size: int, worker_count: int, free_seconds: float
 ) -> float:
     """Return the seconds that an upload may take.
 
-    That is the time in which the fastest `participation` of `uplinks` (bytes per second) send
+    That is the time in which the fastest `worker_count` of `uplinks` (bytes per second) send
     `upload_size` bytes, but at least `free_seconds`, which do not slow the step noticeably.
     """
-    rates = sorted(uplinks.values(), reverse=True)
-    slowest_rate = rates[max(1, math.ceil(participation * len(rates))) - 1]
+    rates = sorted(uplinks, reverse=True)
+    slowest_rate = rates[: max(1, worker_count)][-1]
     return max(SELECTION_SLACK * upload_size / slowest_rate, free_seconds)
 
 
