@@ -59,6 +59,8 @@ class _Term(NamedTuple):
     is_transposed: bool
     """Whether the rows, not the columns, of the matrix are the residual stream's channels."""
     factor: Tensor
+    feature_weights: Tensor
+    """The squared norm of each column of `factor`."""
     channel_scales: Tensor
 
 
@@ -76,7 +78,7 @@ class GradientSketcher:
 
     def sketch_gradient(self, gradient: Tensor) -> GradientSketch:
         total = torch.zeros(self._probes.basis.shape[::-1])
-        for offset, shape, is_transposed, factor, channel_scales in self._terms:
+        for offset, shape, is_transposed, factor, _, channel_scales in self._terms:
             matrix = gradient[offset : offset + shape[0] * shape[1]].view(shape)
             product = multiply_matrices(factor, matrix.t() if is_transposed else matrix)
             total.addcmul_(product, channel_scales)
@@ -95,10 +97,9 @@ class GradientSketcher:
         """
         energies = torch.from_numpy(sketch.block_energies * self._rotation_weights)
         covariance = torch.zeros(self._probes.count, self._probes.count)
-        for offset, shape, is_transposed, factor, _ in self._terms:
+        for offset, shape, is_transposed, factor, feature_weights, _ in self._terms:
             start = offset // self.grid.block_size
             term_energies = energies[start : start + shape[0] * shape[1] // self.grid.block_size]
-            feature_weights = factor.square().sum(0)
             if is_transposed:
                 variances = term_energies.sum() / feature_weights.sum()
             else:
@@ -113,15 +114,21 @@ class GradientSketcher:
         if gain is not None:
             vectors, channel_scales = vectors * gain, (channel_scales / gain).nan_to_num_(0.0)
         factor = multiply_matrices(vectors, matrix if is_transposed else matrix.t())
-        self._terms.append(_Term(offset, matrix.shape, is_transposed, factor, channel_scales))
+        feature_weights = factor.square().sum(0)
+        self._terms.append(
+            _Term(offset, matrix.shape, is_transposed, factor, feature_weights, channel_scales)
+        )
 
-        feature_weights = factor.square().sum(0).numpy()
         channel_weights = (channel_scales.square() * self._probes.basis.square().sum(1)).numpy()
         block_size = self.grid.block_size
         if is_transposed:
-            weights = np.outer(channel_weights, feature_weights).reshape(-1, block_size).mean(1)
+            weights = (
+                np.outer(channel_weights, feature_weights.numpy()).reshape(-1, block_size).mean(1)
+            )
         else:
-            weights = np.outer(feature_weights, channel_weights.reshape(-1, block_size).mean(1))
+            weights = np.outer(
+                feature_weights.numpy(), channel_weights.reshape(-1, block_size).mean(1)
+            )
         start = offset // block_size
         self._rotation_weights[start : start + weights.size] = weights.ravel()
 

@@ -34,7 +34,7 @@ class LossBounds(NamedTuple):
 
 
 class _Projection(NamedTuple):
-    """One hand-off: its rows on the probes, and each row's mean square over all channels."""
+    """Hand-offs on the probes, and each token's mean square over all channels."""
 
     rows: np.ndarray
     mean_squares: np.ndarray
@@ -80,22 +80,32 @@ def sum_sketches(sketches: Sequence[BackwardSketch]) -> BackwardSketch:
     )
 
 
+def _stack_projections(projections: list[_Projection | None]) -> _Projection:
+    return _Projection(*map(np.array, zip(*filter(None, projections), strict=True)))
+
+
 class Probes:
-    """The secret probe vectors of one attempt: orthonormal columns, scaled by channel weights."""
+    """The secret probe vectors of one attempt: orthonormal columns, scaled by channel weights.
+
+    A model with at most `MAX_PROBE_COUNT` channels is checked in full, on the identity basis.
+    """
 
     def __init__(self, layout: StageLayout, replica: Tensor, seed: int) -> None:
         self._layout = layout
         hidden_size = layout.model.hidden_size
         self.count = min(hidden_size, MAX_PROBE_COUNT)
-        generator = np.random.default_rng(seed)
-        gaussian = generator.standard_normal((hidden_size, self.count), dtype=np.float32)
-        self.basis: Tensor = torch.linalg.qr(torch.from_numpy(gaussian)).Q.contiguous()
+        self._is_identity = self.count == hidden_size
+        self.basis = torch.eye(hidden_size, self.count)
+        if not self._is_identity:
+            gaussian = np.random.default_rng(seed).standard_normal(self.basis.shape, np.float32)
+            self.basis.copy_(torch.linalg.qr(torch.from_numpy(gaussian)).Q)
         gains = torch.stack([t for t in layout.split(replica).values() if t.ndim == 1]).abs_()
         limits = MIN_RELATIVE_GAIN * gains.median(1, keepdim=True).values
         self.channel_weights = (gains / limits).nan_to_num_(0.0).amin(0).clamp_(max=1)
         self.vectors = self.basis * self.channel_weights[:, None]
         self._squared_norm = self.vectors.square().sum().item()
 
+    @np.errstate(all="ignore")
     def sketch_forward(self, inputs: Tensor, outputs: Tensor) -> list[ForwardSketch]:
         """Return one sketch for each microbatch of a batch."""
         missing = [None] * len(inputs)
@@ -103,13 +113,14 @@ class Probes:
         return list(
             map(
                 ForwardSketch,
-                missing if is_first else self._project_rows(inputs),
-                missing if is_last else self._project_rows(outputs),
+                missing if is_first else map(_Projection, *self._project_rows(inputs)),
+                missing if is_last else map(_Projection, *self._project_rows(outputs)),
                 inputs.numpy().copy() if is_first else missing,
                 self._compute_loss_bounds(outputs) if is_last else missing,
             )
         )
 
+    @np.errstate(all="ignore")
     def sketch_backward(
         self,
         forward_sketches: Sequence[ForwardSketch],
@@ -117,44 +128,37 @@ class Probes:
         input_gradients: Tensor | None,
     ) -> list[BackwardSketch]:
         """Return one sketch for each microbatch of a batch."""
-        missing = [None] * len(forward_sketches)
-        with np.errstate(all="ignore"):
-            return list(
-                map(
-                    self._combine_projections,
-                    forward_sketches,
-                    missing if output_gradients is None else self._project_rows(output_gradients),
-                    missing if input_gradients is None else self._project_rows(input_gradients),
-                )
-            )
-
-    def _project_rows(self, hand_offs: Tensor) -> list[_Projection]:
-        values = hand_offs.numpy()
-        with np.errstate(all="ignore"):
-            mean_squares = np.vecdot(values, values) / values.shape[2]
+        products = np.zeros((len(forward_sketches), 2, self.count, self.count), np.float32)
+        energies = np.zeros(len(forward_sketches))
+        if output_gradients is not None:
+            outputs = _stack_projections([sketch.outputs for sketch in forward_sketches])
+            gradients = self._project_rows(output_gradients)
+            np.matmul(outputs.rows.mT, gradients.rows, out=products[:, 0])
+            energies += self._compute_rounding_energies(outputs, gradients)
+        if input_gradients is not None:
+            inputs = _stack_projections([sketch.inputs for sketch in forward_sketches])
+            gradients = self._project_rows(input_gradients)
+            np.matmul(inputs.rows.mT, gradients.rows, out=products[:, 1])
+            energies += self._compute_rounding_energies(gradients, inputs)
+        rows = zip(products, energies.tolist(), forward_sketches, strict=True)
         return [
-            _Projection(multiply_matrices(hand_off, self.vectors).numpy(), row_mean_squares)
-            for hand_off, row_mean_squares in zip(hand_offs.unbind(), mean_squares, strict=True)
+            BackwardSketch(product, energy, forward.token_ids, forward.loss_bounds)
+            for product, energy, forward in rows
         ]
 
-    def _combine_projections(
-        self,
-        forward: ForwardSketch,
-        output_gradient: _Projection | None,
-        input_gradient: _Projection | None,
-    ) -> BackwardSketch:
-        products = np.zeros((2, self.count, self.count), np.float32)
-        rounding_energy = 0.0
-        if forward.outputs is not None and output_gradient is not None:
-            np.matmul(forward.outputs.rows.T, output_gradient.rows, out=products[0])
-            rounding_energy += self._compute_rounding_energy(forward.outputs, output_gradient)
-        if forward.inputs is not None and input_gradient is not None:
-            np.matmul(forward.inputs.rows.T, input_gradient.rows, out=products[1])
-            rounding_energy += self._compute_rounding_energy(input_gradient, forward.inputs)
-        return BackwardSketch(products, rounding_energy, forward.token_ids, forward.loss_bounds)
+    def _project_rows(self, hand_offs: Tensor) -> _Projection:
+        values = hand_offs.numpy()
+        if self._is_identity:
+            rows = values * self.channel_weights.numpy()
+        else:
+            rows = multiply_matrices(hand_offs.flatten(0, 1), self.vectors).numpy()
+        mean_squares = np.vecdot(values, values) / values.shape[2]
+        return _Projection(rows.reshape(*mean_squares.shape, self.count), mean_squares)
 
-    def _compute_rounding_energy(self, rounded: _Projection, exact: _Projection) -> float:
-        return self._squared_norm * float(rounded.mean_squares @ np.vecdot(exact.rows, exact.rows))
+    def _compute_rounding_energies(self, rounded: _Projection, exact: _Projection) -> np.ndarray:
+        return self._squared_norm * np.vecdot(
+            rounded.mean_squares, np.vecdot(exact.rows, exact.rows)
+        )
 
     def _compute_loss_bounds(self, token_losses: Tensor) -> list[LossBounds]:
         """Bound `<head, gradient>`, which equals the mean loss minus the mean softmax entropy.
