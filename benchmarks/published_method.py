@@ -81,21 +81,22 @@ class MovingAverage:
             item.tensor, item.distances, item.passed_gate = values
 
     def update_baseline(self) -> None:
-        passed = [item for item in self.sealed if item.passed_gate and item.tensor is not None]
+        """The fences also learn from flagged tensors. Otherwise drift stops training for good."""
+        measured = [item for item in self.sealed if item.tensor is not None]
         self.sealed = []
-        if not passed:
-            return
-        mean = torch.stack([item.tensor for item in passed]).mean(0)
-        self.average = mean if self.average is None else mean.lerp(self.average, self.decay)
-        self.history.append(torch.stack([item.distances for item in passed]))
+        if passed := [item.tensor for item in measured if item.passed_gate]:
+            mean = torch.stack(passed).mean(0)
+            self.average = mean if self.average is None else mean.lerp(self.average, self.decay)
+        if measured:
+            self.history.append(torch.stack([item.distances for item in measured]))
         if len(self.history) == HISTORY_STEPS:
-            first, third = torch.cat(list(self.history)).quantile(torch.tensor([0.25, 0.75]), 0)
+            first, third = torch.cat(list(self.history)).nanquantile(torch.tensor([0.25, 0.75]), 0)
             margin = self.fence * (third - first)
             self.bounds = (first - margin, third + margin)
 
 
 class PublishedDetector(UncheckedDetector):
-    """Passes everything until it has `HISTORY_STEPS` steps of history."""
+    """Passes everything in the first `warmup_steps` steps, which must be free of attacks."""
 
     def __init__(
         self,
@@ -104,17 +105,21 @@ class PublishedDetector(UncheckedDetector):
         secret: bytes,
         state: bytes | None,
         fence: float,
+        warmup_steps: int,
     ) -> None:
         super().__init__(layout, config, secret, state)
         generator = torch.Generator().manual_seed(layout.stage_index)
         projections = torch.randn(layout.model.hidden_size, PROJECTION_COUNT, generator=generator)
         self._forward = MovingAverage(ACTIVATION_DECAY, fence, projections)
         self._backward = MovingAverage(GRADIENT_DECAY, fence, projections)
+        self._warmup_steps = warmup_steps
         self._strikes = collections.Counter[int]()
         self._last_change_attempts: dict[int, int] = {}
 
     def begin_attempt(self, context: AttemptContext) -> "PublishedDetector":
         self._context = context
+        if context.step < self._warmup_steps:
+            self._forward.bounds = self._backward.bounds = None
         self._struck: set[int] = set()
         for worker_id, attempt_number in self._last_change_attempts.items():
             if context.attempt_number - attempt_number >= FORGIVENESS_STEPS:
@@ -186,8 +191,12 @@ class PublishedDetector(UncheckedDetector):
 def main() -> None:
     parser = create_matrix_parser(__doc__)
     parser.add_argument("--fence", type=float, default=6.0, help="in interquartile ranges")
+    parser.set_defaults(start_step=200)
     arguments = parser.parse_args()
-    run_matrix(arguments, functools.partial(PublishedDetector, fence=arguments.fence))
+    create_detector = functools.partial(
+        PublishedDetector, fence=arguments.fence, warmup_steps=arguments.start_step
+    )
+    run_matrix(arguments, create_detector)
 
 
 if __name__ == "__main__":
