@@ -22,7 +22,12 @@ from stagewise.protocol.records import Conviction
 from stagewise.verification.baseline import fit_predictor
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.evidence import EvidenceLog
-from stagewise.verification.fences import HandOffFences
+from stagewise.verification.hand_offs import (
+    ACTIVATION_LIMITS,
+    END_STAGE_LIMITS,
+    GRADIENT_LIMITS,
+    HandOffFences,
+)
 from stagewise.verification.inspector import Inspector
 from stagewise.verification.judge import DirectionJudge, JudgeState
 from stagewise.verification.losses import LossFences
@@ -81,16 +86,17 @@ class StageDetector:
         self._state = _DetectorState(FORMAT_VERSION) if state is None else _decode_state(state)
         codec = HandOffCodec(config.compression.hand_off, 1, layout.model.hidden_size)
         self._rounding_energy = max(MIN_ROUNDING_ENERGY, 2 * codec.relative_error**2)
+        forward_limits = END_STAGE_LIMITS if layout.is_first else ACTIVATION_LIMITS
         self._forward = DirectionJudge(
             "loss" if layout.is_last else "activation",
-            LossFences(layout.model) if layout.is_last else HandOffFences(not layout.is_first),
+            LossFences(layout.model) if layout.is_last else HandOffFences(forward_limits),
             is_randomized=True,
             secret=secret,
             state=self._state.forward,
         )
         self._backward = DirectionJudge(
             "input gradient",
-            HandOffFences(is_residual=not layout.is_last),
+            HandOffFences(END_STAGE_LIMITS if layout.is_last else GRADIENT_LIMITS),
             is_randomized=layout.is_last,
             secret=secret,
             state=self._state.backward,

@@ -5,30 +5,16 @@ both the baseline's center and the cohort's. The first protects an honest minori
 peers, and the second absorbs drift, so that a baseline which lags cannot stop the run.
 """
 
-import math
 from abc import ABC, abstractmethod
 from typing import ClassVar, NamedTuple
 
 import msgspec
 import numpy as np
 
-from stagewise.verification.features import SCORED_COUNT, Feature
 from stagewise.verification.ranks import Cohort
 
 DECAY = 0.5
-
-SLOPE_FRACTION = 0.4
-"""With its error terms, this fraction of the baseline's slope is the unit of the slope's fences.
-Constant, random, stale and doubled tensors are all off by the whole slope."""
-MIN_FENCES = np.array([np.inf, 0.8, 1.7, 1.6, 2.0, 2.0], np.float32)
-"""By `Feature`, in natural logarithms. The slope has its own rule."""
-SPREAD_MULTIPLE = 5.0
-MAX_GAIN_EXCESS = 5.0
-"""A gain that is higher than its center by this logarithm is a violation."""
-RANK_TOLERANCES = np.array([0.005, 0.008, 0.03, 0.04, 0.1, 0.05], np.float32)
-"""By `Feature`: about the 99th percentile of the difference between bfloat16 and float32."""
-DIRECTION_TOLERANCE = 0.002
-"""As a fraction of the update's norm. Rounding a matrix to bfloat16 changes it by 0.0017."""
+MIN_SHARE_SIZE = 3
 
 
 class Statistics(msgspec.Struct, array_like=True):
@@ -84,6 +70,16 @@ def compute_statistics(
     )
 
 
+def expand_share_flags(share_flags: dict[int, Flag], cohort: Cohort) -> dict[int, Flag]:
+    """Turn flags on votes into flags on all rows of those workers whose share is large enough."""
+    return {
+        row: flag
+        for worker, flag in share_flags.items()
+        if cohort.counts[worker] >= MIN_SHARE_SIZE
+        for row in cohort.groups[worker]
+    }
+
+
 class Fences(ABC):
     """The rules for one kind of result. A feature row starts with `feature_count` numbers."""
 
@@ -124,100 +120,3 @@ class Fences(ABC):
             DECAY * baseline.centers + (1 - DECAY) * current.centers,
             DECAY * baseline.spreads + (1 - DECAY) * current.spreads,
         )
-
-
-class HandOffFences(Fences):
-    """The rules for activations and input gradients."""
-
-    feature_count = len(Feature)
-    ranked_names = tuple(item.name.lower().replace("_", " ") for item in Feature)[:SCORED_COUNT]
-
-    def __init__(self, is_residual: bool) -> None:
-        """`is_residual` is False at the end stages, where the reference is only a table lookup."""
-        self._is_residual = is_residual
-        self._outlier_distance, self._violation_distance = (
-            (0.8, 1.1) if is_residual else (1.35, 1.7)
-        )
-
-    def get_tie_breakers(self, baseline: Statistics | None) -> Statistics | None:
-        return baseline
-
-    def get_rank_tolerances(self, current: Statistics) -> Tolerances:
-        features = RANK_TOLERANCES.copy()
-        features[Feature.SLOPE] += 0.3 * current.centers[Feature.SLOPE_ERROR]
-        update_size = math.exp(current.centers[Feature.UPDATE_SIZE])
-        return Tolerances(features, DIRECTION_TOLERANCE * update_size)
-
-    def find_flags(
-        self,
-        features: np.ndarray,
-        cohort: Cohort,
-        current: Statistics,
-        baseline: Statistics | None,
-        is_untrained: bool,
-    ) -> dict[int, Flag]:
-        reference = baseline or current
-        spreads = np.maximum(current.spreads, reference.spreads)
-        upper = np.maximum(current.centers, reference.centers)
-        lower = np.minimum(current.centers, reference.centers)
-        deviations = np.maximum(features - upper, lower - features)
-        slope_units = _compute_slope_units(features, reference.centers, spreads)
-        excesses = deviations[:, :SCORED_COUNT] / _compute_fences(features, current, spreads)
-        slope_distances = deviations[:, Feature.SLOPE] / slope_units
-        excesses[:, Feature.SLOPE] = slope_distances / self._outlier_distance
-        flags = {}
-        for row in np.flatnonzero(excesses.max(1) > 1).tolist():
-            column = int(excesses[row].argmax())
-            is_violation = baseline is not None and (
-                slope_distances[row] > self._violation_distance
-                or features[row, Feature.GAIN] > upper[Feature.GAIN] + MAX_GAIN_EXCESS
-            )
-            detail = self._describe_feature(features[row], column, current.centers[column])
-            flags[row] = Flag(
-                bool(is_violation), f"{detail}, {excesses[row, column]:.1f} fences away"
-            )
-        if self._is_residual and baseline is not None:
-            flags |= self._find_slope_violations(features, baseline.centers, spreads)
-        elif is_untrained:
-            # Random weights are uncorrelated with the identity, so the expected slope is 1.
-            flags |= self._find_slope_violations(features, np.ones(1), np.zeros(1))
-        return flags
-
-    def find_shadow_flags(self, features: np.ndarray, baseline: Statistics) -> dict[int, Flag]:
-        if not self._is_residual:
-            return {}
-        return self._find_slope_violations(features, baseline.centers, baseline.spreads)
-
-    def _find_slope_violations(
-        self, features: np.ndarray, centers: np.ndarray, spreads: np.ndarray
-    ) -> dict[int, Flag]:
-        """Apply the absolute rule, which holds even if all workers agree with each other."""
-        slope = centers[Feature.SLOPE]
-        limits = self._violation_distance * _compute_slope_units(features, centers, spreads)
-        return {
-            row: Flag(
-                True,
-                f"{self._describe_feature(features[row], Feature.SLOPE, slope)} "
-                f"within {limits[row]:.2f}",
-            )
-            for row in np.flatnonzero(np.abs(features[:, Feature.SLOPE] - slope) > limits).tolist()
-        }
-
-    def _describe_feature(self, features: np.ndarray, column: int, center: float) -> str:
-        name = self.ranked_names[column]
-        return f"the {name} relative to the input was {features[column]:.2f}, expected {center:.2f}"
-
-
-def _compute_slope_units(
-    features: np.ndarray, centers: np.ndarray, spreads: np.ndarray
-) -> np.ndarray:
-    common = SLOPE_FRACTION * max(abs(centers[Feature.SLOPE]), 0.5) + 3 * spreads[Feature.SLOPE]
-    return common + 3 * features[:, Feature.SLOPE_ERROR] + 0.5 * features[:, Feature.INVERSE_RANK]
-
-
-def _compute_fences(features: np.ndarray, current: Statistics, spreads: np.ndarray) -> np.ndarray:
-    """Return [rows, SCORED_COUNT]. Fences widen for an input that is unusual or repetitive."""
-    novelties = np.abs(features[:, Feature.NOVELTY] - current.centers[Feature.NOVELTY])
-    rank_ratios = features[:, Feature.INVERSE_RANK] / current.centers[Feature.INVERSE_RANK]
-    widenings = novelties + 0.5 * np.log(np.maximum(rank_ratios, 1))
-    return MIN_FENCES + SPREAD_MULTIPLE * spreads[:SCORED_COUNT] + widenings[:, None]

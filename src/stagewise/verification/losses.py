@@ -7,26 +7,46 @@ the label's logit, so honest losses correlate with it and vary about as much as 
 
 import math
 from enum import IntEnum
+from typing import NamedTuple
 
 import numpy as np
 
 from stagewise.config import ModelConfig
 from stagewise.verification.features import Measurements
-from stagewise.verification.fences import Fences, Flag, Statistics, Tolerances, compute_votes
+from stagewise.verification.fences import (
+    Fences,
+    Flag,
+    Statistics,
+    Tolerances,
+    compute_votes,
+    expand_share_flags,
+)
 from stagewise.verification.ranks import Cohort
 
 ROUNDING_VARIANCE = 1e-4
 LOSS_OFFSET = 0.1
 """Added to a mean loss before its logarithm is taken."""
-MIN_TYPICAL_CORRELATION = 0.5
+MIN_TYPICAL_CORRELATION = 0.6
 """Below this the alignments say too little about the losses, as on memorized data."""
 MIN_LABEL_COUNT = 7
-MIN_SHARE_SIZE = 3
-SAMPLE_INFLATION, SHARE_INFLATION, STAGE_INFLATION = 0.4, 0.3, 0.45
-"""The limits of the log inflation, which is 0.69 for doubled losses."""
-SAMPLE_CORRELATION, SHARE_CORRELATION = 0.35, 0.45
-"""The lower limits of the correlation, as fractions of the typical one."""
+MIN_STAGE_LABEL_COUNT = 12
 RANK_TOLERANCES = np.array([0.02, 0.08, 0.05, 0.05], np.float32)
+
+
+class _Limits(NamedTuple):
+    """The fences for one level of aggregation."""
+
+    inflation: float
+    """The upper limit of the log inflation, which is 0.69 for doubled losses."""
+    correlation_fraction: float
+    correlation_spreads: float
+    """A correlation is too low below that fraction of the center, and this many spreads from it."""
+
+
+SAMPLE_LIMITS = _Limits(0.4, 0.35, 9.0)
+SHARE_LIMITS = _Limits(0.3, 0.45, 6.0)
+STAGE_LIMITS = _Limits(0.45, 0.3, 7.0)
+STRICT_LIMITS = _Limits(0.15, 0.8, 0.0)
 
 
 class LossFeature(IntEnum):
@@ -91,10 +111,9 @@ def _compute_inflations(features: np.ndarray, centers: np.ndarray) -> np.ndarray
     )
 
 
-def _find_row_flags(
-    features: np.ndarray, centers: np.ndarray, max_inflation: float, min_correlation: float
-) -> dict[int, Flag]:
-    """Compare the rows whose inputs are about as varied as the typical one with `centers`."""
+def _find_row_flags(features: np.ndarray, typical: Statistics, limits: _Limits) -> dict[int, Flag]:
+    """Compare the rows whose inputs are about as varied as the typical one with `typical`."""
+    centers = typical.centers
     correlation = centers[LossFeature.CORRELATION]
     if correlation < MIN_TYPICAL_CORRELATION:
         return {}
@@ -106,16 +125,31 @@ def _find_row_flags(
     is_memorized = (features[:, LossFeature.MEAN] < math.log(3 * LOSS_OFFSET)) & (
         shifts[:, LossFeature.MEAN_ALIGNMENT] > 0.5 * math.exp(centers[LossFeature.MEAN])
     )
-    is_uncorrelated = features[:, LossFeature.CORRELATION] < min_correlation * correlation
+    is_uncorrelated = features[:, LossFeature.CORRELATION] < min(
+        limits.correlation_fraction * correlation,
+        correlation - limits.correlation_spreads * typical.spreads[LossFeature.CORRELATION],
+    )
     flags = {}
     for row in np.flatnonzero(is_comparable & is_uncorrelated & ~is_memorized).tolist():
         value = features[row, LossFeature.CORRELATION]
         detail = f"their correlation with the input was {value:.2f}, expected {correlation:.2f}"
         flags[row] = Flag(False, detail)
-    for row in np.flatnonzero(is_comparable & (inflations > max_inflation)).tolist():
+    for row in np.flatnonzero(is_comparable & (inflations > limits.inflation)).tolist():
         factor = math.exp(inflations[row])
         flags[row] = Flag(False, f"their mean and deviation were {factor:.2f} times the expected")
     return flags
+
+
+def _is_continuous(centers: np.ndarray, baseline: Statistics) -> bool:
+    """Return whether the inputs rule out a loss spike or a change of data since the baseline."""
+    shifts = np.abs(centers - baseline.centers)
+    label_count = min(centers[LossFeature.LABEL_COUNT], baseline.centers[LossFeature.LABEL_COUNT])
+    deviation = math.exp(baseline.centers[LossFeature.ALIGNMENT_DEVIATION])
+    return bool(
+        label_count >= MIN_STAGE_LABEL_COUNT
+        and shifts[LossFeature.MEAN_ALIGNMENT] < 0.5 * deviation
+        and shifts[LossFeature.ALIGNMENT_DEVIATION] < 0.3
+    )
 
 
 class LossFences(Fences):
@@ -144,23 +178,22 @@ class LossFences(Fences):
         baseline: Statistics | None,
         is_untrained: bool,
     ) -> dict[int, Flag]:
-        centers = current.centers
-        if baseline is not None or is_untrained:
-            expected = baseline.centers if baseline else self._predict_untrained_centers(centers)
-            if _find_row_flags(centers[None], expected, STAGE_INFLATION, SAMPLE_CORRELATION):
-                centers = expected
-        flags = _find_row_flags(features, centers, SAMPLE_INFLATION, SAMPLE_CORRELATION)
         votes = compute_votes(features, cohort)
-        share_flags = _find_row_flags(votes, centers, SHARE_INFLATION, SHARE_CORRELATION)
-        for worker, flag in share_flags.items():
-            if cohort.counts[worker] >= MIN_SHARE_SIZE:
-                flags |= dict.fromkeys(cohort.groups[worker], flag)
-        return flags
+        expected = self._predict_untrained(current.centers) if is_untrained else baseline
+        typical = current
+        if expected and _find_row_flags(current.centers[None], expected, STAGE_LIMITS):
+            # The cohort's center is rejected only if something shows that the stage is unchanged:
+            # the inputs, or the other one of two workers.
+            is_split = len(votes) == 2 and len(_find_row_flags(votes, expected, STRICT_LIMITS)) == 1
+            if is_untrained or is_split or _is_continuous(current.centers, expected):
+                typical = expected
+        flags = _find_row_flags(features, typical, SAMPLE_LIMITS)
+        return flags | expand_share_flags(_find_row_flags(votes, typical, SHARE_LIMITS), cohort)
 
     def find_shadow_flags(self, features: np.ndarray, baseline: Statistics) -> dict[int, Flag]:
-        return _find_row_flags(features, baseline.centers, STAGE_INFLATION, SAMPLE_CORRELATION)
+        return _find_row_flags(features, baseline, SAMPLE_LIMITS)
 
-    def _predict_untrained_centers(self, current: np.ndarray) -> np.ndarray:
+    def _predict_untrained(self, current: np.ndarray) -> Statistics:
         """Random logits have the variance of the alignments, which determines the loss."""
         centers = current.copy()
         variance = math.exp(2 * current[LossFeature.ALIGNMENT_DEVIATION])
@@ -169,4 +202,4 @@ class LossFences(Fences):
         centers[LossFeature.DEVIATION] = 0
         # The input is this fraction of the final residual stream, if all stages add as much.
         centers[LossFeature.CORRELATION] = 1 - 1 / self._model.stage_count
-        return centers
+        return Statistics(centers, np.zeros_like(centers))

@@ -1,8 +1,8 @@
 """Strikes: the evidence from results that were flagged.
 
 A strike weighs the log of how improbable a flag is for an honest worker. That probability is at
-least twice the stage's rate of isolated flags, those of workers that also send passing results. So
-data that is flagged on any worker evicts none, and a worker that never passes gains nothing from it.
+least twice the stage's rate of isolated flags: those of workers that also send passing results.
+Data that is flagged on any worker thus evicts none, while a worker that never passes is not spared.
 """
 
 import math
@@ -22,9 +22,11 @@ TARGETABLE_OUTLIER_PROBABILITY = 1 / 3
 INTERMITTENT_PROBABILITY = 1e-3
 PERSISTENT_STAKE = 0.9
 INTERMITTENT_STAKE = 0.1
+MAX_ATTEMPT_EVIDENCE = 7.0
+"""The outliers of one attempt can have a common cause, so it takes three attempts to evict."""
 RATE_DECAY = 0.9
 RATE_MARGIN = 2.0
-SUSPICION_SCORE = 7.0
+SUSPICION_SCORE = 6.0
 """A worker with this score is left out of the rate of isolated flags, if it is in a minority."""
 CHECKS = ("malformed", "violations", "outliers", "intermittent flags")
 
@@ -114,10 +116,9 @@ class StrikeLog(EvidenceLog):
         malformed, violations, outliers, intermittent = (
             _compute_log_e_value(*bet, tally.result_count) for bet in bets
         )
-        # The outliers of one attempt can have a common cause, so one attempt alone never evicts.
         return [
             malformed,
             violations,
-            min(outliers, THRESHOLD / 2),
-            min(intermittent, THRESHOLD / 2),
+            min(outliers, MAX_ATTEMPT_EVIDENCE),
+            min(intermittent, MAX_ATTEMPT_EVIDENCE),
         ]
