@@ -3,6 +3,8 @@
     python benchmarks/launcher_memory.py --preset home --steps 3
 
 Memory is the proportional set size, which divides each shared page among its users. Linux only.
+To measure as on a machine with little memory, set MALLOC_MMAP_THRESHOLD_ and MALLOC_TRIM_THRESHOLD_
+to 1048576.
 """
 
 import argparse
@@ -16,7 +18,7 @@ import psutil
 from stagewise.deployment.run_file import load_config
 from stagewise.launcher.cluster import LocalCluster
 
-SAMPLE_INTERVAL_SECONDS = 10.0
+SAMPLE_INTERVAL_SECONDS = 3.0
 MEBIBYTE = 2**20
 
 

@@ -19,8 +19,10 @@ from typing import NoReturn
 import msgspec
 
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.launcher.heap import retire_free_chunks
 from stagewise.launcher.messages import NodeExited, NodeSpec, NodeStarted
-from stagewise.launcher.node_process import run_node_process, warm_up
+from stagewise.launcher.node_process import run_node_process
+from stagewise.launcher.warm_up import warm_up
 
 REAP_INTERVAL_SECONDS = 0.05
 PR_SET_PDEATHSIG = 1
@@ -71,9 +73,10 @@ def _run_child(run_directory: RunDirectory, spec: NodeSpec, server_pid: int) -> 
 
 def main() -> None:
     run_directory = RunDirectory(Path(sys.argv[1]))
-    warm_up()
+    warm_up(run_directory.read_config())
     gc.collect()
     gc.freeze()
+    retire_free_chunks()
     with contextlib.suppress(EOFError, ConnectionError):
         serve_launcher(run_directory, Connection(int(sys.argv[2])))
     # Skips the interpreter's teardown, during which the run directory would stay locked.

@@ -7,7 +7,6 @@ import random
 import numpy as np
 import torch
 
-from stagewise.config import ModelConfig
 from stagewise.deployment.errors import EXIT_EVICTED
 from stagewise.deployment.logs import configure_logging
 from stagewise.deployment.run_directory import RunDirectory
@@ -15,27 +14,16 @@ from stagewise.deployment.trusted_nodes import run_until_signal, serve_coordinat
 from stagewise.launcher.attackers import FirstAttack, record_first_attack
 from stagewise.launcher.messages import NodeSpec, WorkerSpec
 from stagewise.model.executor import StageExecutor
-from stagewise.model.layout import StageLayout, create_layout
+from stagewise.model.layout import StageLayout
 from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.attack_executor import AttackingExecutor
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.system import create_host, run_event_loop
-from stagewise.worker.device import create_tested_executor
 from stagewise.worker.errors import EvictedError
 from stagewise.worker.node import run_worker
 
 WORKER_NICENESS = 5
 """Hundreds of workers share the cores with the trusted nodes, whose silence causes a failover."""
-
-
-def warm_up() -> None:
-    """Trigger the lazy imports and initializations that every node would otherwise repeat."""
-    import uvloop  # noqa: F401
-
-    torch.set_num_threads(1)
-    model = ModelConfig()
-    for stage_index in (0, model.stage_count - 1):
-        create_tested_executor(create_layout(model, stage_index), "cpu")
 
 
 def run_node_process(run_directory: RunDirectory, spec: NodeSpec) -> int:

@@ -13,6 +13,8 @@ from stagewise.protocol.status import StepSummary
 from stagewise.storage.files import read_records
 from stagewise.storage.ledger_state import LedgerState
 
+MAX_VALIDATION_THREAD_COUNT = 4
+
 
 class WorkerSummary(msgspec.Struct, frozen=True):
     """One enrolled worker."""
@@ -75,8 +77,12 @@ def create_summary(run_directory: RunDirectory) -> Summary:
 
 
 def _compute_validation_loss(run_directory: RunDirectory) -> float | None:
+    import torch
+
     from stagewise.deployment.committed_model import open_committed_model
 
+    # On a busy machine, threads that wait for each other are many times slower than a few.
+    torch.set_num_threads(min(torch.get_num_threads(), MAX_VALIDATION_THREAD_COUNT))
     if run_directory.read_config().data.validation_fraction == 0:
         return None
     with open_committed_model(run_directory) as model:

@@ -17,6 +17,7 @@ import msgspec
 from stagewise.deployment.errors import EXIT_EVICTED
 from stagewise.deployment.files import write_json
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.launcher.heap import create_allocator_environment
 from stagewise.launcher.messages import NodeEvent, NodeExited, NodeSpec
 
 NODE_ENVIRONMENT = {
@@ -27,10 +28,6 @@ NODE_ENVIRONMENT = {
     "CUDA_VISIBLE_DEVICES": "",
     "PYTHONUNBUFFERED": "1",
     "PYTHONFAULTHANDLER": "1",
-    # By default glibc maps and unmaps each large tensor, and every reuse page-faults again.
-    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
-    "MALLOC_TRIM_THRESHOLD_": str(32 << 20),
-    "MALLOC_ARENA_MAX": "1",
 }
 POLL_INTERVAL_SECONDS = 0.05
 MAX_PENDING_START_COUNT = 16
@@ -74,7 +71,12 @@ class Supervisor:
                 [sys.executable, "-m", "stagewise.launcher.fork_server", *arguments],
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,
-                env={**os.environ, **NODE_ENVIRONMENT, "PYTHONPATH": os.pathsep.join(sys.path)},
+                env={
+                    **create_allocator_environment(run_directory.read_config()),
+                    **os.environ,
+                    **NODE_ENVIRONMENT,
+                    "PYTHONPATH": os.pathsep.join(sys.path),
+                },
                 pass_fds=(descriptor, lock_descriptor),
                 start_new_session=True,
             )

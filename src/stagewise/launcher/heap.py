@@ -1,0 +1,59 @@
+"""Tunes glibc's allocator for hundreds of forked nodes. See journal/local-launcher.md."""
+
+import contextlib
+import ctypes
+import platform
+from pathlib import Path
+
+import psutil
+
+from stagewise.config import RunConfig
+from stagewise.model.layout import create_layout
+
+MEBIBYTE = 2**20
+CGROUP_LIMIT_FILES = ("/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes")
+# The size of a worker that never returns freed memory, fitted to the `tiny` and `home` presets.
+WORKER_BASE_BYTES = 22 * MEBIBYTE
+WORKER_BYTES_PER_PARAMETER = 22
+MAX_WORKER_MEMORY_FRACTION = 0.6
+
+
+def create_allocator_environment(config: RunConfig) -> dict[str, str]:
+    """Keep freed tensors in the heap, where reuse causes no page fault, if memory allows it."""
+    parameter_count = create_layout(config.model, 0).parameter_count
+    worker_bytes = WORKER_BASE_BYTES + WORKER_BYTES_PER_PARAMETER * parameter_count
+    total_bytes = config.model.stage_count * config.local.workers_per_stage * worker_bytes
+    is_memory_ample = total_bytes < MAX_WORKER_MEMORY_FRACTION * get_memory_limit()
+    threshold = str((32 if is_memory_ample else 1) * MEBIBYTE)
+    return {
+        "MALLOC_MMAP_THRESHOLD_": threshold,
+        "MALLOC_TRIM_THRESHOLD_": threshold,
+        "MALLOC_ARENA_MAX": "1",
+    }
+
+
+def get_memory_limit() -> int:
+    """Return the memory of the machine, or of the container if that is smaller."""
+    limits = [psutil.virtual_memory().total]
+    for path in CGROUP_LIMIT_FILES:
+        with contextlib.suppress(OSError, ValueError):
+            limits.append(int(Path(path).read_text()))
+    return min(limits)
+
+
+def retire_free_chunks() -> None:
+    """Return the pages of the heap's free chunks to the kernel, and allocate the chunks for good.
+
+    Otherwise each child scatters its allocations over those chunks. That copies the shared pages
+    around them, and the memory can never be returned, because it is not at the top of the heap.
+    """
+    if platform.libc_ver()[0] != "glibc":
+        return
+    libc = ctypes.CDLL(None)
+    libc.malloc.restype = libc.sbrk.restype = ctypes.c_void_p
+    libc.malloc_trim(0)
+    heap_end = libc.sbrk(0)
+    for size in (2**exponent for exponent in range(20, 5, -1)):
+        # An allocation beyond the old end of the heap shows that no free chunk has this size.
+        while (libc.malloc(size) or heap_end) < heap_end:
+            pass
