@@ -18,6 +18,7 @@ logger = logging.getLogger(__name__)
 
 TIMER_SECONDS = 0.05
 MIN_GRACE_SECONDS = 0.25
+STALL_SECONDS = 1.0
 # A worker that is this many times over its deadline, and at least this long, is disconnected.
 DISCONNECT_DEADLINE_RATIO = 8
 MIN_DISCONNECT_SECONDS = 10.0
@@ -140,6 +141,20 @@ class WorkerPool:
             self._upload_budget_seconds, spare_seconds + self._upload_budget_seconds / 2
         )
         return choose_gradient_codec(self.upload_sizes, link.uplink, budget_seconds)
+
+    def find_stall_cause(self) -> str | None:
+        """Return a cause if the attempt waits for late workers that nobody can replace."""
+        waits = [
+            link.waited_seconds
+            for link in self.active.values()
+            if link.pending
+            and link.waited_seconds > max(STALL_SECONDS, self._compute_deadline(link))
+        ]
+        if not waits:
+            return None
+        return (
+            f"{len(waits)} of {len(self.active)} workers have not answered for {min(waits):.0f} s"
+        )
 
     async def enforce_deadlines(self) -> None:
         """Abandon late workers, and disconnect unresponsive ones.

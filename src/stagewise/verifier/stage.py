@@ -184,7 +184,7 @@ class Stage:
 
     def report(self, ledger: LedgerState) -> StageReport:
         if self._open is not None:
-            return StageReport(None, self.roster.report_workers())
+            return StageReport(self.roster.pool.find_stall_cause(), self.roster.report_workers())
         self._refresh_selection()
         enrolled_count = len(ledger.eligible_worker_ids[self._layout.stage_index])
         cause = self.roster.find_stall_cause(enrolled_count, ledger.attempt_count == 0)
