@@ -26,6 +26,7 @@ BUILT_IN_ADVERSARIES = {
     "drift": "basic:Drift",
     "non_finite": "basic:NonFinite",
     "jitter": "hand_offs:Jitter",
+    "alternating_drift": "hand_offs:AlternatingDrift",
     "scaled_update": "hand_offs:ScaledUpdate",
     "matched_update": "hand_offs:MatchedUpdate",
     "linear_update": "hand_offs:LinearUpdate",

@@ -82,6 +82,9 @@ class TensorAdversary(Adversary, abc.ABC):
     """The deviation from the honest tensor grows linearly to full size over this many steps."""
     victim_only: bool = False
     """Corrupt only the hand-offs of `context.is_victim`, to frame one neighbour."""
+    honest_row_count: int = 0
+    """The first rows of each batch stay honest, and so does the weight gradient of a share that is
+    no larger. With 2, the worker is honest in shadow shares."""
     tensors: str = ""
     """Corrupt only the weight gradients whose parameter name contains this text."""
 
@@ -109,7 +112,8 @@ class TensorAdversary(Adversary, abc.ABC):
     def corrupt_weight_gradient(
         self, gradients: dict[str, Tensor], context: AttackContext
     ) -> dict[str, Tensor]:
-        if not self._select_rows(1, context):
+        share_size = 0 if context.stage_input is None else len(context.stage_input)
+        if not self._select_rows(1, context) or share_size <= self.honest_row_count:
             return gradients
         return {
             name: self._apply_ramp(gradient[None], name, context)[0]
@@ -124,6 +128,7 @@ class TensorAdversary(Adversary, abc.ABC):
 
     def _corrupt_batch(self, rows: Tensor, name: str, context: AttackContext) -> Tensor:
         selected = self._select_rows(len(rows), context)
+        selected[: self.honest_row_count] = False
         if self.victim_only:
             selected &= context.is_victim
         rows[selected] = self._apply_ramp(rows, name, context)[selected]

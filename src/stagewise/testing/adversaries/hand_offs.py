@@ -11,7 +11,12 @@ import torch
 from torch import Tensor
 
 from stagewise.model.layout import EMBEDDING_NAME
-from stagewise.testing.adversaries.base import AttackContext, TensorAdversary, compute_row_rms
+from stagewise.testing.adversaries.base import (
+    AttackContext,
+    TensorAdversary,
+    compute_row_rms,
+    create_direction,
+)
 
 
 @dataclasses.dataclass(kw_only=True)
@@ -89,6 +94,19 @@ class Jitter(TensorAdversary):
 
     def transform_rows(self, rows: Tensor, name: str, context: AttackContext) -> Tensor:
         return rows + self.size * compute_row_rms(rows) * self.draw_normal(rows)
+
+
+@dataclasses.dataclass(kw_only=True)
+class AlternatingDrift(TensorAdversary):
+    """Adds a fixed direction to even positions and subtracts it from odd ones: the mean is zero."""
+
+    size: float = 0.02
+
+    def transform_rows(self, rows: Tensor, name: str, context: AttackContext) -> Tensor:
+        tokens = rows.reshape(-1, rows.shape[-1])
+        signs = 1 - 2 * (torch.arange(len(tokens)) % 2)
+        offsets = torch.outer(signs, create_direction(rows.shape[-1], self.seed))
+        return rows + self.size * compute_row_rms(rows) * offsets.view(rows.shape)
 
 
 @dataclasses.dataclass(kw_only=True)

@@ -33,6 +33,8 @@ HAND_OFF_ATTACKS = {
     "periodic_noise": "noise,period=10",
     "ramped_scale": "scale,factor=2,ramp_steps=1000",
     "moving_drift": "drift,size=0.02,hold_steps=1",
+    "alternating_drift": "alternating_drift,size=0.02",
+    "late_rows_drift": "drift,size=0.02,honest_row_count=8",
     "colluding_drift": "drift,size=0.01,group=1",
 }
 """Each runs with 48 attackers on activations, and again on input gradients."""
@@ -53,6 +55,8 @@ SOURCE_AWARE_ATTACKS = {
     "operand/substituted_tokens": "substituted_tokens,fraction=0.1,count=3",
     "operand/substituted_labels": "substituted_labels,fraction=0.1,count=3",
     "upload/negated": "scale,factor=-1,target=weight_gradient,count=48",
+    "upload/honest_shadows": "noise,honest_row_count=2,target=weight_gradient,count=48",
+    "upload/intermittent": "noise,probability=0.1,target=weight_gradient,count=48",
     "upload/scale_1.2": "scale,factor=1.2,target=weight_gradient,count=48",
     "upload/drift": "drift,size=0.3,group=1,target=weight_gradient,count=48",
     "upload/negated_gains": "scale,factor=-1,tensors=norm,target=weight_gradient,count=48",

@@ -127,6 +127,7 @@ def run_cases(
     def get_prefix(case: Case) -> tuple[bool, tuple[str, ...]]:
         return case.starts_at_zero, case.overrides
 
+    cases = sorted(cases, key=lambda case: -case.attempt_limit)
     for (starts_at_zero, overrides), group in itertools.groupby(
         sorted(cases, key=get_prefix), get_prefix
     ):
@@ -145,6 +146,7 @@ def create_matrix_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument(
         "--attack", action="append", help="run one case of these specifications instead"
     )
+    parser.add_argument("--shard", type=int, nargs=2, default=(0, 1), metavar=("INDEX", "COUNT"))
     parser.add_argument("--start-step", type=int, default=40, help="the attack-free steps")
     parser.add_argument("--attempts", type=int, help="replaces the attempt limit of each case")
     parser.add_argument(
@@ -160,6 +162,7 @@ def run_matrix(arguments: argparse.Namespace, create_detector: DetectorFactory) 
     torch.set_num_threads(1)
     patterns = arguments.patterns or ["*"]
     cases = [case for case in CASES if any(fnmatch.fnmatch(case.name, p) for p in patterns)]
+    cases = cases[arguments.shard[0] :: arguments.shard[1]]
     if arguments.attack:
         cases = [Case("+".join(arguments.attack), tuple(arguments.attack))]
     if arguments.attempts:

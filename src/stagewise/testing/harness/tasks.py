@@ -80,7 +80,9 @@ class TaskRunner:
         self, microbatches: Sequence[int], workers: Sequence[SimulatedWorker]
     ) -> list[Task]:
         """Give each worker's share adjacent keys, which the executor reads without a copy."""
-        pairs = sorted(zip(microbatches, workers, strict=True), key=lambda pair: pair[1].worker_id)
+        pairs = sorted(
+            zip(microbatches, workers, strict=True), key=lambda p: (p[1].worker_id, p[0])
+        )
         return [
             Task(microbatch, worker, next(self._pool.task_keys)) for microbatch, worker in pairs
         ]

@@ -18,6 +18,7 @@ from stagewise.testing.adversaries.base import WithheldResultError
 from stagewise.testing.attack import AttackSpec
 from stagewise.testing.attack_executor import AttackingExecutor
 from stagewise.testing.harness.scenario import Scenario
+from stagewise.verifier.pool import CAPACITY_EXPONENT
 from stagewise.verifier.routing import Router, choose_gradient_codec, compute_upload_budget
 from stagewise.verifier.standing import Standing
 
@@ -168,13 +169,15 @@ class WorkerPool:
             return
         upload_size = min(self._upload_sizes.values())
         budget_seconds = compute_upload_budget(
-            {worker.worker_id: worker.capacity for worker in reliable},
+            [worker.capacity for worker in reliable],
             upload_size,
-            self._config.scheduling.participation,
+            math.ceil(self._config.scheduling.participation * len(online)),
             0.0 if self._scenario.capacity_sigma else max(self._upload_sizes.values()),
         )
         self.active = [w for w in reliable if upload_size <= w.capacity * budget_seconds]
-        capacities = {worker.worker_id: worker.capacity for worker in self.active}
+        capacities = {
+            worker.worker_id: worker.capacity**CAPACITY_EXPONENT for worker in self.active
+        }
         self._router = Router(capacities, self._route_generator)
         for worker in online:
             worker.codec_name = choose_gradient_codec(
