@@ -58,8 +58,7 @@ class Experiment(OptimizerConfig, frozen=True, kw_only=True):
     hand_off: str = "float32"
     min_bit_count: float = 1.0
     """The bits of the slowest worker under `auto`."""
-    replica_gain: float = 1.0
-    """A factor on the scales of the replica delta."""
+    replica_gain: float = replica_codec.SIGN_GAIN
 
 
 class UnchunkedPacking(BlockPacking):
@@ -188,8 +187,11 @@ def update_replica(experiment: Experiment, weights: Tensor, replica: Tensor) -> 
         return
     bit_count = replica_codec.BIT_COUNTS[experiment.replica]
     size = select_block_size(SHAPES[experiment.shape].hidden_size, replica_codec.MAX_BLOCK_SIZE)
-    codes, scales = replica_codec.quantize_difference((weights - replica).view(-1, size), bit_count)
-    scales = (scales * experiment.replica_gain).bfloat16().float()
+    difference = (weights - replica).view(-1, size)
+    codes, scales = replica_codec.quantize_difference(
+        difference, bit_count, experiment.replica_gain
+    )
+    scales = scales.bfloat16().float()
     replica += ((2.0 * codes - (2**bit_count - 1)) * scales[:, None]).view(-1)
 
 

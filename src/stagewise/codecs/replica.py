@@ -23,6 +23,9 @@ from stagewise.model.layout import StageLayout
 
 BIT_COUNTS = {"int1": 1, "int2": 2}
 MAX_BLOCK_SIZE = 256
+SIGN_GAIN = 1.35
+"""The scale of a 1-bit delta over the block's mean magnitude. Any value below 2 reduces the error.
+The value 1 is best for one step, but lags a moving master. See journal/replica-delta.md."""
 MIN_SCALE = 1e-30
 """Smaller scales become 0, so that a product is never subnormal."""
 PARALLEL_HASH_MIN_BYTES = 1 << 26
@@ -35,11 +38,13 @@ def hash_weights(flat: Tensor) -> str:
     return blake3.blake3(data, max_threads=thread_count).hexdigest()
 
 
-def quantize_difference(difference: Tensor, bit_count: int) -> tuple[Tensor, Tensor]:
+def quantize_difference(
+    difference: Tensor, bit_count: int, sign_gain: float = SIGN_GAIN
+) -> tuple[Tensor, Tensor]:
     """Return the int8 codes and the scales of [blocks, block_size]. Overwrites `difference`."""
     if bit_count == 1:
         codes = encode_signs(difference)
-        return codes, difference.abs_().mean(dim=1)
+        return codes, difference.abs_().mean(dim=1).mul_(sign_gain)
     steps = torch.linalg.vector_norm(difference, dim=1) / difference.shape[1] ** 0.5
     levels = difference.div_(steps[:, None].clamp_min(MIN_SCALE)).floor_().clamp_(-2, 1)
     return levels.to(torch.int8).add_(2), steps / 2
