@@ -11,8 +11,9 @@ from stagewise.coordinator.node import Coordinator
 from stagewise.data.sampler import Sampler
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
+from stagewise.protocol.base import Done, RequestError
 from stagewise.protocol.records import Genesis, Record
-from stagewise.protocol.status import RunStatus
+from stagewise.protocol.status import EvictWorker, RunStatus
 from stagewise.storage.entry import create_entry
 from stagewise.testing.attack import AttackSpec
 from stagewise.testing.attack_executor import AttackingExecutor
@@ -23,6 +24,7 @@ from stagewise.testing.simulator.network import FakeNetwork
 from stagewise.testing.simulator.scenario import Scenario
 from stagewise.transport.identity import SECRET_BYTES, Credentials, WorkerKey
 from stagewise.transport.invitation import Invitation, create_invitation
+from stagewise.transport.peers import Peers
 from stagewise.verifier.node import run_verifier
 from stagewise.worker.errors import EvictedError, WorkerError
 from stagewise.worker.node import run_worker
@@ -61,6 +63,9 @@ class Cluster:
         self.trusted_machines = [*self.coordinators, *self.verifiers]
         self.workers = [machine for machines in self.stage_workers for machine in machines]
         self.machines = [*self.trusted_machines, *self.workers]
+        self.operator = Machine(
+            network, "operator", True, functools.partial(self._run_operator, scenario)
+        )
         genesis = create_entry(0, 0, "", Genesis(self._credentials.run_id, config.model))
         self.coordinators[0].disk.restore_image(DiskImage(log=LogImage((genesis.data,))))
 
@@ -88,28 +93,47 @@ class Cluster:
         run_secret = self._credentials.run_secret
         await run_verifier(host, self.config, host.process.name, run_secret, host.local_log)
 
+    async def _run_operator(self, scenario: Scenario, host: FakeHost) -> None:
+        """Ask every coordinator to evict the banned worker."""
+
+        async def request_eviction(coordinator: Machine, worker_id: int) -> None:
+            with contextlib.suppress(ConnectionError, RequestError):
+                await peers.call(coordinator.name, EvictWorker(worker_id, "banned"), Done)
+
+        peers = Peers(host, self.config.cluster)
+        name = scenario.banned_slot and _format_worker_name(*scenario.banned_slot)
+        workers = [worker for status in self.get_statuses() for worker in status.workers]
+        if (worker := next((item for item in workers if item.name == name), None)) is not None:
+            await asyncio.gather(
+                *(request_eviction(item, worker.worker_id) for item in self.coordinators)
+            )
+
     def _create_worker(self, scenario: Scenario, stage_index: int, slot: int) -> Machine:
-        name, attack = f"worker-{stage_index}-{slot}", scenario.attacks.get((stage_index, slot))
+        name, attack = (
+            _format_worker_name(stage_index, slot),
+            scenario.attacks.get((stage_index, slot)),
+        )
         invitation = create_invitation(self._credentials, self.config.cluster, stage_index, name)
         key = WorkerKey(self.network.world.random.randbytes(SECRET_BYTES))
-        if attack is None:
-            run_node = functools.partial(_run_honest_worker, invitation, key)
-        else:
+        if attack is not None and attack.name != "withhold":  # Withholding gives no strike.
             self.attacker_names.add(name)
-            run_node = functools.partial(_run_attacker, attack, invitation, key)
-        return Machine(self.network, name, False, run_node)
+        return Machine(
+            self.network, name, False, functools.partial(_run_worker, attack, invitation, key)
+        )
 
 
-async def _run_honest_worker(invitation: Invitation, key: WorkerKey, host: FakeHost) -> None:
-    await run_worker(host, invitation, key, StageExecutor, name=host.process.name)
+def _format_worker_name(stage_index: int, slot: int) -> str:
+    return f"worker-{stage_index}-{slot}"
 
 
-async def _run_attacker(
-    attack: AttackSpec, invitation: Invitation, key: WorkerKey, host: FakeHost
+async def _run_worker(
+    attack: AttackSpec | None, invitation: Invitation, key: WorkerKey, host: FakeHost
 ) -> None:
-    """Attack, and after an eviction keep trying to return with the old key and with new ones."""
+    """Work, and after an eviction keep trying to return with the old key and with new ones."""
 
     def create_executor(layout: StageLayout) -> StageExecutor:
+        if attack is None:
+            return StageExecutor(layout)
         seed = host.random.getrandbits(31)
         return AttackingExecutor(layout, "cpu", torch.float32, attack, seed, lambda: None)
 

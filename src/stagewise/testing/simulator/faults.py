@@ -45,9 +45,12 @@ class FaultInjector:
             self.split_cluster,
             self.reset_connections,
             self.slow_machine,
+            self.evict_worker,
         ]
         if cluster.etcd is not None:
             self.faults += [self.delay_etcd, self.roll_back_etcd]
+        # A seed with few kinds of faults repeats them, which reaches deeper states.
+        self.faults = self._generator.sample(self.faults, self._generator.choice([3, 5, 12]))
 
     def save_images(self) -> None:
         """Take the backups that `lose_disk` and `roll_back_etcd` may restore."""
@@ -136,6 +139,11 @@ class FaultInjector:
         else:
             machine.disk.restore_image(DiskImage(log=LogImage(is_unreadable=True)))
         return lambda: self.kill_process(machine)()
+
+    def evict_worker(self, _: Machine) -> Heal:
+        """The operator evicts an honest worker, whose work in this step may have passed."""
+        self._cluster.operator.start_process()
+        return _do_nothing
 
     def delay_etcd(self, _: Machine) -> Heal:
         etcd = self._cluster.etcd

@@ -62,7 +62,7 @@ class HistoryChecker:
             case Eviction():
                 for conviction in record.convictions:
                     name = self.workers[conviction.worker_id].name
-                    if name not in self._attacker_names:
+                    if name not in self._attacker_names and conviction.evidence.check != "operator":
                         raise ViolationError("P5", f"honest {name} is evicted: {conviction}")
                     self.eviction_attempts.setdefault(name, len(self.attempts))
         return True

@@ -7,9 +7,21 @@ from stagewise import config as sections
 from stagewise.testing.attack import AttackSpec, parse_attack_spec, place_attacks
 
 # No attack here is below the published detection limits, so none may reach a commit.
-_ATTACKS = ("zeros", "constant", "noise", "non_finite", "scale,factor=10")
+_ATTACKS = ("zeros", "constant", "noise", "non_finite", "scale,factor=10", "withhold")
 # No checksum covers the loss, and 16 token losses with honest moments do not show an attack.
-_LOSS_ATTACKS = ("zeros", "non_finite", "scale,factor=10")
+_LOSS_ATTACKS = ("zeros", "non_finite", "scale,factor=10", "withhold")
+# With these values, a short run of a small model takes the code paths of a long run of a large one.
+_SMALL_CONSTANTS = {
+    "transport.inline.MAX_INLINE_STAGE_SIZE": 0,
+    "storage.blobs.CHUNK_BYTES": 32768,
+    "storage.blobs.MAX_INLINE_BYTES": 65536,
+    "storage.chain.CHECKPOINT_INTERVAL": 4,
+    "storage.chain.MAX_BATCH_COUNT": 2,
+    "verifier.durability.SNAPSHOT_LIFETIME_ATTEMPTS": 2,
+    "verifier.flow.INSPECTION_BATCH_BYTES": 2048,
+    "verifier.node.SCRUB_SECONDS": 5.0,
+    "verifier.replica_feed.CHUNK_SIZE": 8192,
+}
 
 
 @dataclass(frozen=True)
@@ -20,8 +32,10 @@ class Scenario:
     workers_per_stage: int
     attacks: dict[tuple[int, int], AttackSpec]
     """By stage index and slot."""
-    uses_threads: bool
-    """Whether the stages compute in threads, as large ones do, which adds interleavings."""
+    banned_slot: tuple[int, int] | None
+    """The honest worker, if any, that the operator may evict."""
+    constants: dict[str, float]
+    """The module constants to override, by qualified name."""
 
     def describe(self) -> str:
         cluster = self.config.cluster
@@ -29,7 +43,8 @@ class Scenario:
             f"{self.config.model.stage_count} stages of {self.workers_per_stage} workers, "
             f"{len(cluster.verifiers)} verifiers, {len(cluster.coordinators)} coordinators, "
             f"{'etcd' if cluster.etcd_endpoints else 'SQLite'}, "
-            f"attacks { {slot: str(spec) for slot, spec in self.attacks.items()} }"
+            f"attacks { {slot: str(spec) for slot, spec in self.attacks.items()} }, "
+            f"constants {self.constants}"
         )
 
 
@@ -77,7 +92,14 @@ def create_scenario(generator: random.Random) -> Scenario:
         if generator.random() < 0.35
     ]
     attacks = place_attacks(specs, stage_count, workers_per_stage, generator.getrandbits(32))
-    return Scenario(config, workers_per_stage, attacks, uses_threads=generator.random() < 0.7)
+    honest_stages = sorted(set(range(stage_count)).difference(index for index, _ in attacks))
+    banned_slot = (generator.choice(honest_stages), 0) if honest_stages else None
+    constants = {
+        f"stagewise.{name}": value
+        for name, value in _SMALL_CONSTANTS.items()
+        if generator.random() < 0.5
+    }
+    return Scenario(config, workers_per_stage, attacks, banned_slot, constants)
 
 
 def _draw_attack(generator: random.Random, stage_index: int, stage_count: int) -> AttackSpec:

@@ -1,6 +1,7 @@
 """One seed: start a cluster, inject faults under the checkers, heal, and require progress."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 from collections import Counter
@@ -25,7 +26,6 @@ from stagewise.testing.simulator.network import FakeNetwork
 from stagewise.testing.simulator.reference import ReferenceChecker
 from stagewise.testing.simulator.scenario import create_scenario
 from stagewise.testing.simulator.world import ViolationError, World
-from stagewise.transport import inline
 
 logger = logging.getLogger(__name__)
 
@@ -83,15 +83,15 @@ class Simulation:
 
     def run(self) -> SimulationResult:
         logger.info("%s", self.scenario.describe())
-        inline_size = 0 if self.scenario.uses_threads else inline.MAX_INLINE_STAGE_SIZE
         try:
-            with (
-                self._detectors.observe_detectors(),
-                mock.patch.object(inline, "MAX_INLINE_STAGE_SIZE", inline_size),
-            ):
+            with self._detectors.observe_detectors(), contextlib.ExitStack() as patches:
+                for name, value in self.scenario.constants.items():
+                    patches.enter_context(mock.patch(name, value))
                 self.world.loop.run_simulation(self.run_episodes())
         finally:
-            processes = [machine.process for machine in self.cluster.machines]
+            processes = [
+                machine.process for machine in (*self.cluster.machines, self.cluster.operator)
+            ]
             self.world.loop.shut_down([process for process in processes if process is not None])
         self._counts["seconds"] = round(self.world.loop.now)
         return SimulationResult(self._trace.hexdigest(), self._counts)
@@ -126,7 +126,7 @@ class Simulation:
         """Any faults, each during the recovery from the last. Only safety is required."""
         generator = self.world.random
         heals = [await self._inject_fault(generator.choice(self.injector.faults), TRIGGER_LABELS)]
-        for _ in range(generator.choice([0, 1, 2, 4])):
+        for _ in range(generator.choice([0, 1, 2, 4, 8])):
             await self._hold_faults(generator.choice([0.0, 0.3, 2.0, 5.0]))
             if heals and generator.random() < 0.5:
                 heals.pop(generator.randrange(len(heals)))()
