@@ -73,6 +73,8 @@ class Progress(Message, frozen=True):
     accepted_count: int
     """Committed microbatches of this worker since the previous `Progress`."""
     activity: str
+    has_leader: bool = True
+    """False while the verifier cannot follow the ledger, so that it may have lost the stage."""
 
 
 class MeasureLink(Message, frozen=True):

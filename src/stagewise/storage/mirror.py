@@ -71,6 +71,11 @@ class LedgerMirror:
         """The fold of the confirmed records. It never moves backward."""
         return self._chain.state
 
+    @property
+    def has_live_leader(self) -> bool:
+        """Whether the mirror has followed a leader within `failover_seconds`."""
+        return self._get_live_leader() is not None
+
     async def open(self) -> None:
         """Load the log. A damaged log is set aside; an unusable disk is retried on each request."""
         try:

@@ -169,7 +169,7 @@ class HostedStage:
 
     async def _serve(self, stage: Stage, storage: StageStorage) -> None:
         async with asyncio.TaskGroup() as group:
-            group.create_task(stage.roster.run())
+            group.create_task(stage.roster.run(lambda: self._mirror.has_live_leader))
             group.create_task(self._maintain_copies(stage, storage))
 
     async def _maintain_copies(self, stage: Stage, storage: StageStorage) -> None:

@@ -1,7 +1,7 @@
 """The workers of one stage over time: connections, weights, and what each volunteer is told."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
@@ -24,6 +24,7 @@ PROGRESS_SECONDS = 0.7
 # After a start, a takeover or a refusal, the stage waits this long for most of its workers.
 SETTLE_SECONDS = 1.5
 SETTLED_FRACTION = 0.75
+NO_LEADER_ACTIVITY = "waiting for the run: the verifier cannot follow a coordinator"
 FRAME_OVERHEAD_BYTES = 64 * 1024
 
 
@@ -43,12 +44,12 @@ class Roster:
         largest_reply = max(largest_task, MAX_LINK_SAMPLE_SIZE, *self.pool.upload_sizes.values())
         self._max_frame_bytes = largest_reply + FRAME_OVERHEAD_BYTES
 
-    async def run(self) -> None:
+    async def run(self, has_leader: Callable[[], bool]) -> None:
         """Serve the workers until cancelled, and then disconnect them."""
         try:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self.pool.enforce_deadlines())
-                group.create_task(self._send_progress())
+                group.create_task(self._send_progress(has_leader))
                 while True:
                     group.create_task(self.maintenance.maintain_worker(await self._new_links.get()))
         finally:
@@ -135,7 +136,7 @@ class Roster:
             return "a share was late or not accepted: running check tasks until one passes"
         return "in reserve, with check tasks only: the stage has enough faster uplinks"
 
-    async def _send_progress(self) -> None:
+    async def _send_progress(self, has_leader: Callable[[], bool]) -> None:
         while True:
             await asyncio.sleep(PROGRESS_SECONDS)
             for link in list(self.pool.links.values()):
@@ -144,6 +145,5 @@ class Roster:
                     continue
                 count = link.standing.unreported_accepted_count
                 link.standing.unreported_accepted_count = 0
-                link.connection.notify(
-                    Progress(self._version, count, self._describe_activity(link))
-                )
+                activity = self._describe_activity(link) if has_leader() else NO_LEADER_ACTIVITY
+                link.connection.notify(Progress(self._version, count, activity, has_leader()))

@@ -187,7 +187,9 @@ class Stage:
             return StageReport(self.roster.pool.find_stall_cause(), self.roster.report_workers())
         self._refresh_selection()
         enrolled_count = len(ledger.eligible_worker_ids[self._layout.stage_index])
-        cause = self.roster.find_stall_cause(enrolled_count, ledger.attempt_count == 0)
+        # After an eviction, the stage may never reach `min_workers_per_stage` again.
+        is_first_attempt = ledger.attempt_count == 0 and not ledger.evictions
+        cause = self.roster.find_stall_cause(enrolled_count, is_first_attempt)
         return StageReport(cause, self.roster.report_workers())
 
     def _refresh_selection(self) -> None:

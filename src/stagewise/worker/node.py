@@ -23,6 +23,9 @@ logger = logging.getLogger(__name__)
 MIN_SILENCE_SECONDS = 2.0
 MAX_SILENCE_SECONDS = 30.0
 SILENCE_CHECK_SECONDS = 0.5
+# In `Progress` messages without a leader: when to look for a new owner, and the wait to look again.
+MAX_LEADERLESS_COUNT = 2
+LEADERLESS_BACKOFF_COUNT = 4
 
 
 async def run_worker(
@@ -97,6 +100,7 @@ class _Session:
         self._progress = progress
         self._queue: deque[tuple[Message, asyncio.Future[Message]]] = deque()
         self._has_requests = asyncio.Event()
+        self._leaderless_count = 0
         connection.handler = self._accept_request
 
     async def run(self, joiner: Joiner, owner: str, drain: asyncio.Event) -> str | None:
@@ -121,6 +125,7 @@ class _Session:
         if isinstance(message, Progress):
             self._progress.step, self._progress.activity = message.step, message.activity
             self._progress.accepted_count += message.accepted_count
+            self._leaderless_count = 0 if message.has_leader else self._leaderless_count + 1
             return None
         if isinstance(message, WeightsChunk):
             self._progress.downloaded_bytes = message.offset + len(message.content)
@@ -174,6 +179,11 @@ class _Session:
             if drain.is_set() and not is_draining:
                 is_draining = True
                 connection.notify(Drain())
+            if self._leaderless_count >= MAX_LEADERLESS_COUNT:
+                # A verifier that is cut off, or has a full disk, never learns of its replacement.
+                self._leaderless_count = -LEADERLESS_BACKOFF_COUNT
+                if (new_owner := await joiner.find_owner(owner)) not in (None, owner):
+                    return new_owner
             if connection.received_byte_count != received_bytes:
                 if silent_seconds >= silence_limit:
                     # A false alarm. Without this, an overloaded verifier gets a storm of joins.

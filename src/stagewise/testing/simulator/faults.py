@@ -87,7 +87,9 @@ class FaultInjector:
         return functools.partial(self._world.loop.resume_process, process)
 
     def isolate_machine(self, machine: Machine) -> Heal:
-        others = [other.name for other in self._cluster.machines if other is not machine]
+        """Cut the machine off from all others, or from the trusted ones only."""
+        peers = self._generator.choice([self._cluster.machines, self._cluster.trusted_machines])
+        others = [other.name for other in peers if other is not machine]
         return self._partition([machine.name], [*others, ETCD_NAME])
 
     def cut_one_route(self, machine: Machine) -> Heal:
