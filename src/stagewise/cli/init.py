@@ -133,8 +133,7 @@ def _print_requirements(config: RunConfig) -> None:
     worker_count = config.local.workers_per_stage
     table = Table("each", "memory", "disk", "sent a step", "received a step", box=None)
     for role, needs in estimate_requirements(config, worker_count).items():
-        sizes = (needs.memory_bytes, needs.disk_bytes, needs.sent_bytes, needs.received_bytes)
-        table.add_row(role, *(format_bytes(round(size)) if size else "-" for size in sizes))
+        table.add_row(role, *(format_bytes(round(size)) if size else "-" for size in needs))
     click.echo(
         f"Estimated needs of {config.model.stage_count} stages on "
         f"{len(config.cluster.verifiers)} verifiers, with {worker_count} workers a stage:"

@@ -1,11 +1,11 @@
 """Estimates the memory, disk and traffic of each role from the sizes of what it holds and sends.
 
-Every figure is for the largest stage. With `compression.weight_gradient = "auto"`, uploads are
+Each figure is the largest of its role. With `compression.weight_gradient = "auto"`, uploads are
 counted at the most precise code, so the figures are upper estimates.
 """
 
-import math
-from dataclasses import dataclass
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import torch
 
@@ -22,8 +22,7 @@ COMMIT_BYTES_PER_STAGE = 500
 COMMIT_BYTES_PER_WORKER = 3
 
 
-@dataclass(frozen=True)
-class Requirements:
+class Requirements(NamedTuple):
     """What one node needs. Traffic is for one step."""
 
     memory_bytes: float
@@ -34,41 +33,56 @@ class Requirements:
 
 def estimate_requirements(config: RunConfig, workers_per_stage: int) -> dict[str, Requirements]:
     """Return the requirements by role. A worker's memory is that of a GPU, in bfloat16."""
-    model, training, storage = config.model, config.training, config.storage
-    layouts = [create_layout(model, index) for index in range(model.stage_count)]
-    layout = max(layouts, key=lambda layout: layout.parameter_count)
+    model, training = config.model, config.training
+    verifier_count = len(config.cluster.verifiers)
+    stages, workers = zip(
+        *(_estimate_stage(config, index, workers_per_stage) for index in range(model.stage_count)),
+        strict=True,
+    )
+    commit = COMMIT_BYTES_PER_STAGE + COMMIT_BYTES_PER_WORKER * workers_per_stage
+    base = Requirements(PROCESS_BYTES, training.step_count * model.stage_count * commit, 0, 0)
+    verifiers = [
+        _combine(sum, [base, *stages[index::verifier_count]]) for index in range(verifier_count)
+    ]
+    token_bytes = 2 * 4 * training.microbatch_count * model.sequence_length
+    return {
+        "coordinator": base._replace(sent_bytes=token_bytes),
+        "verifier": _combine(max, verifiers),
+        "worker": _combine(max, workers),
+    }
+
+
+def _combine(
+    reduce: Callable[[Sequence[float]], float], parts: Sequence[Requirements]
+) -> Requirements:
+    return Requirements(*map(reduce, zip(*parts, strict=True)))
+
+
+def _estimate_stage(
+    config: RunConfig, stage_index: int, worker_count: int
+) -> tuple[Requirements, Requirements]:
+    """Return what one stage adds to its verifier, and what each of its workers needs."""
+    layout, storage = create_layout(config.model, stage_index), config.storage
     codecs = StageCodecs(layout, config.compression)
     codec_name = config.compression.weight_gradient
     upload = codecs.get_gradient_codec("int8" if codec_name == "auto" else codec_name).payload_size
     delta = codecs.replica.delta_size
-    hand_offs = 2 * training.microbatch_count * codecs.hand_off_size
+    hand_offs = 2 * config.training.microbatch_count * codecs.hand_off_size
     state = STATE_BYTES_PER_PARAMETER * layout.parameter_count
     update = layout.parameter_count * (4 if codec_name == "float32" else 2)
     update += 0 if config.compression.weights == "float32" else delta
     replication = update + state / storage.snapshot_interval_steps
-    ledger = training.step_count * model.stage_count
-    ledger *= COMMIT_BYTES_PER_STAGE + COMMIT_BYTES_PER_WORKER * workers_per_stage
-    tokens = 2 * 4 * training.microbatch_count * model.sequence_length
-
     # The current and the prepared state, and one snapshot each as owner and as backup.
-    stage_memory = 4 * state + 2 * hand_offs + workers_per_stage * upload
-    stage_memory += (1 + MAX_DECODED_GRADIENT_COUNT) * 4 * layout.parameter_count
+    memory = 4 * state + 2 * hand_offs + worker_count * upload
+    memory += (1 + MAX_DECODED_GRADIENT_COUNT) * 4 * layout.parameter_count
     # Each retained step is a snapshot and the updates after it, held as owner and as backup.
     retained_step = state + storage.snapshot_interval_steps * update
-    stage_disk = 2 * ((storage.checkpoint_count + 1) * retained_step + state)
-    stage_count = math.ceil(model.stage_count / len(config.cluster.verifiers))
-    return {
-        "coordinator": Requirements(PROCESS_BYTES, ledger, tokens, 0),
-        "verifier": Requirements(
-            PROCESS_BYTES + stage_count * stage_memory,
-            ledger + stage_count * stage_disk,
-            stage_count * (2 * hand_offs + workers_per_stage * delta + replication),
-            stage_count * (2 * hand_offs + workers_per_stage * upload + replication),
-        ),
-        "worker": Requirements(
-            max(estimate_memory_bytes(layout, torch.bfloat16) for layout in layouts),
-            0,
-            hand_offs / workers_per_stage + upload,
-            hand_offs / workers_per_stage + delta,
-        ),
-    }
+    verifier = Requirements(
+        memory_bytes=memory,
+        disk_bytes=2 * ((storage.checkpoint_count + 1) * retained_step + state),
+        sent_bytes=2 * hand_offs + worker_count * delta + replication,
+        received_bytes=2 * hand_offs + worker_count * upload + replication,
+    )
+    share = hand_offs / worker_count
+    worker_memory = estimate_memory_bytes(layout, torch.bfloat16)
+    return verifier, Requirements(worker_memory, 0, share + upload, share + delta)
