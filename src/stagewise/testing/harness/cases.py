@@ -119,7 +119,7 @@ def _create_size_cases() -> list[Case]:
             QUIET_ATTEMPT_LIMIT,
         )
         for target in HAND_OFF_TARGETS
-        for size in (0.001, 0.002, 0.005, 0.02, 0.1)
+        for size in (0.001, 0.002, 0.005, 0.01, 0.02, 0.1, 0.5)
     ]
 
 
