@@ -120,6 +120,7 @@ def test_running_run_passes(tmp_path):
         ),
         ("DELETE FROM entries WHERE entry_index = 3", "entry 3 is missing"),
         ("DELETE FROM entries WHERE entry_index >= 5", "entry 5 is missing"),
+        ("REPLACE INTO metadata VALUES ('promise', 'x')", "promise does not match its hash"),
         ("DROP TABLE entries", "is damaged"),
     ],
 )
@@ -132,6 +133,11 @@ def test_tampered_ledger_fails_in_any_copy(run, node_index, statement, message):
 def test_copy_with_another_valid_history_fails(run):
     run.rewrite_ledgers(replace(run.commit, loss=0.0), nodes=run.nodes[:1])
     run.assert_audit(1, f"differ at confirmed entry {run.commit_index}")
+
+
+def test_copy_that_is_behind_is_a_warning(run):
+    write_ledger(run.nodes[1], run.records[:-4])
+    run.assert_audit(0, "verifier-0 is 4 records behind")
 
 
 def test_tampered_state_checkpoint_fails(run):

@@ -14,7 +14,7 @@ def wait_for_more_steps(cluster):
     return cluster.wait_for_steps(status.committed_step_count + 3)
 
 
-async def replace_last_entry(log):
+async def replace_confirmed_entry(log):
     index = await log.get_length() - 3
     await log.truncate(index, (await log.read(index, 1))[0])
     await log.append(index, [b"forged"])
@@ -36,10 +36,10 @@ def test_run_survives_the_loss_of_its_leader_and_of_etcd(tmp_path, etcd_cluster)
         etcd_cluster.erase()
         status = wait_for_more_steps(cluster)
     report = audit_run(cluster.run_directory)
-    assert (report.violations, report.warnings) == ([], [])
+    assert report.violations == []
     assert any(check.startswith("etcd: ") for check in report.checks)
 
     asyncio.run(
-        replace_last_entry(EtcdLog(cluster.run_directory.read_config().cluster, status.run_id))
+        replace_confirmed_entry(EtcdLog(cluster.run_directory.read_config().cluster, status.run_id))
     )
     assert "and etcd differ" in audit_run(cluster.run_directory).violations[0]

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import shutil
 
 import pytest
 from blake3 import blake3
@@ -13,7 +14,13 @@ from msgspec.structs import replace
 from stagewise.storage.chain import Chain
 from stagewise.storage.entry import parse_entries
 from stagewise.storage.errors import FormatVersionError, LogDamagedError, StorageError
-from stagewise.storage.files import create_ledger, open_local_log, read_records, read_state
+from stagewise.storage.files import (
+    create_ledger,
+    flush_ledger,
+    open_local_log,
+    read_records,
+    read_state,
+)
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
 from tests.storage.records import (
     GENESIS,
@@ -42,6 +49,15 @@ def test_readers_omit_the_unconfirmed_suffix(tmp_path):
         assert file.append(len(ENTRIES) - 1, ENTRIES[-1:])
         assert read_state(tmp_path).committed_step_count == 19
         assert list(read_records(tmp_path, 3)) == RECORDS[3:-1]
+
+
+def test_flush_leaves_all_records_in_the_main_file(tmp_path):
+    with contextlib.closing(LedgerFile(tmp_path / "running")) as file:
+        file.append(0, ENTRIES[:1])
+        shutil.copytree(tmp_path / "running", killed := tmp_path / "killed")
+    flush_ledger(killed)
+    assert [path.name for path in killed.iterdir()] == [LEDGER_FILE_NAME]
+    assert read_state(killed).run_id == "run"
 
 
 def test_full_file_is_an_os_error_and_keeps_its_entries(tmp_path):

@@ -5,8 +5,9 @@ import functools
 
 import pytest
 
+from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import Enrolment, Epoch, Pause
-from stagewise.protocol.storage import ReadEntries
+from stagewise.protocol.storage import ReadEntries, RequestPromise
 from stagewise.storage.chain import CHECKPOINT_INTERVAL
 from stagewise.storage.errors import LeadershipLostError, RecordError
 from stagewise.testing.simulator.loop import run_in_virtual_time
@@ -140,6 +141,19 @@ async def test_single_coordinator_stalls_without_a_majority_and_keeps_its_epoch(
     cluster.cut_links.clear()
     await cluster.check_convergence()
     assert (state.epoch, get_stall_cause(cluster)) == (1, None)
+
+
+@use_virtual_time
+async def test_promise_survives_a_power_loss():
+    cluster = await start_cluster(3)
+    cluster.crash("coordinator-0")
+    await asyncio.sleep(3)
+    await cluster.nodes["verifier-0"].handle(RequestPromise(7, "coordinator-1"))
+    cluster.crash("verifier-0")
+    cluster.start("verifier-0")
+    await cluster.wait_until(lambda: "verifier-0" in cluster.nodes)
+    with pytest.raises(RequestError, match="epoch 7 is promised to coordinator-1"):
+        await cluster.nodes["verifier-0"].handle(RequestPromise(7, "coordinator-2"))
 
 
 async def confirm_without_last_verifier(cluster: VirtualCluster) -> None:

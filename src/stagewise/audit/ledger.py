@@ -18,13 +18,17 @@ import msgspec
 from stagewise.audit.report import AuditReport
 from stagewise.config import ClusterConfig
 from stagewise.protocol.records import Commit
-from stagewise.storage.entry import Entry, check_link, parse_entries
+from stagewise.storage.entry import Entry, check_link, decode_checked, parse_entries
 from stagewise.storage.errors import LogDamagedError, RecordError
 from stagewise.storage.etcd_log import EtcdLog
 from stagewise.storage.files import iterate_entries, read_checkpoint, read_confirmed_length
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import MAX_BATCH_COUNT
+from stagewise.storage.mirror import PROMISE_KEY, Promise
 from stagewise.storage.sqlite_log import LedgerFile
+
+MAX_EXPECTED_LAG = 2
+"""The records by which a healthy copy can appear to trail the longest one."""
 
 
 @dataclass(frozen=True)
@@ -93,6 +97,8 @@ def audit_ledger(
             return None
         for copy, difference in zip(copies, differences, strict=True):
             _report_difference(copy, reference, difference, report)
+            if (lag := reference.confirmed_length - copy.confirmed_length) > MAX_EXPECTED_LAG:
+                report.warnings.append(f"the ledger of {copy.name} is {lag} records behind")
         report.checks.append(
             f"ledger: {replay.state.length} records in {len(copies) + 1} copies; "
             f"{replay.state.committed_step_count} committed steps, "
@@ -113,6 +119,8 @@ def _open_copy(file: LedgerFile, report: AuditReport) -> _Copy | None:
             return None
         if copy.checkpoint.length > copy.confirmed_length:
             raise LogDamagedError("the state checkpoint is ahead of the confirmed entries")
+        if (promise := file.read_metadata(PROMISE_KEY)) is not None:
+            decode_checked(promise, Promise, "the epoch promise")
         parse_entries(copy.confirmed_length, file.read(copy.confirmed_length, MAX_BATCH_COUNT))
     except LogDamagedError as error:
         report.violations.append(f"ledger of {name}: {error}")

@@ -1,7 +1,7 @@
 """Creation of a ledger, and blocking readers that are safe beside a running node."""
 
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from stagewise.protocol.records import AnyRecord, BlobId, Genesis
@@ -24,6 +24,17 @@ def create_ledger(directory: Path, genesis: Genesis) -> None:
 def open_local_log(directory: Path) -> LocalLog:
     """Return the log in a node's directory. A missing file is an empty log, not a new run."""
     return SqliteLog(directory)
+
+
+def flush_ledger(directory: Path) -> None:
+    """Move the write-ahead log of a killed node into its ledger file, if that is possible.
+
+    SQLite treats a damaged write-ahead log as a shorter one, which the audit cannot tell from a
+    node that is behind.
+    """
+    with suppress(LogDamagedError, OSError), closing(LedgerFile(directory)) as file:
+        if file.path.exists():
+            file.get_length()  # Closing the last connection runs the checkpoint.
 
 
 def read_state(directory: Path) -> LedgerState:
