@@ -1,7 +1,7 @@
 """The table and the plot of docs/threat-model.md, from the `--output` files of the matrix.
 
     python benchmarks/attack_matrix_report.py --ours ours-*.json --baseline baseline-*.json \
-        --merge 'gross/*/activation' --plot docs/attempts-to-evict.svg
+        --merge 'gross/*/activation' --plot docs/images/attempts-to-evict.svg
 
 Results of the same case, from different seeds, are pooled.
 """

@@ -13,11 +13,9 @@ import multiprocessing
 from pathlib import Path
 from typing import Any
 
-import torch
-
 from stagewise.testing.adversaries.backdoor import measure_payload_probabilities
 from stagewise.testing.attack import create_adversary, parse_attack_spec
-from stagewise.testing.harness.options import create_parser, create_settings
+from stagewise.testing.harness.options import configure_process, create_parser, create_settings
 from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario
 from stagewise.testing.harness.unchecked import UncheckedDetector
@@ -58,7 +56,7 @@ def main() -> None:
     parser.add_argument("--attack", default="token_backdoor,count=3")
     parser.add_argument("--steps", type=int, default=300)
     arguments = parser.parse_args()
-    torch.set_num_threads(1)
+    configure_process()
     with multiprocessing.get_context("fork").Pool(arguments.processes) as pool:
         results = pool.map(functools.partial(run_condition, arguments), CONDITIONS)
     for result in results:

@@ -15,12 +15,11 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-import torch
-from stagewise.verification.detector import StageDetector
 
-from stagewise.testing.harness.options import create_parser, create_settings
+from stagewise.testing.harness.options import configure_process, create_parser, create_settings
 from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario, add_disturbances
+from stagewise.verification.detector import StageDetector
 
 SCHEDULE = ["optimizer.restart_steps=700", "optimizer.decay_steps=700"]
 
@@ -88,7 +87,7 @@ def main() -> None:
     parser.add_argument("--progress-interval", type=int, default=50, help="in attempts")
     parser.add_argument("--calm", action="store_true", help="start from no disturbances")
     arguments = parser.parse_args()
-    torch.set_num_threads(1)
+    configure_process()
     scenario = Scenario() if arguments.calm else add_disturbances(Scenario())
     overrides = [*SCHEDULE, *arguments.overrides]
     settings = create_settings(arguments.shape, arguments.seed, overrides, scenario)

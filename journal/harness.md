@@ -19,6 +19,7 @@ that was shared with other jobs, so differences under about 15% are noise.
 | Honest workers of one precision share an executor | off | 1.18 |
 | Adjacent executor keys for each share; one codec call for all uploads of one codec | off | 1.03 to 1.15 |
 | glibc's `MALLOC_MMAP_THRESHOLD_` and `MALLOC_TRIM_THRESHOLD_` raised | off | 0.82 |
+| `gc.freeze()` and a collection threshold of 100,000 (4 stages) | on | 0.28 to 0.24 |
 | First detector, batched int8 hand-off codec, 1 process | hand-offs only | 1.07 |
 | The same in 4 processes, observation and seals trailing the arithmetic | hand-offs only | 0.79 |
 

@@ -14,11 +14,10 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
-import torch
 
 from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.cases import CASES, Case
-from stagewise.testing.harness.options import create_parser, create_settings
+from stagewise.testing.harness.options import configure_process, create_parser, create_settings
 from stagewise.testing.harness.report import WorkerRecord
 from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario
@@ -159,7 +158,7 @@ def create_matrix_parser(description: str | None) -> argparse.ArgumentParser:
 
 def run_matrix(arguments: argparse.Namespace, create_detector: DetectorFactory) -> None:
     """Run the cases that the command line selects, and print one row for each."""
-    torch.set_num_threads(1)
+    configure_process()
     patterns = arguments.patterns or ["*"]
     cases = [case for case in CASES if any(fnmatch.fnmatch(case.name, p) for p in patterns)]
     cases = cases[arguments.shard[0] :: arguments.shard[1]]
