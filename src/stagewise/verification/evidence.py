@@ -74,10 +74,6 @@ class EvidenceLog:
                     detail=describe(row, column),
                 )
 
-    def get_score(self, worker_id: int) -> float:
-        """Return the worker's highest score."""
-        return max(self.state.workers.get(worker_id, self._zero_scores).scores)
-
     def get_peak_evidence(self) -> dict[int, tuple[str, float]]:
         """Return each worker's highest check, and its score as a fraction of the threshold."""
         peaks = {}

@@ -22,6 +22,7 @@ from stagewise.verification.fences import (
 from stagewise.verification.ranks import Cohort
 
 SPREAD_MULTIPLE = 5.0
+MIN_SHARE_SLOPE = 0.45
 MAX_GAIN_EXCESS = 5.0
 """A gain that is higher than its center by this logarithm is a violation."""
 RANK_TOLERANCES = np.array([0.005, 0.008, 0.03, 0.04, 0.1, 0.05], np.float32)
@@ -35,22 +36,20 @@ class Limits(NamedTuple):
 
     is_residual: bool
     """False at the end stages, where the reference is only a table lookup."""
-    share_slope: float
-    """For the median of a worker's share, which is less noisy than one result."""
     outlier_slope: float
     violation_slope: float
     min_fences: tuple[float, ...]
     """For each scored `Feature` after the slope, in natural logarithms."""
 
 
-ACTIVATION_LIMITS = Limits(True, 0.5, 0.8, 1.1, (1.0, 2.0, 1.8, 2.6, 2.0))
-GRADIENT_LIMITS = Limits(True, 0.6, 0.8, 1.1, (1.2, 2.6, 2.6, 3.2, 3.0))
-END_STAGE_LIMITS = Limits(False, 0.9, 1.35, 1.7, (2.2, 2.2, 1.8, 2.6, 2.6))
+ACTIVATION_LIMITS = Limits(True, 0.8, 1.1, (1.0, 2.0, 1.8, 2.6, 2.0))
+GRADIENT_LIMITS = Limits(True, 0.8, 1.1, (1.2, 2.6, 2.6, 3.2, 3.0))
+END_STAGE_LIMITS = Limits(False, 1.35, 1.7, (2.2, 2.2, 1.8, 2.6, 2.6))
 
 
 def _compute_slope_units(features: np.ndarray, slope: float, spread: float) -> np.ndarray:
     """Return, for each row, about the largest honest deviation from `slope`."""
-    common = 0.4 * max(abs(slope), 0.5) + 3 * spread
+    common = 0.4 * max(abs(slope), 0.3) + 3 * spread
     return common + 3 * features[:, Feature.SLOPE_ERROR] + 0.5 * features[:, Feature.INVERSE_RANK]
 
 
@@ -65,7 +64,7 @@ def _find_slope_flags(
     features: np.ndarray,
     slopes: tuple[float, float],
     spread: float,
-    limit: float,
+    limit: float | np.ndarray,
     is_violation: bool,
 ) -> dict[int, Flag]:
     """Flag the rows that are `limit` units outside `slopes`: the baseline's and the cohort's."""
@@ -111,7 +110,11 @@ class HandOffFences(Fences):
         slopes = float(reference.centers[Feature.SLOPE]), float(current.centers[Feature.SLOPE])
         spread = float(max(reference.spreads[Feature.SLOPE], current.spreads[Feature.SLOPE]))
         votes = compute_votes(features, cohort)
-        share_flags = _find_slope_flags(votes, slopes, spread, limits.share_slope, False)
+        # The median of a share is less noisy than one result.
+        share_limits = np.maximum(
+            limits.outlier_slope / np.sqrt(cohort.counts + 1), MIN_SHARE_SLOPE
+        )
+        share_flags = _find_slope_flags(votes, slopes, spread, share_limits, False)
         flags = expand_share_flags(share_flags, cohort)
         flags |= _find_slope_flags(features, slopes, spread, limits.outlier_slope, False)
         flags |= self._find_outliers(features, current, reference)

@@ -26,8 +26,6 @@ MAX_ATTEMPT_EVIDENCE = 7.0
 """The outliers of one attempt can have a common cause, so it takes three attempts to evict."""
 RATE_DECAY = 0.9
 RATE_MARGIN = 2.0
-SUSPICION_SCORE = 6.0
-"""A worker with this score is left out of the rate of isolated flags, if it is in a minority."""
 CHECKS = ("malformed", "violations", "outliers", "intermittent flags")
 
 
@@ -67,18 +65,19 @@ class StrikeLog(EvidenceLog):
 
     def add_cohort(self, tallies: dict[int, Tally], step: int) -> None:
         """Update the rate of isolated flags from a sealed cohort, and weigh its tallies."""
-        suspects = [key for key in tallies if self.get_score(key) >= SUSPICION_SCORE]
-        excluded = suspects if 2 * len(suspects) < len(tallies) else []
+        # Workers with earlier evidence are left out while they are a minority. That choice does
+        # not depend on this cohort, so the rate stays unbiased.
+        suspects = tallies.keys() & self.state.workers.keys()
+        excluded = suspects if 2 * len(suspects) < len(tallies) else set()
         result_count = isolated_count = 0
         for worker_id, tally in tallies.items():
+            passed_count = tally.result_count - tally.flagged_count
             if worker_id not in excluded:
-                # A worker with one result in each attempt passes only in a later attempt.
-                entry = self.state.workers.get(worker_id)
-                was_flagged = entry is not None and entry.scores[CHECKS.index("outliers")] > 0
-                flagged_count = tally.flagged_count - tally.malformed_count
-                passed_count = tally.result_count - tally.flagged_count
-                isolated_count += min(flagged_count or was_flagged, passed_count)
+                isolated_count += min(tally.flagged_count - tally.malformed_count, passed_count)
                 result_count += tally.result_count
+            # A worker with one result in each attempt passes only in a later attempt.
+            if worker_id in suspects and not tally.flagged_count:
+                isolated_count += self.state.workers[worker_id].scores[CHECKS.index("outliers")] > 0
         rates = self._rates
         rates.result_count = RATE_DECAY * rates.result_count + result_count
         rates.isolated_flag_count = RATE_DECAY * rates.isolated_flag_count + isolated_count
@@ -107,11 +106,19 @@ class StrikeLog(EvidenceLog):
         else:
             outlier_probability = TARGETABLE_OUTLIER_PROBABILITY
             intermittent_count = tally.violation_count
+        if tally.flagged_count == tally.result_count:
+            # A share that was flagged as a whole is one event.
+            intermittent_count = max(tally.violation_count, min(intermittent_count, 1))
+        unresolved_rate = 0.5 / (self._rates.result_count + 1)
         bets = (
             (INTERMITTENT_STAKE, MALFORMED_PROBABILITY, tally.malformed_count),
             (PERSISTENT_STAKE, max(VIOLATION_PROBABILITY, rate), tally.violation_count),
             (PERSISTENT_STAKE, max(outlier_probability, rate), tally.flagged_count),
-            (INTERMITTENT_STAKE, max(INTERMITTENT_PROBABILITY, rate), intermittent_count),
+            (
+                INTERMITTENT_STAKE,
+                max(INTERMITTENT_PROBABILITY, rate, unresolved_rate),
+                intermittent_count,
+            ),
         )
         malformed, violations, outliers, intermittent = (
             _compute_log_e_value(*bet, tally.result_count) for bet in bets
