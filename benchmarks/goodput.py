@@ -31,7 +31,7 @@ def summarize_run(directory: Path, warmup_step_count: int) -> dict:
     workers = summary["workers"]
     attackers = [worker for worker in workers if worker["attack"]]
     contributor_counts = [sum(len(stage.contributors) for stage in c.stages) for c in commits]
-    return {
+    result = {
         "goodput": sum(commit.admitted_count for commit in commits[1:]) / sum(step_seconds),
         "goodput_whole_run": summary["goodput"],
         "median_step_seconds": statistics.median(step_seconds),
@@ -51,6 +51,7 @@ def summarize_run(directory: Path, warmup_step_count: int) -> dict:
         ),
         "validation_loss": summary["validation_loss"],
     }
+    return {key: round(v, 4) if isinstance(v, float) else v for key, v in result.items()}
 
 
 def main() -> None:
@@ -64,9 +65,8 @@ def main() -> None:
         subprocess.run([*command, *local_arguments], check=True, stdout=subprocess.DEVNULL)
         result = summarize_run(directory, options.warmup_steps)
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    result["cpu_seconds"] = usage.ru_utime + usage.ru_stime
-    rounded = {key: round(v, 4) if isinstance(v, float) else v for key, v in result.items()}
-    print(json.dumps(rounded))
+    result["cpu_seconds"] = round(usage.ru_utime + usage.ru_stime)
+    print(json.dumps(result))
 
 
 if __name__ == "__main__":

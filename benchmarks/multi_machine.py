@@ -1,0 +1,121 @@
+"""Run a preset across several machines, so that no stage competes with the others for cores.
+
+Start it on every machine with the same options, apart from `--index`:
+
+    python benchmarks/multi_machine.py --machines a,b,c,d --index 0 --secret TEXT --new \\
+        --run-dir DIR --preset home --steps 50 --attack mixed,count=48
+
+Trusted node `i` runs on machine `i` modulo the machine count. A stage's workers run on the machine
+`--worker-offset` after its verifier's. Without `--new`, a machine rejoins the run. Machine 0
+prints the JSON line of `goodput.py`.
+"""
+
+import argparse
+import hashlib
+import json
+import time
+from pathlib import Path
+
+import msgspec
+from goodput import summarize_run
+from msgspec.structs import replace
+
+from stagewise.config import RunConfig
+from stagewise.deployment.files import replace_file
+from stagewise.deployment.provisioning import provision_run
+from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.deployment.run_file import load_config
+from stagewise.deployment.stored_status import read_longest_ledger
+from stagewise.launcher.attackers import AttackPlan, extend_attack_plan, write_attack_plan
+from stagewise.launcher.messages import NodeSpec
+from stagewise.launcher.resources import lock_run_directory, raise_open_file_limit
+from stagewise.launcher.summary import create_summary
+from stagewise.launcher.supervisor import Supervisor
+from stagewise.launcher.topology import create_node_specs, get_verifier_count
+from stagewise.transport.identity import Credentials
+
+COORDINATOR_PORT_OFFSET = 100
+
+
+def create_config(options: argparse.Namespace, machines: list[str]) -> RunConfig:
+    overrides = [f"training.step_count={options.steps}", *options.set]
+    config = load_config(preset=options.preset, overrides=overrides)
+
+    def list_addresses(count: int, port: int) -> tuple[str, ...]:
+        return tuple(f"{machines[index % len(machines)]}:{port + index}" for index in range(count))
+
+    cluster = replace(
+        config.cluster,
+        verifiers=list_addresses(get_verifier_count(config), options.port),
+        coordinators=list_addresses(
+            config.local.coordinator_count, options.port + COORDINATOR_PORT_OFFSET
+        ),
+    )
+    scheduling = replace(config.scheduling, min_workers_per_stage=config.local.workers_per_stage)
+    return replace(config, cluster=cluster, scheduling=scheduling)
+
+
+def get_machine_index(spec: NodeSpec, machine_count: int, worker_offset: int) -> int:
+    if spec.role == "worker":
+        return (spec.stage_index + worker_offset) % machine_count
+    return int(spec.name.rpartition("-")[2]) % machine_count
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--machines", required=True, help="host names, separated by commas")
+    parser.add_argument("--index", type=int, required=True, help="this machine's index")
+    parser.add_argument("--secret", required=True, help="the run's keys are derived from this text")
+    parser.add_argument("--new", action="store_true", help="create the run")
+    parser.add_argument("--run-dir", type=Path, required=True)
+    parser.add_argument("--preset", default="home")
+    parser.add_argument("--steps", type=int, default=30)
+    parser.add_argument("--warmup-steps", type=int, default=5)
+    parser.add_argument("--set", action="append", default=[])
+    parser.add_argument("--attack", action="append", default=[])
+    parser.add_argument("--port", type=int, default=9000)
+    parser.add_argument("--worker-offset", type=int, default=0)
+    parser.add_argument(
+        "--linger-seconds",
+        type=float,
+        default=30.0,
+        help="how long to serve the final weights, which machine 0 needs for the validation loss",
+    )
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+    machines = options.machines.split(",")
+    config = create_config(options, machines)
+    run_directory = RunDirectory(options.run_dir.resolve())
+    with lock_run_directory(run_directory) as lock_descriptor:
+        credentials = Credentials(OPERATOR_NAME, hashlib.sha256(options.secret.encode()).digest())
+        credentials.save(run_directory.get_credentials_directory(OPERATOR_NAME))
+        provision_run(run_directory, config)
+        if options.new and options.index == 0:
+            replace_file(run_directory.new_run_marker, b"")
+        plan = extend_attack_plan(AttackPlan(), options.attack, config)
+        write_attack_plan(run_directory, plan)
+        specs = [
+            spec
+            for spec in create_node_specs(config, credentials, plan.attacks)
+            if get_machine_index(spec, len(machines), options.worker_offset) == options.index
+        ]
+        raise_open_file_limit()
+        supervisor = Supervisor(run_directory, specs, lock_descriptor)
+        try:
+            while read_longest_ledger(run_directory)[1].committed_step_count < options.steps:
+                time.sleep(1.0)
+            if options.index == 0:
+                summary = create_summary(run_directory)
+                run_directory.summary_file.write_bytes(msgspec.json.encode(summary))
+                print(json.dumps(summarize_run(run_directory.path, options.warmup_steps)))
+            else:
+                time.sleep(options.linger_seconds)
+        finally:
+            supervisor.close()
+
+
+if __name__ == "__main__":
+    main()
