@@ -153,13 +153,12 @@ def main() -> None:
     parser.add_argument("--preset", default="tiny")
     parser.add_argument("--checkpoint", help="a pretrained model; requires --text")
     parser.add_argument("--text", type=Path)
-    parser.add_argument("--hand-off", default="int8")
-    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--set", action="append", default=[], dest="overrides")
     parser.add_argument("--steps", type=int, nargs="+", default=[0])
     parser.add_argument("--stages", type=int, nargs="+", default=list(range(16)))
     parser.add_argument("--shares", type=int, nargs="+", default=[1, 1, 2, 4, 8, 8, 40])
     arguments = parser.parse_args()
-    overrides = [f"compression.hand_off={arguments.hand_off}", f"training.seed={arguments.seed}"]
+    overrides = ["compression.hand_off=int8", *arguments.overrides]
     if arguments.checkpoint:
         overrides.append(f"model.checkpoint={arguments.checkpoint}")
     config = load_config(preset=arguments.preset, overrides=overrides)

@@ -43,6 +43,8 @@ MAX_ENERGY_RATIO = 8.0
 MAX_WHITENED_ENERGY_RATIO = 2.2
 WHITENING_NOISE_FRACTION = 0.05
 """The residual is whitened if the noise has more than this fraction of the signal's energy."""
+SUBSAMPLING_VARIANCE_FACTOR = 3.0
+"""Below 1 bit, all blocks drop the same rotated coordinates, so their errors are correlated."""
 SLOPE_TOLERANCE = 0.02
 MAX_SLOPE_DEVIATION = 0.7
 """Applies down to 1 bit and with `MAX_PROBE_COUNT` probes. It grows with the noise beyond that."""
@@ -112,7 +114,7 @@ class Checksum:
         codec_variance = GradientCodec(self._layout, codec_name).relative_error ** 2
         squared_norms = sketch.block_energies / np.float32(1 + codec_variance)
         energy = sketch.rotation_energy + float(squared_norms.sum()) + share.get_squared_norm()
-        energy += share.rounding_energy
+        energy += share.token_energy + share.rounding_energy
         if not energy <= MAX_ENERGY:
             overflow = Comparison(
                 "the squared norm of the gradient and the hand-offs", energy, MAX_ENERGY
@@ -137,8 +139,9 @@ class Checksum:
         signal = float(np.vdot(expected, expected)) + MIN_ENERGY
         noise_fraction = (codec_variance + ARITHMETIC_ERROR**2) / (1 + codec_variance)
         gradient_noise = 2 * noise_fraction * sketch.rotation_energy
-        # The second term covers equal tokens, whose rounding errors are equal and add coherently.
-        hand_off_energy = share.rounding_energy + share.get_squared_norm()
+        # Equal tokens have equal rounding errors, which add as coherently as the tokens' terms do.
+        coherence = share.get_squared_norm() / (share.token_energy + MIN_ENERGY)
+        hand_off_energy = share.rounding_energy * (1 + coherence)
         hand_off_noise = 2 * self._hand_off_error**2 * hand_off_energy + MIN_ENERGY
         energy_ratio = float(np.vdot(residual, residual)) / (gradient_noise + hand_off_noise)
         comparisons = [Comparison("the rotation residual", energy_ratio, MAX_ENERGY_RATIO)]
@@ -160,9 +163,11 @@ class Checksum:
         else:
             information = signal
             variance = 2 * (gradient_noise + hand_off_noise) / row_and_column_size / signal
+        if codec_variance > 1:
+            variance *= SUBSAMPLING_VARIANCE_FACTOR
         deviation = float(np.vdot(expected, residual)) / information
         # The hand-offs' rounding errors are in the regressor, which biases the slope.
-        excess = max(abs(deviation) - SLOPE_TOLERANCE - 2 * hand_off_noise / signal, 0.0)
+        excess = max(abs(deviation) - SLOPE_TOLERANCE - 1.5 * hand_off_noise / signal, 0.0)
         noise_scale = (
             math.sqrt(codec_variance) / ONE_BIT_ERROR * MAX_PROBE_COUNT / self.probes.count
         )

@@ -13,10 +13,13 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from stagewise.codecs.blocks import select_block_size
+from stagewise.codecs.hand_off import MAX_BLOCK_SIZE
 from stagewise.model.layout import StageLayout
 from stagewise.model.matmul import multiply_matrices
 
 MAX_PROBE_COUNT = 64
+GAUSSIAN_PEAK_TO_RMS = 2.56
 MIN_RELATIVE_GAIN = 0.5
 """A channel whose norm gain is below this fraction of the median gets a proportionally lower
 weight in the probes. The checksum divides by the gain, which amplifies the codec's noise."""
@@ -34,10 +37,12 @@ class LossBounds(NamedTuple):
 
 
 class _Projection(NamedTuple):
-    """Hand-offs on the probes, and each token's mean square over all channels."""
+    """Hand-offs on the probes."""
 
     rows: np.ndarray
-    mean_squares: np.ndarray
+    peak_squares: np.ndarray
+    """For each token, the mean square of Gaussian values with the same maximum in each block. The
+    maximum sets the step of the hand-off codec."""
 
 
 class ForwardSketch(NamedTuple):
@@ -54,9 +59,10 @@ class BackwardSketch(NamedTuple):
 
     products: np.ndarray
     """[2, probes, probes]: `yᵀ·gy` and `xᵀ·gx`. A product that the stage lacks is zero."""
+    token_energy: float
+    """The sum of the squared norms of each token's term in `products`."""
     rounding_energy: float
-    """The expected squared error of `products` if the worker's `y` and `gx` had independent errors
-    as large as their values."""
+    """The same with the worker's `y` and `gx` replaced by noise of the size `peak_squares`."""
     token_ids: np.ndarray | None
     loss_bounds: LossBounds | None
 
@@ -74,6 +80,7 @@ def sum_sketches(sketches: Sequence[BackwardSketch]) -> BackwardSketch:
     bounds = [sketch.loss_bounds for sketch in sketches if sketch.loss_bounds is not None]
     return BackwardSketch(
         products,
+        sum(sketch.token_energy for sketch in sketches),
         sum(sketch.rounding_energy for sketch in sketches),
         np.concatenate(token_ids) if token_ids else None,
         LossBounds(*map(sum, zip(*bounds, strict=True))) if bounds else None,
@@ -94,6 +101,7 @@ class Probes:
         self._layout = layout
         hidden_size = layout.model.hidden_size
         self.count = min(hidden_size, MAX_PROBE_COUNT)
+        self._block_size = select_block_size(hidden_size, MAX_BLOCK_SIZE)
         self._is_identity = self.count == hidden_size
         self.basis = torch.eye(hidden_size, self.count)
         if not self._is_identity:
@@ -129,36 +137,41 @@ class Probes:
     ) -> list[BackwardSketch]:
         """Return one sketch for each microbatch of a batch."""
         products = np.zeros((len(forward_sketches), 2, self.count, self.count), np.float32)
-        energies = np.zeros(len(forward_sketches))
+        energies = np.zeros((2, len(forward_sketches)))
         if output_gradients is not None:
             outputs = _stack_projections([sketch.outputs for sketch in forward_sketches])
             gradients = self._project_rows(output_gradients)
             np.matmul(outputs.rows.mT, gradients.rows, out=products[:, 0])
-            energies += self._compute_rounding_energies(outputs, gradients)
+            energies += self._compute_energies(outputs, gradients)
         if input_gradients is not None:
             inputs = _stack_projections([sketch.inputs for sketch in forward_sketches])
             gradients = self._project_rows(input_gradients)
             np.matmul(inputs.rows.mT, gradients.rows, out=products[:, 1])
-            energies += self._compute_rounding_energies(gradients, inputs)
-        rows = zip(products, energies.tolist(), forward_sketches, strict=True)
+            energies += self._compute_energies(gradients, inputs)
+        rows = zip(products, *energies.tolist(), forward_sketches, strict=True)
         return [
-            BackwardSketch(product, energy, forward.token_ids, forward.loss_bounds)
-            for product, energy, forward in rows
+            BackwardSketch(
+                product, token_energy, rounding_energy, forward.token_ids, forward.loss_bounds
+            )
+            for product, token_energy, rounding_energy, forward in rows
         ]
 
     def _project_rows(self, hand_offs: Tensor) -> _Projection:
-        values = hand_offs.numpy()
         if self._is_identity:
-            rows = values * self.channel_weights.numpy()
+            rows = hand_offs * self.channel_weights
         else:
-            rows = multiply_matrices(hand_offs.flatten(0, 1), self.vectors).numpy()
-        mean_squares = np.vecdot(values, values) / values.shape[2]
-        return _Projection(rows.reshape(*mean_squares.shape, self.count), mean_squares)
+            rows = multiply_matrices(hand_offs.flatten(0, 1), self.vectors)
+        peaks = hand_offs.abs().unflatten(2, (-1, self._block_size)).amax(3).numpy()
+        peak_squares = np.vecdot(peaks, peaks) / (peaks.shape[2] * GAUSSIAN_PEAK_TO_RMS**2)
+        return _Projection(rows.numpy().reshape(*peak_squares.shape, self.count), peak_squares)
 
-    def _compute_rounding_energies(self, rounded: _Projection, exact: _Projection) -> np.ndarray:
-        return self._squared_norm * np.vecdot(
-            rounded.mean_squares, np.vecdot(exact.rows, exact.rows)
+    def _compute_energies(self, rounded: _Projection, exact: _Projection) -> np.ndarray:
+        """Return [2, batch]: the terms of `token_energy` and of `rounding_energy`."""
+        energies = (
+            np.vecdot(rounded.rows, rounded.rows),
+            rounded.peak_squares * self._squared_norm,
         )
+        return np.vecdot(energies, np.vecdot(exact.rows, exact.rows))
 
     def _compute_loss_bounds(self, token_losses: Tensor) -> list[LossBounds]:
         """Bound `<head, gradient>`, which equals the mean loss minus the mean softmax entropy.

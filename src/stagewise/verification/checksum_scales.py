@@ -76,7 +76,7 @@ class ScaleIdentities:
             )
             residuals = np.vecdot(rows, producer.weights) - column_sums
             # A norm's gain has many channels in a block. A matrix has whole blocks in a channel.
-            if rows.shape[1] == 1:
+            if rows.size == len(rows):
                 row_variances = block_noise[producer.blocks].repeat(self._grid.block_size)
                 row_variances *= producer.weights[:, 0] ** 2 / self._grid.block_size
             else:

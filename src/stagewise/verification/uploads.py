@@ -237,8 +237,8 @@ def _weigh_event(has_occurred: bool, probability: float, stake: float) -> float:
 
 
 def _weigh_slope(deviation: float, standard_error: float) -> float:
-    """Return the log likelihood ratio of a bias of 2 standard errors against none, limited."""
-    log_ratio = 2 * deviation / max(standard_error, MIN_STANDARD_ERROR) - 2
+    """Return a log e-value against a positive bias. It allows 1.2 times the `standard_error`."""
+    log_ratio = 2 * deviation / max(standard_error, MIN_STANDARD_ERROR) - 3
     return min(max(log_ratio, -MAX_SLOPE_EVIDENCE), MAX_SLOPE_EVIDENCE)
 
 
