@@ -1,10 +1,8 @@
 """Measures the start-up time and the memory of a local cluster, by role.
 
-    python benchmarks/launcher_memory.py --preset home --steps 3
+    python benchmarks/launcher_memory.py --preset home --steps 3 --set local.memory_limit_gib=24
 
 Memory is the proportional set size, which divides each shared page among its users. Linux only.
-To measure as on a machine with little memory, set MALLOC_MMAP_THRESHOLD_ and MALLOC_TRIM_THRESHOLD_
-to 1048576.
 """
 
 import argparse

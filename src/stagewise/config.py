@@ -158,6 +158,8 @@ class LocalConfig(Section, frozen=True, kw_only=True):
     """Verifiers beyond `model.stage_count` are standbys. Default: one a stage, and at least 2."""
     coordinator_count: PositiveInt = 1
     """All but one are standbys."""
+    memory_limit_gib: PositiveFloat | None = None
+    """If the nodes would come near this, they trade speed for memory. Default: the machine's."""
     emulate_links: bool = False
     """Limit the rate and add the delay of each node's link, as drawn from `training.seed`."""
     uplink_median_mbit: PositiveFloat = 50.0

@@ -19,7 +19,7 @@ from typing import NoReturn
 import msgspec
 
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.launcher.heap import retire_free_chunks
+from stagewise.launcher.heap import is_memory_scarce, retire_free_chunks, start_trimming
 from stagewise.launcher.messages import NodeExited, NodeSpec, NodeStarted
 from stagewise.launcher.node_process import run_node_process
 from stagewise.launcher.warm_up import warm_up
@@ -28,7 +28,7 @@ REAP_INTERVAL_SECONDS = 0.05
 PR_SET_PDEATHSIG = 1
 
 
-def serve_launcher(run_directory: RunDirectory, launcher: Connection) -> None:
+def serve_launcher(run_directory: RunDirectory, launcher: Connection, trims_heap: bool) -> None:
     names_by_pid: dict[int, str] = {}
     try:
         while True:
@@ -37,7 +37,7 @@ def serve_launcher(run_directory: RunDirectory, launcher: Connection) -> None:
                 server_pid, pid = os.getpid(), os.fork()
                 if pid == 0:
                     launcher.close()
-                    _run_child(run_directory, spec, server_pid)
+                    _run_child(run_directory, spec, server_pid, trims_heap)
                 names_by_pid[pid] = spec.name
                 launcher.send_bytes(msgspec.msgpack.encode(NodeStarted(spec.name, pid)))
             while names_by_pid and (result := os.waitpid(-1, os.WNOHANG))[0]:
@@ -52,7 +52,9 @@ def serve_launcher(run_directory: RunDirectory, launcher: Connection) -> None:
             os.waitpid(pid, 0)
 
 
-def _run_child(run_directory: RunDirectory, spec: NodeSpec, server_pid: int) -> NoReturn:
+def _run_child(
+    run_directory: RunDirectory, spec: NodeSpec, server_pid: int, trims_heap: bool
+) -> NoReturn:
     """Run a node. Never returns into the server's stack, whose cleanup would kill the others."""
     exit_code = 1
     try:
@@ -63,6 +65,8 @@ def _run_child(run_directory: RunDirectory, spec: NodeSpec, server_pid: int) -> 
         with log_path.open("ab") as log_file:
             os.dup2(log_file.fileno(), sys.stdout.fileno())
             os.dup2(log_file.fileno(), sys.stderr.fileno())
+        if trims_heap:
+            start_trimming()
         if os.getppid() == server_pid:
             exit_code = run_node_process(run_directory, spec)
     except BaseException:
@@ -73,12 +77,13 @@ def _run_child(run_directory: RunDirectory, spec: NodeSpec, server_pid: int) -> 
 
 def main() -> None:
     run_directory = RunDirectory(Path(sys.argv[1]))
-    warm_up(run_directory.read_config())
+    config = run_directory.read_config()
+    warm_up(config)
     gc.collect()
     gc.freeze()
     retire_free_chunks()
     with contextlib.suppress(EOFError, ConnectionError):
-        serve_launcher(run_directory, Connection(int(sys.argv[2])))
+        serve_launcher(run_directory, Connection(int(sys.argv[2])), is_memory_scarce(config))
     # Skips the interpreter's teardown, during which the run directory would stay locked.
     os._exit(0)
 

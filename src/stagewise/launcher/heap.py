@@ -3,6 +3,8 @@
 import contextlib
 import ctypes
 import platform
+import threading
+import time
 from pathlib import Path
 
 import psutil
@@ -16,20 +18,39 @@ CGROUP_LIMIT_FILES = ("/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory
 WORKER_BASE_BYTES = 22 * MEBIBYTE
 WORKER_BYTES_PER_PARAMETER = 22
 MAX_WORKER_MEMORY_FRACTION = 0.6
+TRIM_INTERVAL_SECONDS = 2.0
+
+_libc = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
 
 
-def create_allocator_environment(config: RunConfig) -> dict[str, str]:
-    """Keep freed tensors in the heap, where reuse causes no page fault, if memory allows it."""
+def is_memory_scarce(config: RunConfig) -> bool:
+    """Return whether nodes must give back freed memory, at the cost of a page fault on reuse."""
     parameter_count = create_layout(config.model, 0).parameter_count
     worker_bytes = WORKER_BASE_BYTES + WORKER_BYTES_PER_PARAMETER * parameter_count
     total_bytes = config.model.stage_count * config.local.workers_per_stage * worker_bytes
-    is_memory_ample = total_bytes < MAX_WORKER_MEMORY_FRACTION * get_memory_limit()
-    threshold = str((32 if is_memory_ample else 1) * MEBIBYTE)
+    limit_bytes = (config.local.memory_limit_gib or 0) * 2**30 or get_memory_limit()
+    return total_bytes > MAX_WORKER_MEMORY_FRACTION * limit_bytes
+
+
+def create_allocator_environment(config: RunConfig) -> dict[str, str]:
+    threshold = str((1 if is_memory_scarce(config) else 32) * MEBIBYTE)
     return {
         "MALLOC_MMAP_THRESHOLD_": threshold,
         "MALLOC_TRIM_THRESHOLD_": threshold,
         "MALLOC_ARENA_MAX": "1",
     }
+
+
+def start_trimming() -> None:
+    """Periodically give back the free pages inside the heap, which `free` never does."""
+
+    def trim_heap(libc: ctypes.CDLL) -> None:
+        while True:
+            time.sleep(TRIM_INTERVAL_SECONDS)
+            libc.malloc_trim(0)
+
+    if _libc is not None:
+        threading.Thread(target=trim_heap, args=(_libc,), daemon=True).start()
 
 
 def get_memory_limit() -> int:
@@ -47,13 +68,12 @@ def retire_free_chunks() -> None:
     Otherwise each child scatters its allocations over those chunks. That copies the shared pages
     around them, and the memory can never be returned, because it is not at the top of the heap.
     """
-    if platform.libc_ver()[0] != "glibc":
+    if _libc is None:
         return
-    libc = ctypes.CDLL(None)
-    libc.malloc.restype = libc.sbrk.restype = ctypes.c_void_p
-    libc.malloc_trim(0)
-    heap_end = libc.sbrk(0)
+    _libc.malloc.restype = _libc.sbrk.restype = ctypes.c_void_p
+    _libc.malloc_trim(0)
+    heap_end = _libc.sbrk(0)
     for size in (2**exponent for exponent in range(20, 5, -1)):
         # An allocation beyond the old end of the heap shows that no free chunk has this size.
-        while (libc.malloc(size) or heap_end) < heap_end:
+        while (_libc.malloc(size) or heap_end) < heap_end:
             pass
