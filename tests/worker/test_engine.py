@@ -8,7 +8,7 @@ from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import AttemptId
-from stagewise.protocol.worker import Backward, Forward, Ready, WeightsChunk
+from stagewise.protocol.worker import Backward, Forward, Ready, WeightsChunk, WeightsDelta
 from stagewise.worker import device
 from stagewise.worker.engine import MAX_BATCH_SIZE, Engine, can_batch
 from stagewise.worker.errors import WorkerError
@@ -39,9 +39,9 @@ def test_interrupted_download_is_declared_and_resumes():
     engine = create_engine()
     content = engine.codecs.replica.encode_full(WEIGHTS)
     engine.execute([WeightsChunk(REPLICA_HASH, 0, content[:1000])])
-    assert engine.declare_weights() == Ready(None, REPLICA_HASH, 1000)
+    assert engine.declare_weights() == Ready([], REPLICA_HASH, 1000)
     engine.execute([WeightsChunk(REPLICA_HASH, 1000, content[1000:])])
-    assert engine.declare_weights() == Ready(REPLICA_HASH, None, 0)
+    assert engine.declare_weights() == Ready([REPLICA_HASH], None, 0)
 
 
 def test_weights_with_another_hash_are_not_used():
@@ -52,6 +52,17 @@ def test_weights_with_another_hash_are_not_used():
     with pytest.raises(RequestError) as error:
         engine.execute([create_forward(engine, [0], torch.ones(1, 8, 64))])
     assert error.value.code == "old_weights"
+
+
+def test_delta_of_a_refused_step_leaves_the_committed_replica_usable():
+    engine = create_loaded_engine()
+    task = create_forward(engine, [0], torch.ones(1, 8, 64))
+    expected = engine.execute([task])
+    delta = engine.codecs.replica.encode_delta(2 * WEIGHTS, WEIGHTS)
+    engine.execute([WeightsDelta(REPLICA_HASH, hash_weights(2 * WEIGHTS), delta)])
+    assert engine.declare_weights().replica_hashes == [hash_weights(2 * WEIGHTS), REPLICA_HASH]
+    assert engine.execute([task]) == expected
+    assert engine.declare_weights().replica_hashes == [REPLICA_HASH]
 
 
 def test_batched_requests_get_the_results_of_separate_ones():

@@ -13,9 +13,9 @@ from torch import Tensor
 from stagewise.codecs.gradient import GradientCodec
 from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.codecs.replica import ReplicaCodec
+from stagewise.codecs.tokens import decode_tokens
 from stagewise.config import CompressionConfig
 from stagewise.model.layout import StageLayout
-from stagewise.protocol.tokens import decode_tokens
 
 
 class StageCodecs:
@@ -23,7 +23,7 @@ class StageCodecs:
 
     def __init__(self, layout: StageLayout, compression: CompressionConfig) -> None:
         token_count = layout.model.sequence_length
-        self._layout = layout
+        self.layout = layout
         self._hand_off = HandOffCodec(compression.hand_off, token_count, layout.model.hidden_size)
         self._loss = HandOffCodec("float32", token_count, 1)
         self._gradient_codecs: dict[str, GradientCodec] = {}
@@ -34,32 +34,32 @@ class StageCodecs:
 
     def get_gradient_codec(self, name: str) -> GradientCodec:
         if name not in self._gradient_codecs:
-            self._gradient_codecs[name] = GradientCodec(self._layout, name)
+            self._gradient_codecs[name] = GradientCodec(self.layout, name)
         return self._gradient_codecs[name]
 
     def decode_inputs(self, payloads: Sequence[bytes]) -> Tensor:
-        if self._layout.is_first:
+        if self.layout.is_first:
             return torch.from_numpy(decode_tokens(payloads))
         return self._hand_off.decode(payloads)
 
     def decode_labels(self, payloads: Sequence[bytes]) -> Tensor | None:
-        return torch.from_numpy(decode_tokens(payloads)) if self._layout.is_last else None
+        return torch.from_numpy(decode_tokens(payloads)) if self.layout.is_last else None
 
     def encode_outputs(self, outputs: Tensor) -> list[bytes]:
-        if self._layout.is_last:
+        if self.layout.is_last:
             return self._loss.encode(outputs.unsqueeze(-1))
         return self._hand_off.encode(outputs)
 
     def decode_outputs(self, payloads: Sequence[bytes]) -> Tensor:
-        if self._layout.is_last:
+        if self.layout.is_last:
             return self._loss.decode(payloads).squeeze(-1)
         return self._hand_off.decode(payloads)
 
     def decode_output_gradients(self, payloads: Sequence[bytes]) -> Tensor | None:
-        return None if self._layout.is_last else self._hand_off.decode(payloads)
+        return None if self.layout.is_last else self._hand_off.decode(payloads)
 
     def encode_input_gradients(self, gradients: Tensor) -> list[bytes]:
         return self._hand_off.encode(gradients)
 
     def decode_input_gradients(self, payloads: Sequence[bytes]) -> Tensor | None:
-        return None if self._layout.is_first else self._hand_off.decode(payloads)
+        return None if self.layout.is_first else self._hand_off.decode(payloads)

@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from stagewise.codecs.tokens import encode_tokens
 from stagewise.config import RunConfig
 from stagewise.coordinator.health import HealthMonitor
 from stagewise.coordinator.seal import AttemptSeal
@@ -22,7 +23,6 @@ from stagewise.protocol.records import (
     StepRoutes,
 )
 from stagewise.protocol.status import Stall
-from stagewise.protocol.tokens import encode_tokens
 from stagewise.protocol.trusted import (
     Abort,
     Aborted,

@@ -8,7 +8,7 @@ from stagewise.coordinator.leader import Leader
 from stagewise.coordinator.status import create_run_status
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Done, Message, RequestError
-from stagewise.protocol.records import Conviction, Eviction, Evidence, Pause, Record
+from stagewise.protocol.records import OPERATOR_CHECK, Conviction, Eviction, Evidence, Pause, Record
 from stagewise.protocol.status import EvictWorker, GetStatus, RunStatus, SetPaused, Stall
 from stagewise.storage.errors import LeadershipLostError, RecordError
 from stagewise.storage.ledger import Ledger
@@ -96,7 +96,7 @@ class Coordinator:
             return self._append(Pause(message.is_paused))
         if isinstance(message, EvictWorker):
             step = self._ledger.state.committed_step_count
-            evidence = Evidence("operator", step, step, 0.0, 0.0, message.reason)
+            evidence = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, message.reason)
             return self._append(Eviction((Conviction(message.worker_id, evidence),)))
         raise RequestError("unexpected_message", f"a coordinator does not accept {type(message)}")
 

@@ -24,6 +24,10 @@ class AttemptId(msgspec.Struct, frozen=True, order=True, array_like=True):
     step: int
 
 
+OPERATOR_CHECK = "operator"
+"""The `Evidence.check` of an eviction that the operator ordered."""
+
+
 class Evidence(msgspec.Struct, frozen=True):
     """Why a worker was evicted, in a form that the operator and the worker can read."""
 

@@ -56,7 +56,8 @@ class Admission(Message, frozen=True):
 class Ready(Message, frozen=True):
     """The worker accepts requests. It declares the weights that it already has."""
 
-    replica_hash: str | None
+    replica_hashes: list[str]
+    """At most two, the newer first."""
     download_hash: str | None
     """The replica of an interrupted download, of which the worker has `download_size` bytes."""
     download_size: int
@@ -98,8 +99,13 @@ class WeightsChunk(Message, frozen=True):
 
 
 class WeightsDelta(Message, frozen=True):
-    """Advance the replica by one step. The result must have the hash `replica_hash`."""
+    """Derive the replica `replica_hash` from the replica `base_hash`.
 
+    It is sent while its step is still being stored, and that step may be refused. The worker
+    therefore keeps both replicas, until a `Forward` names one.
+    """
+
+    base_hash: str
     replica_hash: str
     delta: bytes
 

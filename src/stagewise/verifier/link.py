@@ -53,8 +53,10 @@ class WorkerLink:
         self.connection = connection
         self.declared = declared
         self.standing = standing
-        self.replica_hash = declared.replica_hash
-        """The worker's replica once it has executed every request sent so far."""
+        self.replica_hash: str | None = None
+        """The worker's committed replica, once it has executed every request sent so far."""
+        self.provisional_hash: str | None = None
+        """The replica of a prepared step, which the worker has besides."""
         self.is_measured = False
         self.is_draining = False
         self.is_busy = False
@@ -106,7 +108,7 @@ class WorkerLink:
         elif isinstance(error, RequestError):
             logger.info("worker %d failed a task: %.200r", self.worker_id, error.detail)
             if error.code in ("old_weights", "hash_mismatch"):
-                self.replica_hash = None
+                self.replica_hash = self.provisional_hash = None
         if not pending.result.done():
             pending.result.set_result(call.result() if error is None else None)
 

@@ -88,7 +88,7 @@ class WorkerMaintenance:
         if await tasks.request_all(tasks.request_forward, works) and await tasks.request_all(
             tasks.request_backward, works
         ):
-            encoded = await tasks.request_upload(works, self._pool.choose_gradient_codec(link))
+            encoded = await tasks.request_upload(works, self._pool.shadow_codec)
         has_passed = False
         if encoded is not None:
             forward = await tasks.host.run_blocking(tasks.inspect_forward, works)

@@ -42,7 +42,11 @@ class WorkerPool:
         self._hand_off_size = codecs.hand_off_size
         configured = config.compression.weight_gradient
         names = INTEGER_CODECS if configured == "auto" else (configured,)
+        if configured == "auto" and codecs.layout.is_last:
+            names = names[1:]  # The checksum is least sensitive at this stage.
         self.upload_sizes = {name: codecs.get_gradient_codec(name).payload_size for name in names}
+        # No step waits for a shadow share, and a more precise one convicts sooner.
+        self.shadow_codec = names[min(1, len(names) - 1)]
         self.links: dict[int, WorkerLink] = {}
         self.standings: defaultdict[int, Standing] = defaultdict(Standing)
         self.selected: dict[int, WorkerLink] = {}

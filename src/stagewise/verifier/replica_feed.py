@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from stagewise.codecs.replica import ReplicaCodec
 from stagewise.protocol.base import Done
 from stagewise.protocol.worker import Ready, WeightsChunk, WeightsDelta
-from stagewise.training.state import StageState
+from stagewise.training.state import StageState, StateUpdate
 from stagewise.transport.host import Host
 from stagewise.verifier.link import RequestKind, WorkerLink
 
@@ -43,7 +43,9 @@ class ReplicaFeed:
     def publish(self, state: StageState, delta: bytes) -> None:
         """Advance by one committed step."""
         if state.replica_hash != self.replica_hash:
-            self._deltas[self.replica_hash] = WeightsDelta(state.replica_hash, delta)
+            self._deltas[self.replica_hash] = WeightsDelta(
+                self.replica_hash, state.replica_hash, delta
+            )
             self._deltas.pop(state.replica_hash, None)
         self._state = state
         if len(self._deltas) > self._max_delta_count:
@@ -51,8 +53,22 @@ class ReplicaFeed:
         if self._full is not None and not self._can_reach_current(self._full.replica_hash):
             self._full = None
 
+    def adopt_declared_replica(self, link: WorkerLink) -> None:
+        known = filter(self._can_reach_current, link.declared.replica_hashes)
+        link.replica_hash = next(known, None)
+
+    def push_provisional_delta(self, link: WorkerLink, update: StateUpdate) -> None:
+        """Send the delta of a prepared step, so that its download overlaps the commit."""
+        if link.replica_hash == self.replica_hash:
+            delta = WeightsDelta(self.replica_hash, update.state.replica_hash, update.replica_delta)
+            self._send(link, delta, len(delta.delta))
+            link.replica_hash, link.provisional_hash = delta.base_hash, delta.replica_hash
+
     def push_last_delta(self, link: WorkerLink) -> None:
         """Send the delta without waiting, if it is all that the worker lacks."""
+        if link.provisional_hash == self.replica_hash:
+            link.replica_hash = link.provisional_hash
+        link.provisional_hash = None
         delta = self._deltas.get(link.replica_hash or "")
         if delta is not None and delta.replica_hash == self.replica_hash:
             self._send(link, delta, len(delta.delta))
@@ -79,7 +95,7 @@ class ReplicaFeed:
     def _send(
         self, link: WorkerLink, request: WeightsDelta | WeightsChunk, size: int
     ) -> asyncio.Future[Done | None]:
-        link.replica_hash = request.replica_hash
+        link.replica_hash, link.provisional_hash = request.replica_hash, None
         return link.request(request, Done, RequestKind.WEIGHTS, size // DOWNLINK_RATIO)
 
     async def _send_full_replica(self, link: WorkerLink) -> bool:
@@ -92,7 +108,7 @@ class ReplicaFeed:
         start = 0
         if link.declared.download_hash == full.replica_hash:
             start = min(max(link.declared.download_size, 0), len(full.content) - 1)
-        link.declared = Ready(None, None, 0)
+        link.declared = Ready([], None, 0)
         replies = []
         for offset in range(start, len(full.content), CHUNK_SIZE):
             content = full.content[offset : offset + CHUNK_SIZE]

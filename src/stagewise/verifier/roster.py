@@ -9,7 +9,7 @@ from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.status import WorkerState
 from stagewise.protocol.trusted import WorkerReport
 from stagewise.protocol.worker import Drain, Progress, Ready
-from stagewise.training.state import StageState
+from stagewise.training.state import StageState, StateUpdate
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.verifier.link import WorkerLink
@@ -68,6 +68,7 @@ class Roster:
         connection.handler = handle_message
         connection.max_frame_bytes = self._max_frame_bytes
         connection.closed.add_done_callback(lambda _: self.pool.remove_link(link))
+        self.feed.adopt_declared_replica(link)
         self.pool.add_link(link)
         self._new_links.put_nowait(link)
 
@@ -76,6 +77,10 @@ class Roster:
             self.pool.remove_link(link)
             link.connection.close("evicted")
         self.pool.standings.pop(worker_id, None)
+
+    def announce_step(self, update: StateUpdate) -> None:
+        for link in self.pool.active.values():
+            self.feed.push_provisional_delta(link, update)
 
     def publish_step(self, state: StageState, delta: bytes, contributors: Iterable[int]) -> None:
         """`contributors` has one entry for each committed microbatch."""

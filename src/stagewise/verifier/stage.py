@@ -134,6 +134,8 @@ class Stage:
             )
 
         update = await self._host.run_blocking(compute_update)
+        self.roster.announce_step(update)
+        await asyncio.sleep(0)  # The deltas leave before the detector occupies the event loop.
         detector_state = self._update_detector(admitted)
         works = [attempt.shares.works[index] for index in admitted]
         contributors = tuple(sorted({worker for work in works for worker in work.worker_ids}))

@@ -3,7 +3,6 @@
 import math
 from collections.abc import Callable, Sequence
 
-import torch
 from torch import Tensor
 
 from stagewise.codecs.replica import hash_weights
@@ -50,13 +49,14 @@ class Engine:
         self.codecs = StageCodecs(layout, compression)
         self._executor = executor
         self._attempt: AttemptId | None = None
-        self._replica = torch.empty(0)
-        self._replica_hash: str | None = None
+        self._replicas: dict[str, Tensor] = {}
+        """By hash, the newer first."""
+        self._loaded_hash: str | None = None
         self._download = bytearray()
         self._download_hash: str | None = None
 
     def declare_weights(self) -> Ready:
-        return Ready(self._replica_hash, self._download_hash, len(self._download))
+        return Ready(list(self._replicas), self._download_hash, len(self._download))
 
     def execute(self, batch: Sequence[Message]) -> Sequence[Message]:
         """Return one reply for each request. `batch` must satisfy `can_batch`."""
@@ -68,7 +68,8 @@ class Engine:
             case Upload() as request:
                 return [self._compute_upload(request)]
             case WeightsDelta() as request:
-                replica = self.codecs.replica.apply_delta(self._replica, request.delta)
+                base = self._select_replica(request.base_hash)
+                replica = self.codecs.replica.apply_delta(base, request.delta)
                 self._install_replica(replica, request.replica_hash)
                 return [Done()]
             case WeightsChunk() as request:
@@ -79,8 +80,8 @@ class Engine:
         raise RequestError("unexpected_message", f"a worker does not accept {type(batch[0])}")
 
     def _run_forward(self, tasks: list[Forward]) -> list[Tensors]:
-        if tasks[0].replica_hash != self._replica_hash:
-            raise RequestError("old_weights", f"the worker's replica is {self._replica_hash}")
+        self._select_replica(tasks[0].replica_hash)
+        self._load_replica(tasks[0].replica_hash)
         if tasks[0].attempt != self._attempt:
             self._attempt = tasks[0].attempt
             self._executor.begin_attempt(self._attempt.step, self._attempt.number)
@@ -119,14 +120,28 @@ class Engine:
         self._download[chunk.offset :] = chunk.content
         if len(self._download) >= self.codecs.replica.full_size:
             content, self._download, self._download_hash = bytes(self._download), bytearray(), None
+            self._replicas = {}
             self._install_replica(self.codecs.replica.decode_full(content), chunk.replica_hash)
 
+    def _select_replica(self, replica_hash: str) -> Tensor:
+        """Return the replica that the verifier names, and release any other."""
+        if replica_hash not in self._replicas:
+            raise RequestError("old_weights", f"the worker's replicas are {list(self._replicas)}")
+        self._replicas = {replica_hash: self._replicas[replica_hash]}
+        return self._replicas[replica_hash]
+
     def _install_replica(self, replica: Tensor, expected_hash: str) -> None:
-        self._attempt = self._replica_hash = None
         if (actual_hash := hash_weights(replica)) != expected_hash:
             raise RequestError("hash_mismatch", f"replica is {actual_hash}, not {expected_hash}")
-        self._executor.load_weights(replica)
-        self._replica, self._replica_hash = replica, expected_hash
+        self._replicas = {expected_hash: replica, **self._replicas}
+        self._load_replica(expected_hash)
+
+    def _load_replica(self, replica_hash: str) -> None:
+        if replica_hash != self._loaded_hash:
+            self._attempt = self._loaded_hash = None
+            self._executor.clear()
+            self._executor.load_weights(self._replicas[replica_hash])
+            self._loaded_hash = replica_hash
 
     def _check_attempt(self, attempt: AttemptId) -> None:
         if attempt != self._attempt:
