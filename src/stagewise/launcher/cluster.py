@@ -39,6 +39,7 @@ from stagewise.launcher.resources import (
 from stagewise.launcher.supervisor import Supervisor
 from stagewise.launcher.topology import create_node_specs, get_verifier_count
 from stagewise.protocol.status import GetStatus, RunStatus
+from stagewise.storage.files import flush_ledger
 
 POLL_INTERVAL_SECONDS = 0.2
 STATUS_TIMEOUT_SECONDS = 10.0
@@ -76,6 +77,7 @@ class LocalCluster:
             lock_descriptor = stack.enter_context(lock_run_directory(self.run_directory))
             self._prepare_run(stack)
             raise_open_file_limit()
+            stack.callback(self._flush_ledgers)
             specs = list(self.nodes.values())
             self._supervisor = Supervisor(self.run_directory, specs, lock_descriptor)
             stack.callback(self._supervisor.close)
@@ -187,6 +189,11 @@ class LocalCluster:
         run_directory.summary_file.unlink(missing_ok=True)
         specs = create_node_specs(self.config, credentials, plan.attacks)
         self.nodes = {spec.name: spec for spec in specs}
+
+    def _flush_ledgers(self) -> None:
+        """Killed nodes leave their last records in SQLite's write-ahead log."""
+        for name in (*self.list_nodes("coordinator"), *self.list_nodes("verifier")):
+            flush_ledger(self.run_directory.get_node_directory(name))
 
     def _check_startup(self) -> None:
         """Raise if a node keeps failing before any step commits, since restarts will not help."""

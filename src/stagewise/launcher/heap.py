@@ -33,7 +33,7 @@ def is_memory_scarce(config: RunConfig) -> bool:
 
 
 def create_allocator_environment(config: RunConfig) -> dict[str, str]:
-    threshold = str((1 if is_memory_scarce(config) else 32) * MEBIBYTE)
+    threshold = str(MEBIBYTE // 8 if is_memory_scarce(config) else 32 * MEBIBYTE)
     return {
         "MALLOC_MMAP_THRESHOLD_": threshold,
         "MALLOC_TRIM_THRESHOLD_": threshold,
