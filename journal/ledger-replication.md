@@ -46,6 +46,10 @@ Found by reading:
 - Retention was first going to come from each node's configuration. A mirror that replays the ledger
   under a larger setting would then require blobs that were deleted. It is in the `Epoch` record.
 
+Found by the whole-system simulator: a restart reads only the entries after the saved state, so damage
+before it stayed hidden until another node needed a refill, and then cost a second copy. Every node
+now scrubs its log, one batch at a time.
+
 ## Evidence
 
 700 seeds of 30 random faults each (crashes, pauses, one-way cuts, full, damaged and erased disks,

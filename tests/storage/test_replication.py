@@ -8,7 +8,7 @@ import pytest
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import Enrolment, Epoch, Pause
 from stagewise.protocol.storage import ReadEntries, RequestPromise
-from stagewise.storage.chain import CHECKPOINT_INTERVAL
+from stagewise.storage.chain import CHECKPOINT_INTERVAL, SCRUB_PASS_SECONDS, Chain
 from stagewise.storage.errors import LeadershipLostError, RecordError
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from tests.storage.records import GENESIS, create_eviction, create_worker, encode_records
@@ -309,7 +309,8 @@ async def test_invalid_and_cancelled_appends_do_not_end_the_epoch():
 
 
 @use_virtual_time
-async def test_restart_reads_a_bounded_suffix_and_a_refill_is_batched():
+async def test_restart_reads_a_bounded_suffix_and_a_refill_is_batched(monkeypatch):
+    monkeypatch.setattr(Chain, "scrub_when_due", lambda _: asyncio.sleep(0))
     cluster = await start_cluster(3)
     for _ in range(3 * CHECKPOINT_INTERVAL):
         await cluster.nodes["coordinator-0"].append(Pause(False))
@@ -323,6 +324,20 @@ async def test_restart_reads_a_bounded_suffix_and_a_refill_is_batched():
     cluster.start()
     await cluster.wait_for_appends(1)
     await asyncio.wait_for(cluster.nodes["verifier-0"].wait_until_current(), 1)
+
+
+@pytest.mark.parametrize("role", ["leader", "standby", "mirror"])
+@use_virtual_time
+async def test_scrub_repairs_an_entry_before_the_checkpoint(role):
+    cluster = await start_cluster(3, 2)
+    for _ in range(CHECKPOINT_INTERVAL + 10):
+        await cluster.nodes[cluster.leader].append(Pause(False))
+    await cluster.check_convergence()
+    (standby,) = set(cluster.coordinators) - {cluster.leader}
+    log = cluster.logs[{"leader": cluster.leader, "standby": standby, "mirror": "verifier-0"}[role]]
+    expected, log.entries[200] = log.entries[200], b"damaged"
+    await cluster.wait_until(lambda: log.entries[200:201] == [expected], SCRUB_PASS_SECONDS + 10)
+    await cluster.check_convergence()
 
 
 async def inject_random_fault(cluster: VirtualCluster, erasable: list[str]) -> None:

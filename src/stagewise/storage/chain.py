@@ -2,9 +2,10 @@
 
 `state` never moves backward. If the log is damaged while the node runs, the log is refilled from
 index 0 and must arrive at the same head hash. The state is saved every `CHECKPOINT_INTERVAL`
-records, so a restart replays a bounded number of entries.
+records, so a restart replays a bounded number of entries. A background scrub checks the others.
 """
 
+import asyncio
 import logging
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -19,6 +20,9 @@ from stagewise.storage.log import MAX_BATCH_BYTES, MAX_BATCH_COUNT, LocalLog
 CHECKPOINT_INTERVAL = 256
 CHECKPOINT_KEY = "checkpoint"
 CONFIRMED_LENGTH_KEY = "confirmed_length"
+SCRUB_BATCH_SECONDS = 0.25
+SCRUB_PASS_SECONDS = 600.0
+"""The minimum pauses of the scrub: after a batch, and after the last batch of the log."""
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +38,8 @@ class Chain:
         self._unconfirmed: deque[Entry] = deque()
         self._checkpoint_length = 0
         self._saved_length = 0
+        self._scrubbed_entry: Entry | None = None
+        self._next_scrub_time: float | None = None
 
     @property
     def length(self) -> int:
@@ -79,7 +85,7 @@ class Chain:
         """Set the damaged log aside, and continue with an empty one."""
         logger.error("The local ledger is set aside and will be refilled: %s", cause)
         await self.log.set_aside()
-        self._head = None
+        self._head = self._scrubbed_entry = None
         self._unconfirmed.clear()
         self._checkpoint_length = self._saved_length = 0
 
@@ -149,6 +155,19 @@ class Chain:
         if length == self.state.length and length >= self._checkpoint_length + CHECKPOINT_INTERVAL:
             await self.log.write_metadata(CHECKPOINT_KEY, encode_checked(self.state), False)
             self._checkpoint_length = length
+
+    async def scrub_when_due(self) -> None:
+        """Check the next batch of confirmed entries, so that damage is found before a refill
+        depends on this copy. It may run beside a write."""
+        now, previous = asyncio.get_running_loop().time(), self._scrubbed_entry
+        start, stop = previous.index + 1 if previous else 0, self.confirmed_length
+        if start >= stop or (self._next_scrub_time is not None and now < self._next_scrub_time):
+            return
+        entries = await self._read_batch(start, stop)
+        check_link(previous.hash if previous else "", entries[0])
+        is_finished = start + len(entries) == stop
+        self._scrubbed_entry = None if is_finished else entries[-1]
+        self._next_scrub_time = now + (SCRUB_PASS_SECONDS if is_finished else SCRUB_BATCH_SECONDS)
 
     def _infer_confirmed_length(self) -> int:
         """`Genesis` needs no confirmation, and a leader appends only after a confirmation."""

@@ -123,6 +123,7 @@ class Ledger:
         while True:
             try:
                 await self._load_chain()
+                await self._chain.scrub_when_due()
                 result = await election.run_round()
                 self._set_stall_cause(None)
                 if result is not None:

@@ -197,6 +197,8 @@ class LedgerMirror:
             has_caught_up = matched_length >= max(request.leader_length, self.state.length)
             if has_caught_up and request.accepted_incarnation == self._incarnation:
                 await self._become_current()
+        if not request.entries:  # No confirmation waits for this reply.
+            await self._chain.scrub_when_due()
         self._leader = request.coordinator
         self._leader_contact_time = asyncio.get_running_loop().time()
         return AppendResult(

@@ -99,6 +99,7 @@ class Replicator:
         ]
         for follower in self._followers:
             self._start_task(self._run_follower(follower))
+        self._start_task(self._scrub_log())
         if self._has_standby:
             self._start_task(self._monitor_leadership())
 
@@ -208,6 +209,11 @@ class Replicator:
         self._shared_log_error = self._shared_append_time = None
         if not is_appended:
             raise LeadershipLostError(f"index {entry.index} is not the first free index in etcd")
+
+    async def _scrub_log(self) -> None:
+        while True:
+            await asyncio.sleep(HEARTBEAT_FACTOR * self._failover_seconds)
+            await self._chain.scrub_when_due()
 
     async def _monitor_leadership(self) -> None:
         while True:
