@@ -19,7 +19,7 @@ from pathlib import Path
 
 import numpy as np
 
-from stagewise.protocol.records import Commit, Refusal
+from stagewise.protocol.records import Commit, Eviction, Refusal
 from stagewise.storage.files import read_records
 
 
@@ -46,9 +46,13 @@ def summarize_run(directory: Path, warmup_step_count: int) -> dict:
         "attacker_count": len(attackers),
         "evicted_attacker_count": sum(worker["evicted_step"] is not None for worker in attackers),
         "max_attempts_to_evict": max((w["attempts_to_evict"] or 0 for w in attackers), default=0),
-        "evicted_honest_count": sum(
-            worker["evicted_step"] is not None and not worker["attack"] for worker in workers
-        ),
+        "honest_evictions": [
+            f"stage {workers[conviction.worker_id]['stage_index']}: {conviction.evidence}"
+            for record in records
+            if isinstance(record, Eviction)
+            for conviction in record.convictions
+            if not workers[conviction.worker_id]["attack"]
+        ],
         "validation_loss": summary["validation_loss"],
     }
     return {key: round(v, 4) if isinstance(v, float) else v for key, v in result.items()}

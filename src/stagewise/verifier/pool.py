@@ -41,7 +41,7 @@ class WorkerPool:
         self._config = config
         self._hand_off_size = codecs.hand_off_size
         configured = config.compression.weight_gradient
-        names = INTEGER_CODECS if configured == "auto" else (configured,)
+        names: tuple[str, ...] = INTEGER_CODECS if configured == "auto" else (configured,)
         if configured == "auto" and codecs.layout.is_last:
             names = names[1:]  # The checksum is least sensitive at this stage.
         self.upload_sizes = {name: codecs.get_gradient_codec(name).payload_size for name in names}
