@@ -31,7 +31,9 @@ def publish_records(directory, records, stalls=(), **settings):
 
     async def run_session():
         config = MonitoringConfig(dashboard_address="127.0.0.1:0", **settings)
-        async with run_monitor(config, "run-id", directory, lambda: status) as monitor:
+        async with run_monitor(
+            config, "run-id", "coordinator-0", directory, lambda: status
+        ) as monitor:
             await asyncio.sleep(0)
             for record in records:
                 monitor.publish_record(record)
@@ -122,11 +124,12 @@ def test_tensorboard_reads_the_losses(tmp_path):
     assert [(e.step, make_ndarray(e.tensor_proto).item()) for e in events] == [(0, 5.0), (1, 4.0)]
 
 
-def test_wandb_run_has_the_id_of_the_training_run(tmp_path, monkeypatch):
+def test_wandb_run_has_the_run_id_and_only_the_leader_writes_it(tmp_path, monkeypatch):
     monkeypatch.setitem(sys.modules, "wandb", wandb := mock.Mock())
-    publish_records(tmp_path, [create_commit(7, 4.0)], wandb_project="project")
+    records = [Epoch(1, "coordinator-1"), create_commit(6), Epoch(2, "coordinator-0")]
+    publish_records(tmp_path, [*records, create_commit(7, 4.0)], wandb_project="project")
     assert wandb.init.call_args.kwargs["id"] == "run-id"
-    log_call = wandb.init.return_value.log.call_args
+    (log_call,) = wandb.init.return_value.log.call_args_list
     assert (log_call.args[0]["train/loss"], log_call.kwargs["step"]) == (4.0, 7)
     wandb.init.return_value.finish.assert_called_once()
 

@@ -54,6 +54,7 @@ def directory(tmp_path_factory):
         invoke_command("export", directory / "run", "-o", directory / "local")
         invoke_command("export", remote, "-o", directory / "remote")
         invoke_command("export", remote, "-o", directory / "retained", "--step", CHECKPOINT_STEP)
+        cluster.stop_node("coordinator-0")
         cluster.stop_node("verifier-1")
         invoke_command("export", remote, "-o", directory / "degraded")
     invoke_command("export", directory / "run", "-o", directory / "stopped")

@@ -1,6 +1,6 @@
 """Runs all monitoring beside one coordinator. No monitoring failure stops or delays training.
 
-async with run_monitor(config.monitoring, run_id, output_directory, get_status) as monitor:
+async with run_monitor(config.monitoring, run_id, name, output_directory, get_status) as monitor:
     ledger.on_record = monitor.publish_record
 """
 
@@ -25,11 +25,12 @@ from stagewise.dashboard.sinks import (
     open_tensorboard,
     open_wandb,
 )
-from stagewise.protocol.records import Record
+from stagewise.protocol.records import Epoch, Record
 from stagewise.protocol.status import Stall
 
 EVENT_LOG_FILE_NAME = "events.jsonl"
 URL_FILE_NAME = "dashboard.url"
+WANDB_SINK_NAME = "wandb"
 STALL_POLL_SECONDS = 2.0
 STOP_TIMEOUT_SECONDS = 5.0
 
@@ -39,10 +40,12 @@ logger = logging.getLogger(__name__)
 class Monitor:
     """Passes a coordinator's records and stalls to the configured outputs."""
 
-    def __init__(self, config: MonitoringConfig, run_id: str, directory: Path) -> None:
+    def __init__(self, config: MonitoringConfig, run_id: str, name: str, directory: Path) -> None:
         self.url: str | None = None
         """The dashboard's URL, or None if it is disabled or failed to start."""
         self.history = LossHistory(directory / "loss-curve.json")
+        self._name = name
+        self._is_leader = False
         sinks: dict[str, OpenSink] = {
             "event_log": functools.partial(
                 open_event_log, directory / EVENT_LOG_FILE_NAME, config.event_log_megabytes * 10**6
@@ -52,11 +55,15 @@ class Monitor:
         if config.tensorboard:
             sinks["tensorboard"] = functools.partial(open_tensorboard, directory / "tensorboard")
         if config.wandb_project is not None:
-            sinks["wandb"] = functools.partial(open_wandb, config.wandb_project, run_id, directory)
-        self._sinks = [SinkThread(name, open_sink) for name, open_sink in sinks.items()]
+            sinks[WANDB_SINK_NAME] = functools.partial(
+                open_wandb, config.wandb_project, run_id, directory
+            )
+        self._sinks = [SinkThread(*item) for item in sinks.items()]
 
     def publish_record(self, record: Record) -> None:
         """Queues a confirmed ledger record for every output. Does no I/O and never blocks."""
+        if isinstance(record, Epoch):
+            self._is_leader = record.coordinator == self._name
         for event in describe_record(record, time.time()):
             self._publish_event(event)
 
@@ -85,15 +92,17 @@ class Monitor:
 
     def _publish_event(self, event: Event) -> None:
         for sink in self._sinks:
-            sink.submit_event(event)
+            # A standby sees the same records, and a W&B run must have a single writer.
+            if self._is_leader or sink.name != WANDB_SINK_NAME:
+                sink.submit_event(event)
 
 
 @contextlib.asynccontextmanager
 async def run_monitor(
-    config: MonitoringConfig, run_id: str, output_directory: Path, get_status: GetStatus
+    config: MonitoringConfig, run_id: str, name: str, output_directory: Path, get_status: GetStatus
 ) -> AsyncIterator[Monitor]:
-    """Starts the outputs in `output_directory` and the dashboard, and stops them on exit."""
-    monitor = Monitor(config, run_id, output_directory)
+    """Starts the outputs and the dashboard of the coordinator `name`, and stops them on exit."""
+    monitor = Monitor(config, run_id, name, output_directory)
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(asyncio.to_thread, monitor.stop_sinks)
         stack.callback(asyncio.create_task(monitor.publish_stalls(get_status)).cancel)

@@ -65,7 +65,11 @@ async def serve_coordinator(
         output_directory = run_directory.get_monitoring_directory(name)
         monitor = await stack.enter_async_context(
             run_monitor(
-                config.monitoring, credentials.run_id, output_directory, coordinator.get_status
+                config.monitoring,
+                credentials.run_id,
+                name,
+                output_directory,
+                coordinator.get_status,
             )
         )
         await coordinator.run(on_record=monitor.publish_record, listen_address=listen_address)

@@ -11,7 +11,7 @@ from typing import Any
 
 from stagewise.model.errors import CheckpointError
 
-EXTRA_REMEDY = "Install the extra: pip install 'stagewise[huggingface]'"
+EXTRA_REMEDY = "In the stagewise source directory, run: pip install '.[huggingface]'"
 
 
 def find_model_file(location: str, file_name: str) -> Path | None:
