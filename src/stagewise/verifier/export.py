@@ -1,6 +1,6 @@
 """Serves committed weights to the operator while the run continues.
 
-A snapshot and its updates are up to 20 times the size of the weights that they rebuild. The verifier
+A snapshot and its updates are up to 20 times larger than the weights they rebuild. The verifier
 therefore stores the weights alone as a blob, which the operator downloads like any other. No record
 names that blob, so garbage collection deletes it when it expires.
 """
