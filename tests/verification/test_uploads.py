@@ -7,7 +7,7 @@ from stagewise.config import ModelConfig, RunConfig
 from stagewise.data.sampler import Sampler
 from stagewise.testing.shares import GROSS_CORRUPTIONS, Pipeline, observe_share
 from stagewise.verification.influence import CLIP_FACTOR
-from stagewise.verification.uploads import UploadJudge, UploadVerdict
+from stagewise.verification.uploads import SUPPRESSION_SCALE, UploadJudge, UploadVerdict
 
 CONFIG = RunConfig(model=ModelConfig(stage_count=3, layer_count=3, sequence_length=24))
 GATE_NAME = "model.layers.1.mlp.gate_proj.weight"
@@ -114,6 +114,31 @@ def test_bias_below_the_codec_noise_accumulates(stage, factor, check):
     scaled = stage.shares[0]._replace(gradient=factor * stage.shares[0].gradient)
     assert stage.run_attempt([scaled], "int1")[0].is_accepted
     assert check in stage.run_until_conviction([scaled], "int1").check
+
+
+def test_constant_offset_below_the_codec_noise_accumulates(stage):
+    share = stage.shares[0]
+    offset = 0.4 * GROSS_CORRUPTIONS["matched noise"](share)
+    shifted = share._replace(gradient=share.gradient + offset)
+    assert stage.run_attempt([shifted], "int1")[0].is_accepted
+    assert "residual drift" in stage.run_until_conviction([shifted], "int1").check
+
+
+@pytest.mark.parametrize(("hostile_count", "suppressed_count"), [(0, 0), (3, 3), (7, 0)])
+def test_invisible_drift_is_suppressed_and_convicts_nobody(stage, hostile_count, suppressed_count):
+    sampler, sizes = Sampler(CONFIG), [2, 2, 2, 2, 2, 2, 2, 1, 1, 2, 3, 12]
+    for attempt in range(20):
+        samples = sampler.get_samples(range(33 * attempt, 33 * (attempt + 1)))
+        operands = stage.pipeline.run_batch(torch.from_numpy(samples))[1]
+        shares = [
+            stage.pipeline.compute_share(operands.select_rows(rows.tolist()))
+            for rows in torch.arange(33).split(sizes)
+        ]
+        shares[:hostile_count] = [stage.add_invisible_noise(s, 0.7) for s in shares[:hostile_count]]
+        verdicts = stage.run_attempt(shares)
+    expected = [SUPPRESSION_SCALE] * suppressed_count + [None] * (12 - suppressed_count)
+    assert [verdict.scales.get(GATE_NAME) for verdict in verdicts] == expected
+    assert not stage.judge.get_convictions()
 
 
 @pytest.mark.parametrize("relative_norm", [3, 10, 100, 10_000])

@@ -21,6 +21,8 @@ from stagewise.training.state import apply_gradient, create_initial_state
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.uploads import UploadInspector, UploadObservation
 
+WORKER_COUNT = 30
+
 
 class Operands(NamedTuple):
     """What the workers of one stage receive."""
@@ -94,7 +96,12 @@ class Pipeline:
     def create_context(self, stage_index: int, attempt_number: int) -> AttemptContext:
         state = self.states[stage_index]
         return AttemptContext(
-            attempt_number, state.version, [], [], state.replica, state.second_moment
+            attempt_number,
+            state.version,
+            [],
+            range(WORKER_COUNT),
+            state.replica,
+            state.second_moment,
         )
 
     def _transmit(self, result: Tensor) -> Tensor:

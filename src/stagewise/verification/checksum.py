@@ -77,6 +77,7 @@ class ChecksumResult(NamedTuple):
 
     comparisons: list[Comparison]
     slope: Slope
+    scale_scores: np.ndarray
     squared_norms: np.ndarray
     """[blocks]: the energy of the gradient before the codec's noise."""
 
@@ -119,17 +120,20 @@ class Checksum:
             overflow = Comparison(
                 "the squared norm of the gradient and the hand-offs", energy, MAX_ENERGY
             )
-            return ChecksumResult([overflow], Slope(0.0, math.inf, False), squared_norms)
+            return ChecksumResult(
+                [overflow], Slope(0.0, math.inf, False), np.zeros(1), squared_norms
+            )
         slope, comparisons = self._compare_rotation_sums(share, sketch, codec_variance)
         block_noise = squared_norms * (codec_variance + INNER_PRODUCT_ERROR**2)
-        scale_residual = self._scale_identities.compute_residual(gradient, block_noise)
+        scale_scores = self._scale_identities.compute_scores(gradient, block_noise)
+        scale_residual = self._scale_identities.compute_residual(scale_scores)
         comparisons.append(Comparison("the scale residual", scale_residual, 1))
         if share.token_ids is not None:
             comparisons.append(self._compare_embedding_rows(share.token_ids, squared_norms))
         if share.loss_bounds is not None:
             product, error = self._scale_identities.compute_head_product(gradient, block_noise)
             comparisons += self._compare_losses(share.loss_bounds, product, error, squared_norms)
-        return ChecksumResult(comparisons, slope, squared_norms)
+        return ChecksumResult(comparisons, slope, scale_scores, squared_norms)
 
     def _compare_rotation_sums(
         self, share: BackwardSketch, sketch: GradientSketch, codec_variance: float

@@ -16,7 +16,7 @@ from torch import Tensor
 from stagewise.model.layout import FINAL_NORM_NAME, HEAD_NAME, StageLayout
 from stagewise.verification.checksum_gradients import MIN_ENERGY, BlockGrid
 
-MAX_SQUARED_SCORE = 9.0
+MAX_SCORE = 3.0
 """Limits the effect of one channel, whose noise can have heavy tails."""
 
 
@@ -60,14 +60,18 @@ class ScaleIdentities:
             self._add_identity(up, [down])
         if layout.is_last:
             self._add_identity(FINAL_NORM_NAME, [HEAD_NAME])
+        channel_counts = np.array([len(item.noise_fractions) for item in self._identities])
+        self._score_starts = channel_counts.cumsum() - channel_counts
+        # A sum of n squared standard scores has the mean n and the deviation sqrt(2 * n).
+        self._score_limits = 1.25 * channel_counts + 10 * np.sqrt(2 * channel_counts)
 
-    def compute_residual(self, gradient: Tensor, block_noise: np.ndarray) -> float:
-        """Return the largest residual of an identity, as a fraction of what noise can explain.
+    def compute_scores(self, gradient: Tensor, block_noise: np.ndarray) -> np.ndarray:
+        """Return the residual of each channel of each identity, divided by its standard error.
 
         `block_noise` is the expected squared error of each block of `gradient`.
         """
         values, variances = gradient.numpy(), block_noise * self._weight_mean_squares
-        fractions = []
+        scores = []
         for producer, consumer, column_groups, noise_fractions in self._identities:
             rows = values[producer.values].reshape(producer.weights.shape)
             columns = values[consumer.values].reshape(consumer.weights.shape)
@@ -82,9 +86,12 @@ class ScaleIdentities:
             else:
                 row_variances = variances[producer.blocks].reshape(len(rows), -1).sum(1)
             row_variances += noise_fractions * variances[consumer.blocks].sum()
-            scores = np.minimum(residuals**2 / (row_variances + MIN_ENERGY), MAX_SQUARED_SCORE)
-            fractions.append(scores.sum() / _compute_score_limit(len(scores)))
-        return float(np.max(fractions))
+            scores.append(residuals / np.sqrt(row_variances + MIN_ENERGY))
+        return np.concatenate(scores).clip(-MAX_SCORE, MAX_SCORE)
+
+    def compute_residual(self, scores: np.ndarray) -> float:
+        """Return the largest sum of an identity's squared `scores`, as a fraction of its limit."""
+        return float((np.add.reduceat(scores**2, self._score_starts) / self._score_limits).max())
 
     def compute_head_product(
         self, gradient: Tensor, block_noise: np.ndarray
@@ -121,8 +128,3 @@ class ScaleIdentities:
 
 def _sum_groups(columns: np.ndarray, groups: tuple[int, ...] | None) -> np.ndarray:
     return columns if groups is None else columns.reshape(groups).sum(1).ravel()
-
-
-def _compute_score_limit(channel_count: int) -> float:
-    """Return a bound on a sum of squared standard scores, about 10 deviations above its mean."""
-    return 1.25 * channel_count + 14 * math.sqrt(channel_count)

@@ -22,6 +22,8 @@ MIN_TENSOR_FRACTION = 0.015
 gradients of saturated attention are close to zero for most samples, and large for a few."""
 SECOND_MOMENT_FLOOR = 0.1
 """Added to the second moment, as a fraction of the tensor's mean."""
+OUTLIER_NORM_RATIO = 2.5
+"""A whole gradient above this multiple of the cohort's norm adds evidence."""
 QUORUM = 3
 HISTORY_MARGIN = math.log(3.0**2)
 """Widens a reference from earlier attempts, and bounds its change in an attempt without quorum."""
@@ -35,10 +37,12 @@ class Preconditioner:
         # The codecs spread their noise over a block, so a finer preconditioner would measure them.
         moments = grid.view_blocks(second_moment).sum(1) + np.float32(MIN_ENERGY)
         means = grid.sum_by_tensor(moments) / grid.tensor_block_counts
-        relative_moments = moments / np.repeat(means.astype(np.float32), grid.tensor_block_counts)
+        tensor_means = np.repeat(means.astype(np.float32), grid.tensor_block_counts)
+        relative_moments = moments / tensor_means
         self._weights = 1 / (relative_moments + np.float32(SECOND_MOMENT_FLOOR))
+        self.stage_weights = self._weights / (tensor_means / moments.mean() + MIN_TENSOR_FRACTION)
+        """The weight of each block relative to the mean of the whole stage."""
 
-    @np.errstate(all="ignore")
     def compute_log_norms(self, squared_block_norms: np.ndarray, share_energy: float) -> np.ndarray:
         """Return the statistic of each tensor of one upload."""
         squared_norms = self._grid.sum_by_tensor(squared_block_norms * self._weights)

@@ -5,65 +5,58 @@ measurements into verdicts and convictions, and owns the durable state.
 """
 
 import math
-from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
-import blake3
 import msgspec
 import numpy as np
-from torch import Tensor
 
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.records import Conviction
 from stagewise.verification import influence
-from stagewise.verification.checksum import Checksum, Slope
-from stagewise.verification.checksum_hand_offs import BackwardSketch, ForwardSketch, sum_sketches
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.evidence import EvidenceLog, EvidenceState
+from stagewise.verification.uploads_drift import (
+    COHORT_QUORUM,
+    DirectionMemory,
+    find_drifting_workers,
+)
+from stagewise.verification.uploads_inspector import UploadInspector, UploadObservation
+
+__all__ = ["UploadInspector", "UploadJudge", "UploadObservation", "UploadVerdict"]
 
 CHECKS = (
     "weight gradient checksum",
     "weight gradient unconfirmed",
     "weight gradient too large",
     "weight gradient too small",
+    "weight gradient residual drift",
     "weight gradient norm",
 )
 THRESHOLD = 22.0
-VIOLATION_PROBABILITY = 1e-5
-VIOLATION_STAKE = 0.1
-UNCONFIRMED_PROBABILITY = 0.02
-UNCONFIRMED_STAKE = 0.5
 MIN_STANDARD_ERROR = 0.01
-MAX_SLOPE_EVIDENCE = 6.0
-OUTLIER_NORM_RATIO = 2.5
-OUTLIER_PROBABILITY = 0.2
-OUTLIER_STAKE = 0.9
+MAX_SCORE_EVIDENCE = 6.0
+SUPPRESSION_SCORE = 8.0
+MAX_DRIFT_SCORE = 20.0
+SUPPRESSION_SCALE = 0.05
+"""The weight of a worker's uploads while its drift score is at least `SUPPRESSION_SCORE`."""
 
 
-@dataclass(eq=False)
-class UploadObservation:
-    """The measurements of one upload."""
+class _Event(NamedTuple):
+    """Something that has at most `probability` for an honest upload."""
 
-    worker_id: int
-    microbatches: Sequence[int]
-    violation: str | None
-    slope: Slope
-    log_norms: np.ndarray
-    norm_ratio: float | None = None
-    """The norm as a multiple of the cohort's. The judge sets it if there is a quorum."""
-    is_counted: bool = False
-    """Whether the judge has added this upload's evidence."""
+    probability: float
+    stake: float
 
-    @property
-    def passed_checksum(self) -> bool:
-        return self.violation is None and self.slope.is_confirmed
+    def compute_log_e_value(self, has_occurred: bool) -> float:
+        return math.log(1 - self.stake + has_occurred * self.stake / self.probability)
 
-    @property
-    def is_accepted(self) -> bool:
-        """An unconfirmed slope is excused if the worker did not inflate the norm, and the noise."""
-        has_ordinary_norm = self.norm_ratio is not None and self.norm_ratio <= OUTLIER_NORM_RATIO
-        return self.passed_checksum or (self.violation is None and has_ordinary_norm)
+
+VIOLATION = _Event(probability=1e-5, stake=0.1)
+REJECTION = _Event(probability=0.02, stake=0.5)
+DRIFT_OUTLIER = _Event(probability=0.2, stake=0.5)
+NORM_OUTLIER = _Event(probability=0.2, stake=0.9)
 
 
 @dataclass
@@ -79,54 +72,9 @@ class _UploadState(msgspec.Struct):
 
     evidence: EvidenceState = msgspec.field(default_factory=EvidenceState)
     reference_norms: list[float] | None = None
-
-
-class UploadInspector:
-    """Immutable and thread-safe. One instance must see all three passes of a share."""
-
-    def __init__(
-        self, layout: StageLayout, config: RunConfig, context: AttemptContext, seed: int
-    ) -> None:
-        self._checksum = Checksum(layout, config.compression.hand_off, context.replica, seed)
-        self._preconditioner = influence.Preconditioner(self._checksum.grid, context.second_moment)
-        self._has_hand_offs = layout.model.stage_count > 1
-
-    def sketch_forward(
-        self, inputs: Tensor, outputs: Tensor, labels: Tensor | None
-    ) -> list[ForwardSketch]:
-        """Return one sketch for each microbatch. No identity involves the `labels`."""
-        return self._checksum.probes.sketch_forward(inputs, outputs)
-
-    def sketch_backward(
-        self,
-        forward_sketches: Sequence[ForwardSketch],
-        output_gradients: Tensor | None,
-        input_gradients: Tensor | None,
-    ) -> list[BackwardSketch]:
-        probes = self._checksum.probes
-        return probes.sketch_backward(forward_sketches, output_gradients, input_gradients)
-
-    def observe_uploads(
-        self,
-        worker_ids: Sequence[int],
-        microbatches: Sequence[Sequence[int]],
-        sketches: Sequence[Sequence[BackwardSketch]],
-        gradients: Tensor,
-        codec_names: Sequence[str],
-    ) -> list[UploadObservation]:
-        """Measure each row of the decoded `gradients` [shares, parameters]."""
-        observations = []
-        for index, worker_id in enumerate(worker_ids):
-            share = sum_sketches(sketches[index])
-            result = self._checksum.check_upload(share, gradients[index], codec_names[index])
-            energy = share.get_squared_norm() if self._has_hand_offs else len(sketches[index]) ** 2
-            log_norms = self._preconditioner.compute_log_norms(result.squared_norms, energy)
-            observations.append(
-                UploadObservation(
-                    worker_id, microbatches[index], result.find_violation(), result.slope, log_norms
-                )
-            )
-        return observations
+    residual_sums: dict[int, bytes] = {}
+    gradient_sums: dict[int, bytes] = {}
+    drift_scores: dict[int, float] = {}
 
 
 class UploadJudge:
@@ -138,35 +86,34 @@ class UploadJudge:
         self._layout, self._config, self._secret = layout, config, secret
         self._state = msgspec.msgpack.decode(state, type=_UploadState) if state else _UploadState()
         self._evidence = EvidenceLog(CHECKS, THRESHOLD, self._state.evidence)
+        self._residual_memory = DirectionMemory(self._state.residual_sums)
+        self._gradient_memory = DirectionMemory(self._state.gradient_sums)
         self._step = 0
         self._cohort: list[UploadObservation] = []
 
     def begin_attempt(self, context: AttemptContext) -> UploadInspector:
         """Draw the attempt's probes, which no worker can predict without the secret."""
         self._step, self._cohort = context.step, []
-        purpose = f"checksum/{self._layout.stage_index}/{context.attempt_number}/".encode()
-        seed = int.from_bytes(blake3.blake3(purpose + self._secret).digest())
-        return UploadInspector(self._layout, self._config, context, seed)
+        self._residual_memory.retain_workers(context.worker_ids)
+        self._gradient_memory.retain_workers(context.worker_ids)
+        for worker_id in self._state.drift_scores.keys() - context.worker_ids:
+            del self._state.drift_scores[worker_id]
+        return UploadInspector(self._layout, self._config, context, self._secret)
 
     def seal_uploads(self, uploads: list[UploadObservation]) -> list[UploadVerdict]:
         """Judge a round's uploads. One that was passed before adds no more evidence."""
         self._cohort = [upload for upload in uploads if upload.passed_checksum]
         reference = self._compute_reference(self._cohort)
-        verdicts = [UploadVerdict(upload.passed_checksum) for upload in uploads]
+        scales = np.ones((len(uploads), len(self._layout.shapes)))
         if reference is not None and uploads:
             log_norms = np.array([upload.log_norms for upload in uploads])
+            scales = influence.compute_clip_scales(log_norms, reference, self._layout.is_first)
             if _has_quorum(self._cohort):
                 ratios = influence.compute_norm_ratios(log_norms, reference).tolist()
-                for upload, verdict, ratio in zip(uploads, verdicts, ratios, strict=True):
+                for upload, ratio in zip(uploads, ratios, strict=True):
                     upload.norm_ratio = ratio
-                    verdict.is_accepted = upload.is_accepted
-            scales = influence.compute_clip_scales(log_norms, reference, self._layout.is_first)
-            names = list(self._layout.shapes)
-            for row, column in np.argwhere(scales < 1):
-                if verdicts[row].is_accepted:
-                    verdicts[row].scales[names[column]] = float(scales[row, column])
         self._add_evidence(uploads)
-        return verdicts
+        return list(map(self._create_verdict, uploads, scales.tolist()))
 
     def judge_shadow(self, upload: UploadObservation) -> bool:
         """Apply the checksum alone: a shadow share has older weights than the cohort."""
@@ -204,8 +151,37 @@ class UploadJudge:
             return None
         return np.array(self._state.reference_norms) + influence.HISTORY_MARGIN
 
+    def _create_verdict(self, upload: UploadObservation, scales: list[float]) -> UploadVerdict:
+        if not upload.is_accepted:
+            return UploadVerdict(False)
+        if self._state.drift_scores.get(upload.worker_id, 0.0) >= SUPPRESSION_SCORE:
+            scales = [SUPPRESSION_SCALE * scale for scale in scales]
+        named_scales = zip(self._layout.shapes, scales, strict=True)
+        return UploadVerdict(True, {name: scale for name, scale in named_scales if scale < 1})
+
+    def _measure_drift(self, uploads: list[UploadObservation]) -> None:
+        """Score one upload of each worker along the directions of its earlier deviations."""
+        by_worker = {upload.worker_id: upload for upload in uploads}
+        worker_ids, uploads = list(by_worker), list(by_worker.values())
+        if not uploads:
+            return
+        residuals = np.array([upload.residuals for upload in uploads])
+        directions = self._residual_memory.advance_directions(worker_ids, residuals)
+        for upload, score in zip(uploads, np.vecdot(directions, residuals).tolist(), strict=True):
+            upload.residual_drift = score
+        if len(uploads) < COHORT_QUORUM:
+            return
+        sketches = np.array([upload.count_sketch for upload in uploads])
+        counts = np.array([len(upload.microbatches) for upload in uploads])
+        outliers = find_drifting_workers(self._gradient_memory, worker_ids, sketches, counts)
+        scores = self._state.drift_scores
+        for worker_id, is_outlier in zip(worker_ids, outliers.tolist(), strict=True):
+            score = scores.get(worker_id, 0.0) + DRIFT_OUTLIER.compute_log_e_value(is_outlier)
+            scores[worker_id] = min(max(score, 0.0), MAX_DRIFT_SCORE)
+
     def _add_evidence(self, uploads: list[UploadObservation]) -> None:
         new_uploads = [upload for upload in uploads if not upload.is_counted]
+        self._measure_drift([upload for upload in new_uploads if upload.is_accepted])
         log_e_values: dict[int, np.ndarray] = {}
         examples: dict[int, UploadObservation] = {}
         for upload in sorted(new_uploads, key=lambda item: not item.is_accepted):
@@ -218,7 +194,7 @@ class UploadJudge:
             worker_ids,
             np.array(list(log_e_values.values())),
             self._step,
-            lambda row, column: _describe_upload(examples[worker_ids[row]], CHECKS[column]),
+            lambda row, column: _describe_upload(examples[worker_ids[row]])[column],
         )
 
 
@@ -231,35 +207,37 @@ def _compute_median_norms(uploads: list[UploadObservation]) -> np.ndarray:
     return influence.compute_median_norms(worker_ids, [upload.log_norms for upload in uploads])
 
 
-def _weigh_event(has_occurred: bool, probability: float, stake: float) -> float:
-    """Return the log e-value of an event that has at most `probability` for an honest worker."""
-    return math.log(1 - stake + has_occurred * stake / probability)
-
-
-def _weigh_slope(deviation: float, standard_error: float) -> float:
-    """Return a log e-value against a positive bias. It allows 1.2 times the `standard_error`."""
-    log_ratio = 2 * deviation / max(standard_error, MIN_STANDARD_ERROR) - 3
-    return min(max(log_ratio, -MAX_SLOPE_EVIDENCE), MAX_SLOPE_EVIDENCE)
+def _weigh_score(score: float) -> float:
+    """Return a log e-value against a positive mean. It allows a deviation of up to 1.2."""
+    return min(max(2 * score - 3, -MAX_SCORE_EVIDENCE), MAX_SCORE_EVIDENCE)
 
 
 def _weigh_upload(upload: UploadObservation) -> list[float]:
     """Return one log e-value for each of `CHECKS`."""
-    deviation, standard_error, _ = upload.slope
+    slope_score = upload.slope.deviation / max(upload.slope.standard_error, MIN_STANDARD_ERROR)
     norm_evidence = 0.0
     if upload.norm_ratio is not None:
-        is_outlier = upload.norm_ratio > OUTLIER_NORM_RATIO
-        norm_evidence = _weigh_event(is_outlier, OUTLIER_PROBABILITY, OUTLIER_STAKE)
+        is_outlier = upload.norm_ratio > influence.OUTLIER_NORM_RATIO
+        norm_evidence = NORM_OUTLIER.compute_log_e_value(is_outlier)
     return [
-        _weigh_event(upload.violation is not None, VIOLATION_PROBABILITY, VIOLATION_STAKE),
-        _weigh_event(not upload.is_accepted, UNCONFIRMED_PROBABILITY, UNCONFIRMED_STAKE),
-        _weigh_slope(deviation, standard_error),
-        _weigh_slope(-deviation, standard_error),
+        VIOLATION.compute_log_e_value(upload.violation is not None),
+        REJECTION.compute_log_e_value(not upload.is_accepted),
+        _weigh_score(slope_score),
+        _weigh_score(-slope_score),
+        # The identities share tensors, so their residuals are correlated.
+        _weigh_score(upload.residual_drift / 1.5),
         norm_evidence,
     ]
 
 
-def _describe_upload(upload: UploadObservation, check: str) -> str:
-    if check == CHECKS[-1]:
-        return f"the gradient's norm is {upload.norm_ratio:.1f} times the cohort's"
-    slope = 1 + upload.slope.deviation
-    return upload.violation or f"the gradient is about {slope:.2f} times the hand-offs' value"
+def _describe_upload(upload: UploadObservation) -> list[str]:
+    """Return one description for each of `CHECKS`."""
+    size = f"the gradient is about {1 + upload.slope.deviation:.2f} times the hand-offs' value"
+    return [
+        upload.violation or size,
+        upload.violation or size,
+        size,
+        size,
+        f"the scale residual is {upload.residual_drift:.1f} along the direction of earlier ones",
+        f"the gradient's norm is {upload.norm_ratio or 0:.1f} times the cohort's",
+    ]
