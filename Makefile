@@ -1,6 +1,8 @@
 # Every target first installs the project into .venv. PYTHON selects the interpreter for a new one.
 PYTHON ?= python3
 BIN := .venv/bin
+# Unlike pytest-xdist's `auto`, nproc counts only the cores that this process may use.
+CORE_COUNT := $(shell env -u OMP_NUM_THREADS nproc 2>/dev/null || echo auto)
 
 .PHONY: demo test lint install
 
@@ -14,7 +16,7 @@ demo: .venv/.installed
 	$(BIN)/stagewise audit runs/demo
 
 test: .venv/.installed-dev
-	OMP_NUM_THREADS=1 $(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist loadfile
+	OMP_NUM_THREADS=1 $(BIN)/pytest --numprocesses $(CORE_COUNT) --maxprocesses 8 --dist loadfile
 
 lint: .venv/.installed-dev
 	$(BIN)/ruff check .

@@ -1,6 +1,7 @@
 """Run files as people save them, and the refusals of wrong ones."""
 
 import json
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -10,6 +11,7 @@ from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.rendering import render_run_file
 from stagewise.deployment.run_file import load_config
+from stagewise.deployment.settings import flatten_config
 from stagewise.model.layout import create_layout
 
 CLEAN_TEXT = '[training]\nstep_count = 50\n[compression]\nhand_off = "bfloat16"\n'
@@ -92,6 +94,11 @@ def test_rendered_file_loads_as_the_same_config(tmp_path, preset):
     assert load_content(tmp_path, render_run_file(config)) == config
 
 
+def test_every_key_is_documented():
+    text = (Path(__file__).parents[2] / "docs" / "configuration.md").read_text(encoding="utf-8")
+    assert not [key for key in flatten_config(RunConfig()) if f"`{key.split('.')[1]}`" not in text]
+
+
 def test_home_is_a_scale_model_of_7b():
     home, full = (load_config(preset=preset).model for preset in ("home", "7b"))
     assert full.hidden_size * full.sequence_length == 256 * home.hidden_size * home.sequence_length
@@ -119,6 +126,13 @@ def test_checkpoint_supplies_the_shape(tmp_path):
 def test_existing_run_refuses_a_changed_shape_seed_or_data(override):
     with pytest.raises(DeploymentError, match=override.partition("=")[0]):
         check_continuation(RunConfig(), load_config(overrides=[override]))
+
+
+def test_existing_run_accepts_other_verifier_addresses_but_not_another_count():
+    existing = load_config(overrides=["cluster.verifiers=['a:1', 'b:1']"])
+    check_continuation(existing, load_config(overrides=["cluster.verifiers=['a:1', 'c:1']"]))
+    with pytest.raises(DeploymentError, match="created with 2 verifiers"):
+        check_continuation(existing, load_config(overrides=["cluster.verifiers=['a:1']"]))
 
 
 def test_existing_run_accepts_a_longer_schedule():

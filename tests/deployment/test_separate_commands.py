@@ -137,9 +137,10 @@ def test_state_directory_keeps_its_key_and_admits_one_worker(tmp_path):
         assert reloaded_key.public_key == key.public_key
 
 
-def test_help_and_status_import_no_numerical_library():
-    script = (
-        "import sys, stagewise.cli.main, stagewise.cli.status;"
-        "print(*{'torch', 'numpy', 'aiohttp'} & set(sys.modules))"
-    )
-    assert not subprocess.check_output([sys.executable, "-c", script]).strip()
+def test_status_imports_no_numerical_library(tmp_path):
+    with contextlib.ExitStack() as stack:
+        initialize_run(tmp_path, "--coordinator", *reserve_addresses([], 1, stack))
+        command = [sys.executable, "-X", "importtime", "-m", "stagewise", "status", tmp_path]
+        result = subprocess.run(command, capture_output=True, text=True, check=True)
+    modules = {line.rpartition("|")[2].strip() for line in result.stderr.splitlines()}
+    assert "click" in modules and modules.isdisjoint({"torch", "numpy", "aiohttp"})

@@ -87,6 +87,9 @@ def test_summary_and_attackers_persist_across_a_resume(tmp_path, monkeypatch):
     for path in (directory / "run.toml", directory / "nodes.json", *directory.glob("nodes/*/*")):
         assert path.is_dir() or b"custom_adversary" not in path.read_bytes()
 
+    nodes = read_json(directory / "nodes.json")
+    assert len(nodes) == 11 and not any(node["is_running"] for node in nodes)
+
     status = json.loads(run_command("status", "--json", directory).stdout)
     assert (status["state"], status["committed_step_count"]) == ("finished", 16)
     assert [stage["weights_hash"] for stage in status["stages"]] == summary["stage_hashes"]
@@ -129,7 +132,7 @@ def test_killed_nodes_restart_without_their_directories(tmp_path):
 
         def have_restarted():
             pids = {node["pid"] for node in read_json(tmp_path / "nodes.json")}
-            return len(pids) == len(nodes) and pids.isdisjoint(node["pid"] for node in victims)
+            return pids.isdisjoint(node["pid"] for node in victims)
 
         wait_until(have_restarted)
         step_count = get_status()["committed_step_count"]

@@ -66,8 +66,7 @@ def test_ports_are_reused_if_free_and_replaced_if_taken():
     assert addresses[0] == previous[0] and len({*addresses, previous[1]}) == 4
 
 
-def test_second_launcher_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr(resources, "LOCK_TIMEOUT_SECONDS", 0)
+def test_second_launcher_is_refused(tmp_path):
     with contextlib.ExitStack() as stack:
         stack.enter_context(resources.lock_run_directory(RunDirectory(tmp_path)))
         with pytest.raises(DeploymentError, match="another `stagewise local`"):

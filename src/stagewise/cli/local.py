@@ -1,6 +1,7 @@
 """`stagewise local`."""
 
 import signal
+import sys
 import time
 from pathlib import Path
 
@@ -68,6 +69,8 @@ def command(
         f"{SHORTHAND_KEYS[name]}={value}" for name, value in shorthands.items() if value is not None
     )
     config = load_config(run_file, preset, overrides, base=existing)
+    # For `module:Class` adversaries. The nodes inherit the path.
+    sys.path.append(str(Path.cwd()))
     for signal_number in STOP_SIGNALS:
         # An inherited SIG_IGN for SIGHUP means `nohup`.
         if signal_number != signal.SIGHUP or signal.getsignal(signal_number) != signal.SIG_IGN:

@@ -42,6 +42,14 @@ def check_continuation(existing: RunConfig, requested: RunConfig) -> None:
                 f"this run was created with {format_value(existing_values[key])}, and the key "
                 "cannot change during a run. Restore the value, or use a new run directory.",
             )
+    verifier_count = len(existing.cluster.verifiers)
+    if verifier_count not in (0, len(requested.cluster.verifiers)):
+        raise SettingError(
+            "cluster.verifiers",
+            requested.cluster.verifiers,
+            f"this run was created with {verifier_count} verifiers, and a majority of those holds "
+            "its ledger. Keep their number (local.verifier_count); an address may change.",
+        )
 
 
 def _check_model(model: ModelConfig) -> None:

@@ -166,11 +166,8 @@ class LocalCluster:
 
     def _prepare_run(self, stack: contextlib.ExitStack) -> None:
         config, run_directory = self.config, self.run_directory
-        previous = read_existing_config(run_directory) or config
-        check_continuation(previous, config)
-        if not run_directory.has_ledger():
-            check_data(config)
-        plan = extend_attack_plan(read_attack_plan(run_directory), self._attacks, config)
+        existing = read_existing_config(run_directory)
+        previous = existing or config
         cluster = replace(
             config.cluster,
             coordinators=reserve_addresses(
@@ -183,6 +180,11 @@ class LocalCluster:
         worker_count = config.local.workers_per_stage
         scheduling = replace(config.scheduling, min_workers_per_stage=worker_count)
         self.config = replace(config, cluster=cluster, scheduling=scheduling)
+        if existing:
+            check_continuation(existing, self.config)
+        else:
+            check_data(config)
+        plan = extend_attack_plan(read_attack_plan(run_directory), self._attacks, config)
         credentials = provision_run(run_directory, self.config)
         write_attack_plan(run_directory, plan)
         run_directory.nodes_file.unlink(missing_ok=True)

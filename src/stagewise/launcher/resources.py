@@ -5,7 +5,6 @@ import fcntl
 import resource
 import socket
 import sys
-import time
 from collections.abc import Iterator, Sequence
 
 from stagewise.deployment.errors import DeploymentError
@@ -13,29 +12,30 @@ from stagewise.deployment.run_directory import RunDirectory
 from stagewise.transport.peers import parse_address
 
 LOOPBACK_HOST = "127.0.0.1"
-LOCK_TIMEOUT_SECONDS = 10.0
-"""Covers the time that the nodes of a killed launcher take to end."""
 MAX_OPEN_FILE_COUNT = 10_240
 
 
 @contextlib.contextmanager
 def lock_run_directory(run_directory: RunDirectory) -> Iterator[int]:
-    """Yield the descriptor of the lock, which is held until all its duplicates are closed."""
-    run_directory.launcher_directory.mkdir(parents=True, exist_ok=True)
-    deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
-    with (run_directory.launcher_directory / "lock").open("ab") as lock_file:
-        while True:
-            try:
-                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                break
-            except BlockingIOError:
-                if time.monotonic() > deadline:
-                    raise DeploymentError(
-                        f"another `stagewise local` is running in {run_directory.path}. Stop it, "
-                        "or use another --run-dir."
-                    ) from None
-                time.sleep(0.05)
-        yield lock_file.fileno()
+    """Refuse a second launcher, and wait until the nodes of a killed one have ended.
+
+    Yields the descriptor of the lock that the nodes must inherit.
+    """
+    directory = run_directory.launcher_directory
+    directory.mkdir(parents=True, exist_ok=True)
+    with (
+        (directory / "launcher.lock").open("ab") as launcher_lock,
+        (directory / "nodes.lock").open("ab") as nodes_lock,
+    ):
+        try:
+            fcntl.flock(launcher_lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise DeploymentError(
+                f"another `stagewise local` is running in {run_directory.path}. Stop it, or use "
+                "another --run-dir."
+            ) from None
+        fcntl.flock(nodes_lock, fcntl.LOCK_EX)
+        yield nodes_lock.fileno()
 
 
 def reserve_addresses(

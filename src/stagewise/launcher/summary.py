@@ -1,10 +1,12 @@
 """`summary.json`: the results of a local run, from its ledger and the attackers' own records."""
 
 import itertools
+import logging
 
 import msgspec
 
 from stagewise.coordinator.status import compute_goodput
+from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.launcher.attackers import read_attack_plan, read_first_attack
@@ -12,6 +14,8 @@ from stagewise.protocol.records import Commit
 from stagewise.protocol.status import StepSummary
 from stagewise.storage.files import read_records
 from stagewise.storage.ledger_state import LedgerState
+
+logger = logging.getLogger(__name__)
 
 MAX_VALIDATION_THREAD_COUNT = 4
 
@@ -85,8 +89,12 @@ def _compute_validation_loss(run_directory: RunDirectory) -> float | None:
     torch.set_num_threads(min(torch.get_num_threads(), MAX_VALIDATION_THREAD_COUNT))
     if run_directory.read_config().data.validation_fraction == 0:
         return None
-    with open_committed_model(run_directory) as model:
-        return model.compute_validation_loss()
+    try:
+        with open_committed_model(run_directory) as model:
+            return model.compute_validation_loss()
+    except DeploymentError as error:
+        logger.warning("The summary has no validation loss: %s", error)
+        return None
 
 
 def _summarize_workers(run_directory: RunDirectory, state: LedgerState) -> list[WorkerSummary]:

@@ -42,6 +42,7 @@ SHUTDOWN_TIMEOUT_SECONDS = 3.0
 class _Node:
     spec: NodeSpec
     pid: int | None = None
+    last_pid: int | None = None
     is_starting: bool = False
     is_enabled: bool = True
     start_time: float = 0.0
@@ -68,7 +69,7 @@ class Supervisor:
             # The nodes inherit the lock, so it is held until the last of them has ended. The new
             # session keeps Ctrl-C from reaching them.
             self._server = subprocess.Popen(
-                [sys.executable, "-m", "stagewise.launcher.fork_server", *arguments],
+                [sys.executable, "-P", "-m", "stagewise.launcher.fork_server", *arguments],
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,
                 env={
@@ -136,6 +137,9 @@ class Supervisor:
             self._is_closing = True
         self._thread.join()
         self._server.wait()
+        for node in self._nodes.values():
+            node.pid = None
+        self._write_nodes_file()
 
     def _supervise_nodes(self) -> None:
         try:
@@ -161,10 +165,9 @@ class Supervisor:
             if isinstance(event, NodeExited):
                 self._record_exit(node, event)
             else:
-                node.pid, node.is_starting, node.start_time = event.pid, False, time.monotonic()
-        # The first version that a reader can see lists the complete cluster.
-        if all(node.start_time or not node.is_enabled for node in self._nodes.values()):
-            self._write_nodes_file()
+                node.pid = node.last_pid = event.pid
+                node.is_starting, node.start_time = False, time.monotonic()
+        self._write_nodes_file()
 
     def _record_exit(self, node: _Node, event: NodeExited) -> None:
         node.pid = None
@@ -194,15 +197,19 @@ class Supervisor:
             self._connection.send_bytes(msgspec.msgpack.encode(node.spec))
 
     def _write_nodes_file(self) -> None:
+        # The first version that a reader can see lists the complete cluster.
+        if any(node.is_enabled and not node.last_pid for node in self._nodes.values()):
+            return
         entries = [
             {
                 "name": name,
                 "role": node.spec.role,
                 "stage_index": node.spec.stage_index,
-                "pid": node.pid,
+                "pid": node.last_pid,
+                "is_running": node.pid is not None,
                 "directory": str(self._run_directory.get_node_directory(name)),
             }
             for name, node in self._nodes.items()
-            if node.pid is not None
+            if node.last_pid
         ]
         write_json(self._run_directory.nodes_file, entries, is_durable=False)
