@@ -26,8 +26,9 @@ RANDOMIZED_BETS = (Bet(0.45, 0.5), Bet(0.15, 0.3), Bet(0.03, 0.05))
 TARGETABLE_BETS = (Bet(0.15, 0.5, adversarial_fraction=0.5),)
 """A downstream neighbour picks its input gradient after the backward worker is fixed."""
 
-DIRECTION_DECAY = 0.85
-COVARIANCE_DECAY = 0.8
+MIN_VARIATION = 8.0
+DIRECTION_DECAY = 0.95
+COVARIANCE_DECAY = 0.9
 
 
 class DriftState(msgspec.Struct, array_like=True):
@@ -38,6 +39,13 @@ class DriftState(msgspec.Struct, array_like=True):
     """By worker id, the decayed sum of its mean errors minus the cohort's."""
     covariance: np.ndarray | None = None
     """Of the mean errors of single microbatches."""
+
+
+def _is_uniform(errors: np.ndarray, tolerance: float) -> bool:
+    """Return whether the results vary so little that rounding would decide their ranks."""
+    differences = errors[1:] - errors[:-1]
+    distances = np.sort(np.vecdot(differences, differences))
+    return bool(distances[len(distances) // 2] < (MIN_VARIATION * tolerance) ** 2)
 
 
 class DriftLog(EvidenceLog):
@@ -61,7 +69,7 @@ class DriftLog(EvidenceLog):
         context: AttemptContext,
     ) -> None:
         """Rank the workers by `features` [rows, features] and by `errors` [rows, sketch or 0]."""
-        if len(cohort.worker_ids) < MIN_WORKER_COUNT:
+        if len(cohort.worker_ids) < MIN_WORKER_COUNT or _is_uniform(errors, tolerances.direction):
             return
         scores = features[:, : len(tolerances.features)].T
         higher_counts = np.concatenate(

@@ -6,6 +6,7 @@ them is left to the checksum and the rank tests. journal/hand-off-features.md ha
 """
 
 import math
+from collections import Counter
 from typing import NamedTuple
 
 import numpy as np
@@ -16,13 +17,13 @@ from stagewise.verification.fences import (
     Flag,
     Statistics,
     Tolerances,
-    compute_votes,
     expand_share_flags,
 )
 from stagewise.verification.ranks import Cohort
 
 SPREAD_MULTIPLE = 5.0
-MIN_SHARE_SLOPE = 0.45
+MIN_SHARE_SLOPE = 0.4
+MIN_SHARE_FRACTION = 0.8
 MAX_GAIN_EXCESS = 5.0
 """A gain that is higher than its center by this logarithm is a violation."""
 RANK_TOLERANCES = np.array([0.005, 0.008, 0.03, 0.04, 0.1, 0.05], np.float32)
@@ -109,13 +110,7 @@ class HandOffFences(Fences):
         limits, reference = self._limits, baseline or current
         slopes = float(reference.centers[Feature.SLOPE]), float(current.centers[Feature.SLOPE])
         spread = float(max(reference.spreads[Feature.SLOPE], current.spreads[Feature.SLOPE]))
-        votes = compute_votes(features, cohort)
-        # The median of a share is less noisy than one result.
-        share_limits = np.maximum(
-            limits.outlier_slope / np.sqrt(cohort.counts + 1), MIN_SHARE_SLOPE
-        )
-        share_flags = _find_slope_flags(votes, slopes, spread, share_limits, False)
-        flags = expand_share_flags(share_flags, cohort)
+        flags = self._find_share_flags(features, cohort, slopes, spread)
         flags |= _find_slope_flags(features, slopes, spread, limits.outlier_slope, False)
         flags |= self._find_outliers(features, current, reference)
         if is_untrained:
@@ -135,6 +130,24 @@ class HandOffFences(Fences):
         return _find_slope_flags(
             features, (slope, slope), spread, self._limits.violation_slope, True
         )
+
+    def _find_share_flags(
+        self, features: np.ndarray, cohort: Cohort, slopes: tuple[float, float], spread: float
+    ) -> dict[int, Flag]:
+        """Flag a whole share if nearly all of its slopes are outside a narrower fence."""
+        limits = np.maximum(
+            self._limits.outlier_slope / np.sqrt(cohort.counts + 1), MIN_SHARE_SLOPE
+        )
+        workers = np.nonzero(cohort.is_valid)[0]
+        samples = features[cohort.rows[cohort.is_valid]]
+        flags = _find_slope_flags(samples, slopes, spread, limits[workers], False)
+        counts = Counter(workers[sample] for sample in flags)
+        share_flags = {
+            workers[sample]: flag
+            for sample, flag in flags.items()
+            if counts[workers[sample]] >= MIN_SHARE_FRACTION * cohort.counts[workers[sample]]
+        }
+        return expand_share_flags(share_flags, cohort)
 
     def _find_outliers(
         self, features: np.ndarray, current: Statistics, reference: Statistics

@@ -5,7 +5,7 @@ how far the stage has drifted. The statistical verdict follows when the directio
 """
 
 from collections.abc import Sequence
-from typing import Any
+from zlib import crc32
 
 import numpy as np
 from torch import Tensor
@@ -56,7 +56,16 @@ class Inspector:
         if self._layout.is_first:
             references = sketcher.get_embeddings(references)
         sketches = self._upload_inspector.sketch_forward(inputs, outputs, labels)
-        observations = self._create_observations(worker_ids, microbatches, sketches)
+        # After the first stage, the last token depends on all the others.
+        suffixes = inputs.numpy() if self._layout.is_first else references[:, -1]
+        observations = [
+            Observation(
+                worker_id, microbatch, self._attempt_number, crc32(suffix.tobytes()), sketch
+            )
+            for worker_id, microbatch, suffix, sketch in zip(
+                worker_ids, microbatches, suffixes, sketches, strict=True
+            )
+        ]
         if not self._layout.is_last:
             references, results = sketcher.project_rows(references), sketcher.project_rows(results)
             measurements = measure_hand_offs(references, results, self._forward_predictor)
@@ -85,9 +94,12 @@ class Inspector:
         sketches = self._upload_inspector.sketch_backward(
             [item.checksum_sketch for item in forward], output_gradients, input_gradients
         )
-        observations = self._create_observations(
-            [item.worker_id for item in forward], [item.microbatch for item in forward], sketches
-        )
+        observations = [
+            Observation(
+                item.worker_id, item.microbatch, item.attempt_number, item.input_fingerprint, sketch
+            )
+            for item, sketch in zip(forward, sketches, strict=True)
+        ]
         if input_gradients is None:
             return observations
         results = self._sketcher.project_rows(input_gradients.numpy())
@@ -117,16 +129,6 @@ class Inspector:
             gradients,
             codec_names,
         )
-
-    def _create_observations(
-        self, worker_ids: Sequence[int], microbatches: Sequence[int], sketches: Sequence[Any]
-    ) -> list[Observation]:
-        return [
-            Observation(worker_id, microbatch, self._attempt_number, sketch)
-            for worker_id, microbatch, sketch in zip(
-                worker_ids, microbatches, sketches, strict=True
-            )
-        ]
 
 
 def _attach_measurements(observations: list[Observation], measurements: Measurements) -> None:

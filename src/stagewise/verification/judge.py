@@ -128,14 +128,19 @@ class DirectionJudge:
         scalars, errors = np.split(features, [self._fences.feature_count], 1)
         cohort, current, flags = self._apply_fences(measured, scalars, is_untrained)
         violations = {item: flag for item, flag in flags.items() if flag.is_violation}
+        if len(violations) == len(measured):
+            return violations
         rows = [row for row, item in enumerate(measured) if item not in violations]
-        if violations and rows:
+        if violations:
             # Violations must not decide what is typical for the others.
-            measured, scalars, errors = [measured[row] for row in rows], scalars[rows], errors[rows]
-            cohort, current, flags = self._apply_fences(measured, scalars, is_untrained)
-        if rows:
-            tolerances = self._fences.get_rank_tolerances(current)
-            self.drift.add_cohort(scalars, tolerances, errors, cohort, context)
+            remaining = [measured[row] for row in rows]
+            _, current, flags = self._apply_fences(remaining, scalars[rows], is_untrained)
+        # A repeated input repeats a device's rounding, which would count as independent evidence.
+        rows = sorted({measured[row].input_fingerprint: row for row in rows}.values())
+        if len(rows) < len(measured):
+            cohort = create_cohort([measured[row].worker_id for row in rows])
+        tolerances = self._fences.get_rank_tolerances(current)
+        self.drift.add_cohort(scalars[rows], tolerances, errors[rows], cohort, context)
         return flags | violations
 
     def _apply_fences(

@@ -13,6 +13,8 @@ class Observation:
     worker_id: int
     microbatch: int
     attempt_number: int
+    input_fingerprint: int
+    """Equal for tasks whose forward inputs are identical."""
     checksum_sketch: Any
     violation: str | None = None
     """What the gate found that no honest result can have."""
