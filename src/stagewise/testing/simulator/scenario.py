@@ -17,6 +17,7 @@ _SMALL_CONSTANTS = {
     "storage.blobs.MAX_INLINE_BYTES": 65536,
     "storage.chain.CHECKPOINT_INTERVAL": 4,
     "storage.chain.MAX_BATCH_COUNT": 2,
+    "storage.chain.SCRUB_PASS_SECONDS": 5.0,
     "verifier.durability.SNAPSHOT_LIFETIME_ATTEMPTS": 2,
     "verifier.flow.INSPECTION_BATCH_BYTES": 2048,
     "verifier.node.SCRUB_SECONDS": 5.0,
