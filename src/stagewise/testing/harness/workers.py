@@ -9,7 +9,6 @@ from typing import Literal
 import numpy as np
 import torch
 
-from stagewise.codecs.gradient import INTEGER_CODECS
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.model.executor import StageExecutor
@@ -18,7 +17,7 @@ from stagewise.testing.adversaries.base import WithheldResultError
 from stagewise.testing.attack import AttackSpec
 from stagewise.testing.attack_executor import AttackingExecutor
 from stagewise.testing.harness.scenario import Scenario
-from stagewise.verifier.pool import CAPACITY_EXPONENT
+from stagewise.verifier import pool
 from stagewise.verifier.routing import Router, choose_gradient_codec, compute_upload_budget
 from stagewise.verifier.standing import Standing
 
@@ -57,9 +56,9 @@ class WorkerPool:
         self._layout, self._config, self._scenario = layout, config, scenario
         self.generator = np.random.default_rng([config.training.seed, layout.stage_index])
         self._route_generator = random.Random(self.generator.bytes(16))
-        configured = config.compression.weight_gradient
-        names = INTEGER_CODECS if configured == "auto" else (configured,)
-        self._upload_sizes = {name: codecs.get_gradient_codec(name).payload_size for name in names}
+        verifier_pool = pool.WorkerPool(config, codecs)
+        self._upload_sizes = verifier_pool.upload_sizes
+        self._shadow_codec = verifier_pool.shadow_codec
         self.task_keys = itertools.count()
         self._honest_executors = [
             StageExecutor(layout, "cpu", dtype) for dtype in (torch.float32, torch.bfloat16)
@@ -176,10 +175,12 @@ class WorkerPool:
         )
         self.active = [w for w in reliable if upload_size <= w.capacity * budget_seconds]
         capacities = {
-            worker.worker_id: worker.capacity**CAPACITY_EXPONENT for worker in self.active
+            worker.worker_id: worker.capacity**pool.CAPACITY_EXPONENT for worker in self.active
         }
         self._router = Router(capacities, self._route_generator)
         for worker in online:
+            worker.codec_name = self._shadow_codec
+        for worker in self.active:
             worker.codec_name = choose_gradient_codec(
                 self._upload_sizes, worker.capacity, budget_seconds
             )
