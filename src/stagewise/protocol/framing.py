@@ -16,7 +16,8 @@ from collections.abc import Iterator
 import msgspec
 
 import stagewise.protocol
-from stagewise.protocol.base import Message
+from stagewise.protocol.base import Done, Failure, Message
+from stagewise.protocol.worker import WORKER_MESSAGES
 
 HEADER = struct.Struct("<IBI")
 MAX_FRAME_BYTES = 2**31
@@ -26,6 +27,8 @@ MAX_CALL_ID = 2**32 - 1
 MIN_TIMED_FRAME_BYTES = 4096
 MAX_BYTES_PER_SECOND = 1e10
 _RATE_SAMPLE_COUNT = 16
+_LONG_SAMPLE_COUNT = 5
+_LONG_FRAME_BYTES = 96 * 1024
 _TLS_RECORD_BYTES = 16384
 
 _encoder = msgspec.msgpack.Encoder()
@@ -63,8 +66,9 @@ def get_message_types() -> list[type[Message]]:
 
 
 @functools.cache
-def _get_decoder() -> "msgspec.msgpack.Decoder[Message]":
-    return msgspec.msgpack.Decoder(functools.reduce(operator.or_, get_message_types()))
+def _get_decoder(is_trusted: bool) -> "msgspec.msgpack.Decoder[Message]":
+    types = get_message_types() if is_trusted else [Done, Failure, *WORKER_MESSAGES]
+    return msgspec.msgpack.Decoder(functools.reduce(operator.or_, types))
 
 
 def encode_frame(kind: FrameKind, call_id: int, message: Message) -> bytearray:
@@ -81,10 +85,10 @@ def encode_control_frame(kind: FrameKind, text: str = "") -> bytes:
     return HEADER.pack(len(body), kind, 0) + body
 
 
-def decode_message(body: bytes | memoryview) -> Message:
-    """Decode the body of a frame, or raise `FrameError`."""
+def decode_message(body: bytes | memoryview, is_trusted: bool = True) -> Message:
+    """Decode the body of a frame, or raise `FrameError`. Workers may send only their own types."""
     try:
-        return _get_decoder().decode(body)
+        return _get_decoder(is_trusted).decode(body)
     except RecursionError:
         raise FrameError("malformed message: nested too deeply") from None
     except (msgspec.DecodeError, ValueError, OverflowError) as error:
@@ -105,6 +109,7 @@ class FrameParser:
         self._first_chunk_time = 0.0
         self._first_chunk_bytes = 0
         self._rate_samples: deque[tuple[int, float]] = deque(maxlen=_RATE_SAMPLE_COUNT)
+        self._long_samples: deque[tuple[int, float]] = deque(maxlen=_LONG_SAMPLE_COUNT)
 
     def parse_chunk(
         self, chunk: bytes | memoryview, now: float
@@ -124,7 +129,7 @@ class FrameParser:
                 frame, self._partial = self._partial, bytearray()
                 if size >= MIN_TIMED_FRAME_BYTES:
                     timed_bytes = len(frame) - min(self._first_chunk_bytes, _TLS_RECORD_BYTES)
-                    self._rate_samples.append((timed_bytes, now - self._first_chunk_time))
+                    self._add_rate_sample(timed_bytes, now - self._first_chunk_time)
                 yield kind, call_id, memoryview(frame)[HEADER.size :]
         while view:
             end = HEADER.size
@@ -138,7 +143,7 @@ class FrameParser:
                 self._first_chunk_bytes = len(view)
                 return
             if size >= MIN_TIMED_FRAME_BYTES:
-                self._rate_samples.append((size, 0.0))
+                self._add_rate_sample(size, 0.0)
             yield kind, call_id, view[HEADER.size : end]
             view = view[end:]
 
@@ -147,15 +152,23 @@ class FrameParser:
 
         A busy receiver shortens some samples, down to zero, and lengthens others by as much. A
         ratio of sums cancels these errors, and trimming both tails removes process pauses.
+        A burst of short frames can also arrive in one read, so long frames take precedence.
         """
         if not self._rate_samples:
             return None
-        samples = sorted(self._rate_samples, key=lambda sample: sample[1] / sample[0])
+        samples = sorted(
+            self._long_samples or self._rate_samples, key=lambda sample: sample[1] / sample[0]
+        )
         trimmed_count = (len(samples) + 5) // 8
         samples = samples[trimmed_count : len(samples) - trimmed_count]
         byte_count = sum(size for size, _ in samples)
         seconds = sum(duration for _, duration in samples)
         return byte_count / max(seconds, byte_count / MAX_BYTES_PER_SECOND)
+
+    def _add_rate_sample(self, byte_count: int, seconds: float) -> None:
+        self._rate_samples.append((byte_count, seconds))
+        if byte_count >= _LONG_FRAME_BYTES:
+            self._long_samples.append((byte_count, seconds))
 
     def _parse_header(self, data: bytearray | memoryview) -> tuple[int, int, int]:
         size, kind, call_id = HEADER.unpack_from(data)
