@@ -15,7 +15,7 @@ from stagewise.protocol.framing import (
     encode_control_frame,
     encode_frame,
 )
-from stagewise.protocol.worker import Challenge, Hello, LinkSample
+from stagewise.protocol.worker import Hello, LinkSample, MeasureLink, Tensors
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.transport.connection import Connection
 
@@ -69,7 +69,7 @@ def in_virtual_time(test):
 async def test_handler_results_become_replies():
     async def reply_later():
         await asyncio.sleep(1)
-        return Challenge(b"late")
+        return LinkSample(b"late")
 
     def handle_request(message):
         if message.protocol_version == 1:
@@ -83,7 +83,7 @@ async def test_handler_results_become_replies():
     for call_id in (1, 2, 3):
         peer.send(FrameKind.REQUEST, call_id, Hello(call_id))
     await asyncio.sleep(2)
-    expected = [(2, Failure("code", "detail")), (3, Done()), (1, Challenge(b"late"))]
+    expected = [(2, Failure("code", "detail")), (3, Done()), (1, LinkSample(b"late"))]
     assert peer.get_replies() == expected
 
 
@@ -103,16 +103,16 @@ def test_handler_exception_is_reported_locally_and_not_sent():
 @in_virtual_time
 async def test_calls_resolve_out_of_order_and_ignore_cancelled_ones():
     peer = ScriptedPeer()
-    calls = [peer.connection.call(Hello(1), Challenge) for _ in range(4)]
+    calls = [peer.connection.call(Hello(1), LinkSample) for _ in range(4)]
     calls[0].cancel()
     peer.send(FrameKind.REPLY, 3, Failure("code", "detail"))
-    peer.send(FrameKind.REPLY, 2, Challenge(b"2"))
-    peer.send(FrameKind.REPLY, 1, Challenge(b"1"))
+    peer.send(FrameKind.REPLY, 2, LinkSample(b"2"))
+    peer.send(FrameKind.REPLY, 1, LinkSample(b"1"))
     peer.connection.receive_bytes(encode_control_frame(FrameKind.CLOSE, "bye\n\x1b[2J"))
-    assert await calls[1] == Challenge(b"2")
+    assert await calls[1] == LinkSample(b"2")
     with pytest.raises(RequestError, match="detail"):
         await calls[2]
-    for call in (calls[3], peer.connection.call(Hello(1), Challenge)):
+    for call in (calls[3], peer.connection.call(Hello(1), LinkSample)):
         with pytest.raises(ConnectionError, match=r"^bye  \[2J$"):
             await call
 
@@ -131,8 +131,10 @@ def create_raw_frame(body):
         (create_raw_frame(b"\x93\xa5Hello\x01" + b"\x91" * 60000 + b"\x00"), "nested too deeply"),
         (create_raw_frame(b"\x92\xa7Tensors\xdd\xff\xff\xff\xff"), "malformed message"),
         (encode_frame(FrameKind.REQUEST, 1, Hello(1)) * 2, "request ID 1 is a duplicate"),
-        (encode_frame(FrameKind.REPLY, 1, Challenge(b"")) * 2, "reply ID 1 is a duplicate"),
-        (encode_frame(FrameKind.REPLY, 1, Done()), "has type Done, expected Challenge"),
+        (encode_frame(FrameKind.REPLY, 1, LinkSample(b"")) * 2, "reply ID 1 is a duplicate"),
+        (encode_frame(FrameKind.REPLY, 1, Done()), "has type Done, expected LinkSample"),
+        (encode_frame(FrameKind.REQUEST, 1, MeasureLink(1)), "Invalid value 'MeasureLink'"),
+        (encode_frame(FrameKind.REPLY, 1, Tensors([b""] * 1025)), "length <= 1024"),
         (KEEPALIVE * 100_001, "more than 100000 frames"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
@@ -140,7 +142,7 @@ def create_raw_frame(body):
 @in_virtual_time
 async def test_invalid_input_is_refused_with_a_reason(data, expected):
     peer = ScriptedPeer()
-    call = peer.connection.call(Hello(1), Challenge)
+    call = peer.connection.call(Hello(1), LinkSample)
     peer.connection.receive_bytes(bytes(data))
     assert expected in peer.get_refusal()
     assert call.done()

@@ -5,12 +5,17 @@ and the worker answers them strictly in order. A task can therefore follow the w
 it depends on without a round trip in between.
 """
 
+from typing import Annotated
+
+import msgspec
+
 from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import AttemptId, Evidence
 
 PROTOCOL_VERSION = 1
 MAX_NAME_LENGTH = 64
+MAX_PAYLOAD_COUNT = 1024
 
 
 def create_join_statement(verifier: str, nonce: bytes) -> bytes:
@@ -136,7 +141,7 @@ class Tensors(Message, frozen=True):
     that on an honest worker, so it is no violation.
     """
 
-    payloads: list[bytes]
+    payloads: Annotated[list[bytes], msgspec.Meta(max_length=MAX_PAYLOAD_COUNT)]
 
 
 class Upload(Message, frozen=True):
@@ -152,3 +157,7 @@ class WeightGradient(Message, frozen=True):
     """The reply to `Upload`."""
 
     payload: bytes
+
+
+WORKER_MESSAGES = (Hello, Join, Ready, Drain, LinkSample, Tensors, WeightGradient)
+"""All that a worker may send. None has an unbounded list, which is slow and large when decoded."""

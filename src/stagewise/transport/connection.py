@@ -223,15 +223,16 @@ class Connection:
         self._tick_frame_count += 1
         if self._tick_frame_count > self._limits.frames_per_tick:
             raise FrameError(f"more than {self._limits.frames_per_tick} frames in {TICK_SECONDS} s")
+        is_trusted = self.peer_name is not None
         if kind == FrameKind.REPLY:
-            self._dispatch_reply(call_id, decode_message(body))
+            self._dispatch_reply(call_id, decode_message(body, is_trusted))
         elif kind == FrameKind.REQUEST:
             if call_id != self._last_peer_call_id % MAX_CALL_ID + 1:
                 raise FrameError(f"request ID {call_id} is a duplicate or out of sequence")
             self._last_peer_call_id = call_id
-            self._run_handler(call_id, decode_message(body))
+            self._run_handler(call_id, decode_message(body, is_trusted))
         elif kind == FrameKind.NOTIFICATION:
-            self._run_handler(None, decode_message(body))
+            self._run_handler(None, decode_message(body, is_trusted))
         elif kind == FrameKind.CLOSE:
             text = str(body[: 4 * MAX_REASON_LENGTH], "utf-8", "replace")[:MAX_REASON_LENGTH]
             self._set_closed("".join(char if char.isprintable() else " " for char in text))
