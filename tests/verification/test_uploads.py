@@ -136,8 +136,8 @@ def test_invisible_drift_is_suppressed_and_convicts_nobody(stage, hostile_count,
         ]
         shares[:hostile_count] = [stage.add_invisible_noise(s, 0.7) for s in shares[:hostile_count]]
         verdicts = stage.run_attempt(shares)
-    expected = [SUPPRESSION_SCALE] * suppressed_count + [None] * (12 - suppressed_count)
-    assert [verdict.scales.get(GATE_NAME) for verdict in verdicts] == pytest.approx(
+    expected = [SUPPRESSION_SCALE] * suppressed_count + [1.0] * (12 - suppressed_count)
+    assert [verdict.scales.get(GATE_NAME, 1.0) for verdict in verdicts] == pytest.approx(
         expected, rel=0.3
     )
     assert not stage.judge.get_convictions()

@@ -40,6 +40,8 @@ MIN_HAND_OFF_ERROR = 0.005
 MAX_STANDARD_SCORE = 7.0
 MAX_ENERGY_RATIO = 8.0
 """The residual's squared norm over its expectation. Safe even if one block dominates the noise."""
+ERASED_UPDATE_FACTOR = 3.0
+"""An update smaller than the codec's step rounds back to the input, which is a coherent error."""
 MAX_WHITENED_ENERGY_RATIO = 2.2
 WHITENING_NOISE_FRACTION = 0.05
 """The residual is whitened if the noise has more than this fraction of the signal's energy."""
@@ -147,7 +149,8 @@ class Checksum:
         coherence = share.get_squared_norm() / (share.token_energy + MIN_ENERGY)
         hand_off_energy = share.rounding_energy * (1 + coherence)
         hand_off_noise = 2 * self._hand_off_error**2 * hand_off_energy + MIN_ENERGY
-        energy_ratio = float(np.vdot(residual, residual)) / (gradient_noise + hand_off_noise)
+        noise = gradient_noise + ERASED_UPDATE_FACTOR * hand_off_noise
+        energy_ratio = float(np.vdot(residual, residual)) / noise
         comparisons = [Comparison("the rotation residual", energy_ratio, MAX_ENERGY_RATIO)]
 
         # Noise of rank 1 occupies one row and one column, which bounds the variance of any entry.
