@@ -62,6 +62,9 @@ def read_existing_config(run_directory: RunDirectory) -> RunConfig | None:
 class LocalCluster:
     """One launch of a run. Node names are `coordinator-I`, `verifier-I` and `worker-STAGE-SLOT`."""
 
+    node_hook: str | None = None
+    """The `NodeSpec.hook` of every node. A subclass sets it to instrument the processes."""
+
     def __init__(self, directory: Path, config: RunConfig, attacks: Sequence[str] = ()) -> None:
         self.run_directory = RunDirectory(directory.resolve())
         self.config = config
@@ -190,7 +193,7 @@ class LocalCluster:
         run_directory.nodes_file.unlink(missing_ok=True)
         run_directory.summary_file.unlink(missing_ok=True)
         specs = create_node_specs(self.config, credentials, plan.attacks)
-        self.nodes = {spec.name: spec for spec in specs}
+        self.nodes = {spec.name: replace(spec, hook=self.node_hook) for spec in specs}
 
     def _flush_ledgers(self) -> None:
         """Killed nodes leave their last records in SQLite's write-ahead log."""

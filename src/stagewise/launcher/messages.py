@@ -28,6 +28,8 @@ class NodeSpec(msgspec.Struct, frozen=True):
     stage_index: int | None
     link: LinkProfile | None = None
     worker: WorkerSpec | None = None
+    hook: str | None = None
+    """`module:function`, called with the run directory and this value before the node starts."""
 
 
 class NodeStarted(msgspec.Struct, tag=True, frozen=True):

@@ -2,6 +2,7 @@
 
 import functools
 import os
+import pkgutil
 import random
 
 import numpy as np
@@ -30,6 +31,8 @@ def run_node_process(run_directory: RunDirectory, spec: NodeSpec) -> int:
     """Run the node until it stops, and return its exit status."""
     configure_logging()
     run_directory.get_node_directory(spec.name).mkdir(parents=True, exist_ok=True)
+    if spec.hook is not None:
+        pkgutil.resolve_name(spec.hook)(run_directory, spec)
     if spec.worker is not None:
         return _run_worker_process(run_directory, spec, spec.worker)
     serve_node = serve_coordinator if spec.role == "coordinator" else serve_verifier
