@@ -1,0 +1,112 @@
+"""P1: rebuilds the path of each committed microbatch from the workers' side alone.
+
+It uses neither the routes nor the digests that the verifiers report.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from stagewise.codecs.tokens import encode_tokens
+from stagewise.testing.history.events import Digest, ResultSent, compute_digest
+from stagewise.testing.history.history import History
+from stagewise.testing.history.timeline import CommittedStep
+
+_EMPTY_DIGEST = compute_digest(b"")
+
+
+class _Row(NamedTuple):
+    """One microbatch of a forward or backward result."""
+
+    worker: str
+    input: Digest
+    labels: Digest
+    output: Digest
+
+
+_StageRows = dict[tuple[str, int], list[_Row]]
+"""By task kind and microbatch index."""
+
+
+def check_composition(history: History) -> Iterator[str]:
+    """A commit holds only whole microbatches that honest results carried through every stage."""
+    committed_sample_ids: set[int] = set()
+    for step in history.timeline.steps:
+        attempt = step.commit.attempt
+        if duplicates := committed_sample_ids.intersection(step.samples.values()):
+            yield f"{attempt} commits samples {sorted(duplicates)} again"
+        committed_sample_ids.update(step.samples.values())
+        results = [
+            [
+                result
+                for worker_id in stage.contributors
+                for result in history.results.get((attempt, history.names.get(worker_id, "")), [])
+            ]
+            for stage in step.commit.stages
+        ]
+        yield from _check_paths(history, step, results)
+        yield from _check_uploads(step, results)
+
+
+def _check_paths(
+    history: History, step: CommittedStep, results: Sequence[Sequence[ResultSent]]
+) -> Iterator[str]:
+    stages = [_index_honest_rows(history, stage_results) for stage_results in results]
+    samples = history.get_samples(list(step.samples.values()))
+    tokens, labels = encode_tokens(samples[:, :-1]), encode_tokens(samples[:, 1:])
+    for index, *payloads in zip(step.samples, tokens, labels, strict=True):
+        if (gap := _find_gap(stages, index, *map(compute_digest, payloads))) is not None:
+            yield f"microbatch {index} of {step.commit.attempt} has no honest {gap}"
+
+
+def _index_honest_rows(history: History, results: Sequence[ResultSent]) -> _StageRows:
+    rows: _StageRows = defaultdict(list)
+    for result in results:
+        if result.kind != "upload" and not history.is_corrupt(result):
+            labels = result.labels or (_EMPTY_DIGEST,) * len(result.microbatches)
+            columns = (result.microbatches, result.inputs, labels, result.outputs)
+            for index, *digests in zip(*columns, strict=False):
+                rows[result.kind, index].append(_Row(result.node, *digests))
+    return rows
+
+
+def _find_gap(
+    stages: Sequence[_StageRows], index: int, tokens: Digest, labels: Digest
+) -> str | None:
+    """Follow the digests forward and back. A redone task gives a stage several rows."""
+    digests, forward_workers = {tokens}, []
+    for stage_index, stage in enumerate(stages):
+        operands = labels if stage_index == len(stages) - 1 else _EMPTY_DIGEST
+        rows = [
+            row
+            for row in stage["forward", index]
+            if row.input in digests and row.labels == operands and row.output != _EMPTY_DIGEST
+        ]
+        if not rows:
+            return f"forward pass at stage {stage_index}"
+        digests = {row.output for row in rows}
+        forward_workers.append({row.worker for row in rows})
+    digests = {_EMPTY_DIGEST}
+    for stage_index in reversed(range(len(stages))):
+        digests = {
+            row.output
+            for row in stages[stage_index]["backward", index]
+            if row.input in digests and row.worker in forward_workers[stage_index]
+        }
+        if not digests:
+            return f"backward pass at stage {stage_index}"
+    return None
+
+
+def _check_uploads(step: CommittedStep, results: Sequence[Sequence[ResultSent]]) -> Iterator[str]:
+    """An upload that holds a dropped microbatch cannot have been used."""
+    for stage_index, stage_results in enumerate(results):
+        missing = set(step.samples)
+        for result in stage_results:
+            if result.kind == "upload" and step.samples.keys() >= set(result.microbatches):
+                missing.difference_update(result.microbatches)
+        if missing:
+            yield (
+                f"stage {stage_index} got no upload for microbatches {sorted(missing)} of "
+                f"{step.commit.attempt} that is free of dropped microbatches"
+            )

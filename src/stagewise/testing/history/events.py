@@ -1,0 +1,146 @@
+"""The events of a history, and the JSON Lines files that hold them.
+
+Each process appends to the file of its node with one system call for each event, so a SIGKILL loses
+nothing that the process has sent or acted on. Times are from the wall clock of one machine.
+"""
+
+import time
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from blake3 import blake3
+
+from stagewise.protocol.records import AttemptId
+
+FORMAT_VERSION = 1
+Digest = str
+TaskKind = Literal["forward", "backward", "upload"]
+
+
+class Event(msgspec.Struct, tag=True, frozen=True, kw_only=True):
+    """Base class of all events."""
+
+    node: str
+    unix_time: float = msgspec.field(default_factory=time.time)
+
+
+class Joined(Event, frozen=True):
+    """A worker received an `Admission`."""
+
+    worker_id: int
+    is_evicted: bool
+
+
+class TaskReceived(Event, frozen=True):
+    """A worker received a task."""
+
+    verifier: str
+    attempt: AttemptId
+    replica_hash: str | None
+    """None except in a forward task."""
+
+
+class ResultSent(Event, frozen=True):
+    """A worker answered a task with a result. An upload has no inputs and no outputs."""
+
+    kind: TaskKind
+    attempt: AttemptId
+    microbatches: tuple[int, ...]
+    inputs: tuple[Digest, ...] = ()
+    labels: tuple[Digest, ...] = ()
+    outputs: tuple[Digest, ...] = ()
+
+
+class ProgressReceived(Event, frozen=True):
+    """A worker was told that the run has this many committed steps."""
+
+    committed_step_count: int
+
+
+class DetectorLoaded(Event, frozen=True):
+    """A verifier created a stage's detector, from a stored state or from none."""
+
+    stage_index: int
+    state_hash: str | None
+    process_start_time: float
+
+
+class StatusReceived(Event, frozen=True):
+    """The operator received a status. `loss` is that of the last committed step."""
+
+    committed_step_count: int
+    attempt_count: int
+    weights_hashes: tuple[str | None, ...]
+    loss: float | None
+    evicted_worker_ids: tuple[int, ...]
+
+
+class EvictionRequested(Event, frozen=True):
+    """The operator asked to evict a worker."""
+
+    worker_id: int
+
+
+class EvictionConfirmed(Event, frozen=True):
+    """The operator received the reply to its request."""
+
+    worker_id: int
+
+
+class OutageEnded(Event, frozen=True):
+    """The node was dead, paused or cut off from `start_time` until this event."""
+
+    start_time: float
+
+
+AnyEvent = (
+    Joined
+    | TaskReceived
+    | ResultSent
+    | ProgressReceived
+    | DetectorLoaded
+    | StatusReceived
+    | EvictionRequested
+    | EvictionConfirmed
+    | OutageEnded
+)
+
+
+def compute_digest(payload: bytes) -> Digest:
+    return blake3(payload).hexdigest(8)
+
+
+def get_history_directory(run_path: Path) -> Path:
+    return run_path / f"history-v{FORMAT_VERSION}"
+
+
+class EventWriter:
+    """Appends to the file of one node."""
+
+    def __init__(self, run_path: Path, node: str) -> None:
+        directory = get_history_directory(run_path)
+        directory.mkdir(parents=True, exist_ok=True)
+        self._file = (directory / f"{node}.jsonl").open("ab", buffering=0)
+
+    def write_event(self, event: Event) -> None:
+        # The leading newline terminates an event that a SIGKILL truncated.
+        self._file.write(b"\n" + msgspec.json.encode(event))
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def read_events(run_path: Path) -> list[Event]:
+    """Return the events of all nodes in time order."""
+    decoder = msgspec.json.Decoder(AnyEvent)
+    events: list[Event] = []
+    for path in sorted(get_history_directory(run_path).glob("*.jsonl")):
+        for line in path.read_bytes().split():
+            try:
+                events.append(decoder.decode(line))
+            except msgspec.ValidationError:
+                raise
+            except msgspec.DecodeError:
+                continue  # The process died before it acted on this event.
+    return sorted(events, key=lambda event: event.unix_time)

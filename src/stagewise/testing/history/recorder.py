@@ -1,0 +1,111 @@
+"""Turns the messages of a worker, and the statuses that an operator reads, into events."""
+
+import time
+from pathlib import Path
+from unittest import mock
+
+from blake3 import blake3
+
+from stagewise.config import RunConfig
+from stagewise.model.layout import StageLayout
+from stagewise.protocol.base import Message
+from stagewise.protocol.status import RunStatus
+from stagewise.protocol.worker import (
+    Admission,
+    Backward,
+    Forward,
+    Progress,
+    Tensors,
+    Upload,
+    WeightGradient,
+)
+from stagewise.testing.history.events import (
+    DetectorLoaded,
+    Event,
+    EventWriter,
+    Joined,
+    ProgressReceived,
+    ResultSent,
+    StatusReceived,
+    TaskReceived,
+    compute_digest,
+)
+from stagewise.testing.history.tap import TappedMessage
+from stagewise.verification.detector import StageDetector
+from stagewise.verifier import hosting
+
+Task = Forward | Backward | Upload
+
+
+class WorkerRecorder:
+    """Pass `record_message` to `install_tap` in the process of a worker."""
+
+    def __init__(self, run_path: Path, name: str) -> None:
+        self._name = name
+        self._writer = EventWriter(run_path, name)
+        self._tasks: dict[tuple[int, int], Task] = {}
+        self._committed_step_count = 0
+
+    def record_message(self, tapped: TappedMessage) -> None:
+        key, event = (tapped.connection_id, tapped.call_id), None
+        if tapped.is_incoming:
+            if isinstance(tapped.message, Task):
+                self._tasks[key] = tapped.message
+            event = self._describe_incoming(tapped.peer_name, tapped.message)
+        elif tapped.is_reply and (task := self._tasks.pop(key, None)) is not None:
+            event = self._describe_result(task, tapped.message)
+        if event is not None:
+            self._writer.write_event(event)
+
+    def _describe_incoming(self, verifier: str, message: Message) -> Event | None:
+        if isinstance(message, Admission):
+            return Joined(message.worker_id, message.eviction is not None, node=self._name)
+        if isinstance(message, Task):
+            replica_hash = message.replica_hash if isinstance(message, Forward) else None
+            return TaskReceived(verifier, message.attempt, replica_hash, node=self._name)
+        if isinstance(message, Progress) and message.step != self._committed_step_count:
+            self._committed_step_count = message.step
+            return ProgressReceived(message.step, node=self._name)
+        return None
+
+    def _describe_result(self, task: Task, reply: Message) -> Event | None:
+        address = (task.attempt, tuple(task.microbatches))
+        if isinstance(reply, WeightGradient):
+            return ResultSent("upload", *address, node=self._name)
+        if isinstance(task, Upload) or not isinstance(reply, Tensors):
+            return None
+        is_forward = isinstance(task, Forward)
+        operands = (
+            (task.inputs, task.labels) if isinstance(task, Forward) else (task.output_gradients, [])
+        )
+        digests = (tuple(map(compute_digest, items)) for items in (*operands, reply.payloads))
+        return ResultSent(
+            "forward" if is_forward else "backward", *address, *digests, node=self._name
+        )
+
+
+def record_detector_loads(run_path: Path, name: str) -> None:
+    """In the process of a verifier, record the state from which each detector starts."""
+    writer, start_time = EventWriter(run_path, name), time.time()
+
+    def create_detector(
+        layout: StageLayout, config: RunConfig, secret: bytes, state: bytes | None
+    ) -> StageDetector:
+        state_hash = None if state is None else blake3(state).hexdigest()
+        writer.write_event(DetectorLoaded(layout.stage_index, state_hash, start_time, node=name))
+        return StageDetector(layout, config, secret, state)
+
+    mock.patch.object(hosting, "StageDetector", create_detector).start()
+
+
+def describe_status(status: RunStatus) -> StatusReceived:
+    return StatusReceived(
+        committed_step_count=status.committed_step_count,
+        attempt_count=status.committed_step_count + status.refused_attempt_count,
+        weights_hashes=tuple(stage.weights_hash for stage in status.stages),
+        loss=status.recent_steps[-1].loss if status.recent_steps else None,
+        evicted_worker_ids=tuple(
+            worker.worker_id for worker in status.workers if worker.state == "evicted"
+        ),
+        node="operator",
+    )

@@ -1,0 +1,64 @@
+"""P1: the committed weights are those of one process that trains on the committed samples."""
+
+import pytest
+
+from stagewise.testing.history.events import ResultSent
+from tests.promises.recorded_cluster import (
+    RecordedCluster,
+    check_history,
+    check_single_process_equivalence,
+    find_worker,
+)
+
+
+@pytest.mark.parametrize("worker_count", [1, 2, 30])
+def test_weights_match_a_single_process(tmp_path, worker_count):
+    sizes = {"workers_per_stage": worker_count, "microbatch_count": max(16, 2 * worker_count)}
+    with RecordedCluster(tmp_path, steps=8, **sizes) as cluster:
+        cluster.wait_until_finished()
+    check_single_process_equivalence(cluster, check_history(cluster))
+
+
+def test_flag_on_the_last_backward_hand_off_drops_the_microbatch_at_every_stage(tmp_path):
+    # Stage 0 returns no input gradient, so stage 1 sends the last hand-off of a path.
+    attack = "noise,stage=1,target=input_gradient,start_step=2"
+    with RecordedCluster(tmp_path, [attack], steps=10, workers_per_stage=5) as cluster:
+        cluster.wait_until_finished()
+    history = check_history(cluster)
+    steps = {step.commit.attempt: step for step in history.timeline.steps}
+    corrupt = [result for result in history.select_events(ResultSent) if history.is_corrupt(result)]
+    assert any(result.attempt in steps for result in corrupt)
+    check_single_process_equivalence(cluster, history)
+
+
+@pytest.mark.parametrize("phase", ["flow", "reduce", "prepare"])
+def test_eviction_in_mid_step_removes_work_that_had_passed(tmp_path, phase):
+    # The held verifier must not be replaced, or the attempt would end for that reason.
+    overrides = ["cluster.failover_seconds=60"]
+    with RecordedCluster(tmp_path, overrides=overrides, workers_per_stage=4) as cluster:
+        worker_id = find_worker(cluster.wait_for_steps(2), "worker-1-0").worker_id
+        cluster.wait_for_contribution("worker-1-0")
+        with cluster.hold_in_phase("verifier-0", phase):
+            cluster.evict_worker(worker_id)
+        cluster.wait_for_more_steps(3)
+    history = check_history(cluster)
+    assert list(history.timeline.evictions) == [worker_id]
+    check_single_process_equivalence(cluster, history)
+
+
+def test_share_of_a_worker_that_dies_before_its_upload_is_redone(tmp_path):
+    names = [f"worker-{stage_index}-0" for stage_index in range(3)]
+    with RecordedCluster(tmp_path, workers_per_stage=4) as cluster:
+        for name in names:
+            with cluster.hold_in_phase(name, "reduce"):
+                cluster.stop_node(name)
+        cluster.wait_for_more_steps(2)
+    history = check_history(cluster)
+    assert any(
+        all(result.kind != "upload" for result in history.results[step.commit.attempt, name])
+        for step in history.timeline.steps
+        for stage in step.commit.stages
+        for name in map(history.names.get, stage.contributors)
+        if name in names
+    ), "no commit holds a hand-off of a worker that died before its upload"
+    check_single_process_equivalence(cluster, history)
