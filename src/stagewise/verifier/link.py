@@ -19,6 +19,9 @@ Reply = TypeVar("Reply", bound=Message)
 # Links above this rate count as equal: the estimate is noise there, and the link is no bottleneck.
 MAX_UPLINK_BYTES_PER_SECOND = 125e6
 OVERHEAD_SMOOTHING = 0.1
+LATENCY_SAMPLE_COUNT = 32
+# Shorter latencies count as equal: they are scheduling noise.
+MIN_LATENCY_SECONDS = 0.005
 
 
 class RequestKind(enum.IntEnum):
@@ -69,6 +72,7 @@ class WorkerLink:
         self.overhead_seconds = 0.0
         """The smoothed time of a hand-off task that its transfer does not explain."""
         self._head_start_time = 0.0
+        self._latencies: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
 
     @property
     def is_open(self) -> bool:
@@ -79,6 +83,18 @@ class WorkerLink:
         """The estimated uplink in bytes per second."""
         estimate = self.connection.receive_bytes_per_second or MAX_UPLINK_BYTES_PER_SECOND
         return min(estimate, MAX_UPLINK_BYTES_PER_SECOND)
+
+    @property
+    def latency_seconds(self) -> float:
+        """The round trip, download and computation of one microbatch, without queueing."""
+        lower_quartile = (
+            sorted(self._latencies)[len(self._latencies) // 4] if self._latencies else 0
+        )
+        return max(lower_quartile, MIN_LATENCY_SECONDS)
+
+    def record_latency(self, seconds: float, reply_size: int, microbatch_count: int) -> None:
+        """Record the duration of a task that was sent while no other request was pending."""
+        self._latencies.append((seconds - reply_size / self.uplink) / microbatch_count)
 
     def request(
         self, message: Message, reply_type: type[Reply], kind: RequestKind, transfer_size: int

@@ -11,7 +11,11 @@ from stagewise.codecs.gradient import INTEGER_CODECS
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.verifier.link import RequestKind, WorkerLink
-from stagewise.verifier.routing import choose_gradient_codec, compute_upload_budget
+from stagewise.verifier.routing import (
+    choose_gradient_codec,
+    compute_capacity,
+    compute_upload_budget,
+)
 from stagewise.verifier.standing import Standing
 
 logger = logging.getLogger(__name__)
@@ -29,9 +33,6 @@ FREE_UPLOAD_FLOW_FRACTION = 0.25
 OVERHEAD_TOLERANCE = 3.0
 MIN_OVERHEAD_SECONDS = 0.002
 PEAK_DECAY = 0.8
-# A slow worker adds its latency to a path as well as limiting throughput, so shares grow faster
-# than speed. See journal/scheduler.md.
-CAPACITY_EXPONENT = 1.5
 
 
 class WorkerPool:
@@ -134,8 +135,9 @@ class WorkerPool:
         for worker_id, link in self.active.items():
             excess = max(0.0, link.overhead_seconds - OVERHEAD_TOLERANCE * usual_overhead)
             transfer_seconds = self._hand_off_size / link.uplink
-            task_seconds = transfer_seconds + usual_overhead / 2 + excess
-            capacities[worker_id] = task_seconds**-CAPACITY_EXPONENT
+            capacities[worker_id] = compute_capacity(
+                transfer_seconds + excess, link.latency_seconds
+            )
         return capacities
 
     def choose_gradient_codec(self, link: WorkerLink, spare_seconds: float = 0.0) -> str:

@@ -12,8 +12,14 @@ from collections.abc import Iterable, Mapping
 
 # No worker's expected share exceeds this multiple of the median share, however fast its link is.
 MAX_SHARE_RATIO = 4.0
+# Nor is it less than this multiple, so that the worker's speed is measured again.
+MIN_SHARE_RATIO = 0.1
 # A worker whose uplink is within this factor of the slowest selected one is selected too.
 SELECTION_SLACK = 1.05
+# A slow worker adds its latency to a path as well as limiting throughput, so shares grow faster
+# than speed. See journal/scheduler.md.
+CAPACITY_EXPONENT = 1.5
+LATENCY_WEIGHT = 0.7
 
 
 class Router:
@@ -25,8 +31,11 @@ class Router:
     """
 
     def __init__(self, capacities: Mapping[int, float], generator: random.Random) -> None:
-        limit = MAX_SHARE_RATIO * statistics.median_low(capacities.values())
-        self._capacities = {worker: min(value, limit) for worker, value in capacities.items()}
+        median = statistics.median_low(capacities.values())
+        self._capacities = {
+            worker_id: min(max(capacity / median, MIN_SHARE_RATIO), MAX_SHARE_RATIO)
+            for worker_id, capacity in capacities.items()
+        }
         self._generator = generator
         self._schedule: list[tuple[float, int, int]] = []
         for worker_id in self._capacities:
@@ -47,6 +56,14 @@ class Router:
     def _schedule_task(self, worker_id: int, task_index: int) -> None:
         virtual_time = (task_index + self._generator.random()) / self._capacities[worker_id]
         heapq.heappush(self._schedule, (virtual_time, worker_id, task_index))
+
+
+def compute_capacity(busy_seconds: float, latency_seconds: float) -> float:
+    """Return a worker's relative share, from the times that one microbatch takes on it.
+
+    `busy_seconds` delays the worker's next microbatch too, and `latency_seconds` mostly does not.
+    """
+    return (busy_seconds + LATENCY_WEIGHT * latency_seconds) ** -CAPACITY_EXPONENT
 
 
 def compute_upload_budget(

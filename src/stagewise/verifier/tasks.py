@@ -203,9 +203,13 @@ class StageTasks:
     ) -> list[bytes] | None:
         link = works[0].link
         transfer_size = len(works) * self.codecs.hand_off_size
+        loop = asyncio.get_running_loop()
+        was_idle, start_time = not link.pending, loop.time()
         reply = await link.request(request, Tensors, RequestKind.HAND_OFF, transfer_size)
         if reply is None:
             return None
+        if was_idle:
+            link.record_latency(loop.time() - start_time, len(works) * payload_size, len(works))
         sizes = [len(payload) or payload_size for payload in reply.payloads]
         return (
             reply.payloads if self._check_sizes(link, sizes, [payload_size] * len(works)) else None
