@@ -131,7 +131,7 @@ def _format_summary(summary: Summary) -> str:
     attackers = [worker for worker in summary.workers if worker.first_attack_step is not None]
     attempt_counts = [w.attempts_to_evict for w in attackers if w.attempts_to_evict is not None]
     if attackers:
-        slowest = f", the slowest in {max(attempt_counts)} attempts" if attempt_counts else ""
+        slowest = f", most attempts to evict: {max(attempt_counts)}" if attempt_counts else ""
         lines.append(f"attackers evicted: {len(attempt_counts)} of {len(attackers)}{slowest}")
     honest = [worker for worker in summary.workers if worker.first_attack_step is None]
     evicted_count = sum(worker.evicted_step is not None for worker in honest)
