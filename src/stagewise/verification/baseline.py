@@ -31,11 +31,20 @@ class Predictor:
     """This fraction of the reference's mean token energy is added to each token's energy."""
 
 
-def compute_whitener(covariance: np.ndarray, noise_energy: float) -> np.ndarray:
-    """Return W such that `rows @ W` has about unit covariance, with a floor at the noise."""
+def _add_ridge(covariance: np.ndarray, noise_energy: float) -> np.ndarray:
     size = len(covariance)
-    ridge = (RELATIVE_RIDGE * abs(np.trace(covariance)) + noise_energy) / size
-    return np.linalg.inv(np.linalg.cholesky(covariance + ridge * np.eye(size))).T
+    ridge = (RELATIVE_RIDGE * abs(covariance.trace()) + noise_energy) / size
+    return covariance + ridge * np.eye(size)
+
+
+def solve_ridge(covariance: np.ndarray, noise_energy: float, columns: np.ndarray) -> np.ndarray:
+    """Multiply `columns` by the inverse of `covariance` plus isotropic noise."""
+    return np.linalg.solve(_add_ridge(covariance, noise_energy), columns).astype(np.float32)
+
+
+def _compute_whitener(covariance: np.ndarray, noise_energy: float) -> np.ndarray:
+    """Return W such that `rows @ W` has about unit covariance, with a floor at the noise."""
+    return np.linalg.inv(np.linalg.cholesky(_add_ridge(covariance, noise_energy))).T
 
 
 def update_moments(moments: np.ndarray | None, rows: np.ndarray) -> np.ndarray:
@@ -61,9 +70,8 @@ def fit_predictor(
     moments = moments.astype(np.float64)
     means = moments[-1, :-1]
     covariance = moments[:-1, :-1] - np.outer(means, means)
-    whiten = partial(compute_whitener, noise_energy=rounding_energy)
-    inverse_factor = whiten(covariance[:size, :size])
-    coefficients = inverse_factor @ (inverse_factor.T @ covariance[:size, size:])
+    whiten = partial(_compute_whitener, noise_energy=rounding_energy)
+    coefficients = solve_ridge(covariance[:size, :size], rounding_energy, covariance[:size, size:])
     identity = np.eye(size)
     update_to_residual = np.concatenate((-coefficients, identity))
     error_whitener = whiten(update_to_residual.T @ covariance @ update_to_residual)

@@ -9,9 +9,10 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from stagewise.verification.baseline import compute_whitener
+from stagewise.verification.baseline import solve_ridge
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.evidence import EvidenceLog, EvidenceState
+from stagewise.verification.features import TINY
 from stagewise.verification.fences import Tolerances
 from stagewise.verification.ranks import (
     Bet,
@@ -19,6 +20,7 @@ from stagewise.verification.ranks import (
     compute_rank_evidence,
     count_higher_scores,
 )
+from stagewise.verification.sketch import MAX_SKETCH_SIZE
 
 THRESHOLD = 23.0
 MIN_WORKER_COUNT = 3
@@ -38,7 +40,7 @@ class DriftState(msgspec.Struct, array_like=True):
     directions: dict[int, np.ndarray] = {}
     """By worker id, the decayed sum of its mean errors minus the cohort's."""
     covariance: np.ndarray | None = None
-    """Of the mean errors of single microbatches."""
+    """Of the mean errors of single microbatches. Only in a model no wider than a sketch."""
 
 
 def _is_uniform(errors: np.ndarray, tolerance: float) -> bool:
@@ -46,6 +48,19 @@ def _is_uniform(errors: np.ndarray, tolerance: float) -> bool:
     differences = errors[1:] - errors[:-1]
     distances = np.sort(np.vecdot(differences, differences))
     return bool(distances[len(distances) // 2] < (MIN_VARIATION * tolerance) ** 2)
+
+
+def _remove_principal_components(directions: np.ndarray, errors: np.ndarray) -> np.ndarray:
+    """Whiten by the cohort's own covariance, which is too large to store at this width.
+
+    The result is a symmetric function of the rows of `errors`, so they stay exchangeable.
+    """
+    deviations = errors - errors.mean(0)
+    gram = deviations @ deviations.T
+    return (
+        directions
+        - solve_ridge(gram, gram.trace() + TINY, deviations @ directions.T).T @ deviations
+    )
 
 
 class DriftLog(EvidenceLog):
@@ -108,21 +123,26 @@ class DriftLog(EvidenceLog):
         directions = np.array(
             [state.directions.get(worker_id, zero_direction) for worker_id in cohort.worker_ids]
         )
-        probes = directions
-        if state.covariance is not None:
-            whitener = compute_whitener(state.covariance, size * tolerance**2).astype(np.float32)
-            probes = directions @ whitener @ whitener.T
-        tolerances = tolerance * np.linalg.norm(probes, axis=1)
-        higher_counts = count_higher_scores(cohort, (probes @ errors.T)[None], tolerances[None])
-
         samples = errors[cohort.rows] * cohort.is_valid[..., None]
         center = (samples.sum(1) / cohort.counts[:, None]).mean(0, dtype=np.float32)
         deviations = (samples - center) * cohort.is_valid[..., None]
-        directions = DIRECTION_DECAY * directions + deviations.sum(1)
-        state.directions.update(zip(cohort.worker_ids, directions, strict=True))
-        flat = deviations.reshape(-1, size)
-        covariance = flat.T @ flat / np.float32(cohort.counts.sum())
-        if state.covariance is not None:
-            covariance += COVARIANCE_DECAY * (state.covariance - covariance)
-        state.covariance = covariance
-        return higher_counts
+        updated = DIRECTION_DECAY * directions + deviations.sum(1)
+        state.directions.update(zip(cohort.worker_ids, updated, strict=True))
+        if size > MAX_SKETCH_SIZE:
+            probes = _remove_principal_components(directions, errors[cohort.rows[cohort.is_valid]])
+        else:
+            probes = self._whiten_directions(directions, deviations[cohort.is_valid], tolerance)
+        tolerances = tolerance * np.linalg.norm(probes, axis=1)
+        return count_higher_scores(cohort, (probes @ errors.T)[None], tolerances[None])
+
+    def _whiten_directions(
+        self, directions: np.ndarray, deviations: np.ndarray, tolerance: float
+    ) -> np.ndarray:
+        """Divide by the running covariance of earlier cohorts, then add `deviations` to it."""
+        previous = self._drift_state.covariance
+        covariance = deviations.T @ deviations / np.float32(len(deviations))
+        if previous is None:
+            self._drift_state.covariance = covariance
+            return directions
+        self._drift_state.covariance = covariance + COVARIANCE_DECAY * (previous - covariance)
+        return solve_ridge(previous, len(previous) * tolerance**2, directions.T).T

@@ -4,6 +4,7 @@ Each token's reference and output are divided by their common norm first. No tok
 than another, whether it is a massive activation or was chosen by a hostile neighbour.
 """
 
+import math
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -18,7 +19,7 @@ SLOPE_PRIOR_FRACTION = 0.1
 
 
 class Feature(IntEnum):
-    """The columns of a feature row. The sketch of the mean prediction error follows them."""
+    """The columns of a feature row. The mean prediction error follows them."""
 
     SLOPE = 0
     """The regression coefficient of the output on the reference; near 1 in a residual stage."""
@@ -49,48 +50,69 @@ class Measurements(NamedTuple):
     """The features of a batch of hand-offs."""
 
     features: np.ndarray
-    """[batch, FEATURE_COUNT + sketch]"""
+    """[batch, FEATURE_COUNT + width of the mean prediction error]"""
     rows: np.ndarray | None
     """[batch, tokens, 2 * sketch]: normalized references and outputs of some of the tokens."""
 
 
 def measure_hand_offs(
-    references: np.ndarray, outputs: np.ndarray, predictor: Predictor
+    references: np.ndarray,
+    outputs: np.ndarray,
+    predictor: Predictor,
+    originals: tuple[np.ndarray, np.ndarray] | None = None,
 ) -> Measurements:
-    """Measure sketches [batch, tokens, sketch]. A non-finite tensor gives non-finite features."""
+    """Measure sketches [batch, tokens, sketch]. A non-finite tensor gives non-finite features.
+
+    `originals` are the two tensors before sketching. If they are wider, their mean difference
+    replaces the mean prediction error: a drift is easier to find in more dimensions.
+    """
     batch_size, token_count, size = outputs.shape
     token_weights = np.full(token_count, 1 / token_count, np.float32)
     rows = np.concatenate((references, outputs), 2)
     pairs = rows.reshape(batch_size, token_count, 2, size)
     energies = np.vecdot(pairs, pairs)
     energies += (predictor.token_floor * (energies[..., 0] @ token_weights) + TINY)[:, None, None]
-    totals = energies[..., 0] + energies[..., 1]
-    rows *= np.sqrt(2 / totals)[..., None]
-
+    scales = np.sqrt(2 / (energies[..., 0] + energies[..., 1]))
+    rows *= scales[..., None]
     mean_rows = token_weights @ rows
-    centered = (rows - mean_rows[:, None]).reshape(batch_size, 2 * token_count, size)
-    whitened = (centered @ predictor.update_whitener).reshape(batch_size, token_count, 2 * size)
-    products = whitened[..., :size].mT @ whitened
-    errors = rows @ predictor.error_matrix - predictor.error_offset
-    error_energies = np.vecdot(errors, errors)
-    whitened_references = rows[..., :size] @ predictor.reference_whitener
+    if originals is None or originals[0].shape[2] == size:
+        mean_errors = mean_rows @ predictor.residual_matrix
+    else:
+        scales = scales[:, None] * (math.sqrt(size / originals[0].shape[2]) / token_count)
+        mean_errors = (scales @ originals[1] - scales @ originals[0])[:, 0]
 
-    features = np.empty((batch_size, FEATURE_COUNT + size), np.float32)
-    log_energies = token_weights @ np.log(energies)
+    features = np.empty((batch_size, FEATURE_COUNT + mean_errors.shape[1]), np.float32)
+    features[:, FEATURE_COUNT:] = mean_errors
+    _measure_sizes(rows, energies, token_weights, predictor, features)
+    _measure_slopes(rows - mean_rows[:, None], predictor, features)
+    stride = -(-token_count // RETAINED_TOKEN_COUNT)
+    return Measurements(features, np.ascontiguousarray(rows[:, ::stride]))
+
+
+def _measure_sizes(
+    rows: np.ndarray,
+    energies: np.ndarray,
+    token_weights: np.ndarray,
+    predictor: Predictor,
+    features: np.ndarray,
+) -> None:
+    """Fill the logarithmic columns. `energies` [batch, tokens, 2] precede the normalization."""
+    size = rows.shape[2] // 2
+    errors = rows @ predictor.error_matrix
+    errors -= predictor.error_offset
+    error_energies = np.vecdot(errors, errors) + predictor.error_floor
     total_energies = token_weights @ energies
-    update_energies = _sum_squares(rows[..., size:] - rows[..., :size]) / token_count
+    update_energies = _sum_squares(rows[..., size:] - rows[..., :size]) / len(token_weights)
     features[:, Feature.UPDATE_SIZE] = update_energies + predictor.rounding_energy
-    features[:, Feature.ERROR] = error_energies @ token_weights + predictor.error_floor
-    features[:, Feature.WORST_ERROR] = error_energies.max(1) + predictor.error_floor
+    features[:, Feature.ERROR] = error_energies @ token_weights
+    features[:, Feature.WORST_ERROR] = error_energies.max(1)
     features[:, Feature.TOTAL_GAIN] = total_energies[:, 1] / total_energies[:, 0]
     logarithms = features[:, Feature.UPDATE_SIZE : Feature.TOTAL_GAIN + 1]
     logarithms[:] = 0.5 * np.log(logarithms)
+    log_energies = token_weights @ np.log(energies)
     features[:, Feature.GAIN] = 0.5 * (log_energies[:, 1] - log_energies[:, 0])
-    features[:, Feature.NOVELTY] = 0.5 * np.log(_sum_squares(whitened_references) + 1)
-    _measure_slopes(products, predictor.error_floor * token_count, features)
-    features[:, FEATURE_COUNT:] = mean_rows @ predictor.residual_matrix
-    stride = -(-token_count // RETAINED_TOKEN_COUNT)
-    return Measurements(features, np.ascontiguousarray(rows[:, ::stride]))
+    whitened_references = rows[..., :size] @ predictor.reference_whitener
+    features[:, Feature.NOVELTY] = 0.5 * np.log1p(_sum_squares(whitened_references))
 
 
 def _sum_squares(matrices: np.ndarray) -> np.ndarray:
@@ -98,14 +120,19 @@ def _sum_squares(matrices: np.ndarray) -> np.ndarray:
     return np.vecdot(flat, flat)
 
 
-def _measure_slopes(products: np.ndarray, noise_energy: float, features: np.ndarray) -> None:
+def _measure_slopes(centered: np.ndarray, predictor: Predictor, features: np.ndarray) -> None:
     """Fill the slope columns from `[X'X, X'Y]`, with X and Y whitened by the update's covariance.
 
     That whitening weighs the directions that the stage changes least, where the slope is nearest
     to 1. The standard error is that of the trace of `X'(Y - slope X)` under a random rotation,
     which stays valid when tokens repeat.
     """
-    size = products.shape[1]
+    batch_size, token_count, _ = centered.shape
+    size = len(predictor.update_whitener)
+    noise_energy = predictor.error_floor * token_count
+    whitened = centered.reshape(batch_size, -1, size) @ predictor.update_whitener
+    whitened = whitened.reshape(centered.shape)
+    products = whitened[..., :size].mT @ whitened
     gram, cross = products[..., :size], products[..., size:]
     prior_energy = SLOPE_PRIOR_FRACTION * noise_energy
     energies = gram.trace(0, 1, 2) + prior_energy

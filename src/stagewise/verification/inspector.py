@@ -67,10 +67,7 @@ class Inspector:
             )
         ]
         if not self._layout.is_last:
-            references, results = sketcher.project_rows(references), sketcher.project_rows(results)
-            measurements = measure_hand_offs(references, results, self._forward_predictor)
-            _attach_measurements(observations, measurements)
-            _reject_zeros(observations, references, results)
+            self._measure_hand_offs(observations, references, results, self._forward_predictor)
             return observations
         if labels is None:
             raise ValueError("labels are required at the last stage")
@@ -102,14 +99,12 @@ class Inspector:
         ]
         if input_gradients is None:
             return observations
-        results = self._sketcher.project_rows(input_gradients.numpy())
         if output_gradients is None:
             references = np.array([item.gradient_reference for item in forward])
+            results = self._sketcher.project_rows(input_gradients.numpy())
         else:
-            references = self._sketcher.project_rows(output_gradients.numpy())
-        measurements = measure_hand_offs(references, results, self._backward_predictor)
-        _attach_measurements(observations, measurements)
-        _reject_zeros(observations, references, results)
+            references, results = output_gradients.numpy(), input_gradients.numpy()
+        self._measure_hand_offs(observations, references, results, self._backward_predictor)
         return observations
 
     def observe_upload(
@@ -130,6 +125,20 @@ class Inspector:
             codec_names,
         )
 
+    def _measure_hand_offs(
+        self,
+        observations: list[Observation],
+        references: np.ndarray,
+        results: np.ndarray,
+        predictor: Predictor,
+    ) -> None:
+        sketches = self._sketcher.project_rows(references), self._sketcher.project_rows(results)
+        measurements = measure_hand_offs(*sketches, predictor, (references, results))
+        _attach_measurements(observations, measurements)
+        for observation, reference, result in zip(observations, *sketches, strict=True):
+            if result[0, 0] == 0 and not result.any() and np.abs(reference).max() > MIN_MAGNITUDE:
+                observation.violation = "the result is zero, but its input is not"
+
 
 def _attach_measurements(observations: list[Observation], measurements: Measurements) -> None:
     is_finite = np.isfinite(measurements.features).all(1).tolist()
@@ -138,11 +147,3 @@ def _attach_measurements(observations: list[Observation], measurements: Measurem
         observation.rows = None if measurements.rows is None else measurements.rows[row]
         if not is_finite[row]:
             observation.violation = "the result is not finite, or too large to measure"
-
-
-def _reject_zeros(
-    observations: list[Observation], references: np.ndarray, results: np.ndarray
-) -> None:
-    for observation, reference, result in zip(observations, references, results, strict=True):
-        if result[0, 0] == 0 and not result.any() and np.abs(reference).max() > MIN_MAGNITUDE:
-            observation.violation = "the result is zero, but its input is not"

@@ -44,8 +44,10 @@ class Sketcher:
                 self._final_gain = tensors.final_norm.numpy()
 
     def project_rows(self, rows: np.ndarray) -> np.ndarray:
-        """Map [batch, tokens, hidden] to [batch, tokens, sketch]. Non-finite rows stay so."""
-        return rows if self._projection is None else rows @ self._projection
+        """Map [batch, tokens, hidden] to [batch, tokens, sketch]. A sketch maps to itself."""
+        if self._projection is None or rows.shape[2] == MAX_SKETCH_SIZE:
+            return rows
+        return rows @ self._projection
 
     def get_embeddings(self, token_ids: np.ndarray) -> np.ndarray:
         return self._embedding[token_ids]
