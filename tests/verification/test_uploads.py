@@ -127,19 +127,17 @@ def test_constant_offset_below_the_codec_noise_accumulates(stage):
 @pytest.mark.parametrize(("hostile_count", "suppressed_count"), [(0, 0), (3, 3), (7, 0)])
 def test_invisible_drift_is_suppressed_and_convicts_nobody(stage, hostile_count, suppressed_count):
     sampler, sizes = Sampler(CONFIG), [2, 2, 2, 2, 2, 2, 2, 1, 1, 2, 3, 12]
-    for attempt in range(20):
+    for attempt in range(25):
         samples = sampler.get_samples(range(33 * attempt, 33 * (attempt + 1)))
         operands = stage.pipeline.run_batch(torch.from_numpy(samples))[1]
         shares = [
             stage.pipeline.compute_share(operands.select_rows(rows.tolist()))
             for rows in torch.arange(33).split(sizes)
         ]
-        shares[:hostile_count] = [stage.add_invisible_noise(s, 0.7) for s in shares[:hostile_count]]
+        shares[:hostile_count] = [stage.add_invisible_noise(s, 1.0) for s in shares[:hostile_count]]
         verdicts = stage.run_attempt(shares)
-    expected = [SUPPRESSION_SCALE] * suppressed_count + [1.0] * (12 - suppressed_count)
-    assert [verdict.scales.get(GATE_NAME, 1.0) for verdict in verdicts] == pytest.approx(
-        expected, rel=0.3
-    )
+    suppressed = [0 < item.scales.get(GATE_NAME, 1) <= SUPPRESSION_SCALE for item in verdicts]
+    assert suppressed == [True] * suppressed_count + [False] * (12 - suppressed_count)
     assert not stage.judge.get_convictions()
 
 

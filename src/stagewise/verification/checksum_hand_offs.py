@@ -37,7 +37,7 @@ class LossBounds(NamedTuple):
 
 
 class _Projection(NamedTuple):
-    """Hand-offs on the probes."""
+    """A worker's results on the probes."""
 
     rows: np.ndarray
     peak_squares: np.ndarray
@@ -48,7 +48,7 @@ class _Projection(NamedTuple):
 class ForwardSketch(NamedTuple):
     """One microbatch after its forward pass."""
 
-    inputs: _Projection | None
+    inputs: np.ndarray | None
     outputs: _Projection | None
     token_ids: np.ndarray | None
     loss_bounds: LossBounds | None
@@ -121,8 +121,8 @@ class Probes:
         return list(
             map(
                 ForwardSketch,
-                missing if is_first else map(_Projection, *self._project_rows(inputs)),
-                missing if is_last else map(_Projection, *self._project_rows(outputs)),
+                missing if is_first else self._project_rows(inputs),
+                missing if is_last else map(_Projection, *self._project_results(outputs)),
                 inputs.numpy().copy() if is_first else missing,
                 self._compute_loss_bounds(outputs) if is_last else missing,
             )
@@ -140,14 +140,14 @@ class Probes:
         energies = np.zeros((2, len(forward_sketches)))
         if output_gradients is not None:
             outputs = _stack_projections([sketch.outputs for sketch in forward_sketches])
-            gradients = self._project_rows(output_gradients)
-            np.matmul(outputs.rows.mT, gradients.rows, out=products[:, 0])
-            energies += self._compute_energies(outputs, gradients)
+            gradient_rows = self._project_rows(output_gradients)
+            np.matmul(outputs.rows.mT, gradient_rows, out=products[:, 0])
+            energies += self._compute_energies(outputs, gradient_rows)
         if input_gradients is not None:
-            inputs = _stack_projections([sketch.inputs for sketch in forward_sketches])
-            gradients = self._project_rows(input_gradients)
-            np.matmul(inputs.rows.mT, gradients.rows, out=products[:, 1])
-            energies += self._compute_energies(gradients, inputs)
+            input_rows = np.array([sketch.inputs for sketch in forward_sketches])
+            gradients = self._project_results(input_gradients)
+            np.matmul(input_rows.mT, gradients.rows, out=products[:, 1])
+            energies += self._compute_energies(gradients, input_rows)
         rows = zip(products, *energies.tolist(), forward_sketches, strict=True)
         return [
             BackwardSketch(
@@ -156,22 +156,21 @@ class Probes:
             for product, token_energy, rounding_energy, forward in rows
         ]
 
-    def _project_rows(self, hand_offs: Tensor) -> _Projection:
+    def _project_rows(self, hand_offs: Tensor) -> np.ndarray:
         if self._is_identity:
-            rows = hand_offs * self.channel_weights
-        else:
-            rows = multiply_matrices(hand_offs.flatten(0, 1), self.vectors)
+            return (hand_offs * self.channel_weights).numpy()
+        rows = multiply_matrices(hand_offs.flatten(0, 1), self.vectors)
+        return rows.numpy().reshape(len(hand_offs), -1, self.count)
+
+    def _project_results(self, hand_offs: Tensor) -> _Projection:
         peaks = hand_offs.abs().unflatten(2, (-1, self._block_size)).amax(3).numpy()
         peak_squares = np.vecdot(peaks, peaks) / (peaks.shape[2] * GAUSSIAN_PEAK_TO_RMS**2)
-        return _Projection(rows.numpy().reshape(*peak_squares.shape, self.count), peak_squares)
+        return _Projection(self._project_rows(hand_offs), peak_squares)
 
-    def _compute_energies(self, rounded: _Projection, exact: _Projection) -> np.ndarray:
+    def _compute_energies(self, results: _Projection, operand_rows: np.ndarray) -> np.ndarray:
         """Return [2, batch]: the terms of `token_energy` and of `rounding_energy`."""
-        energies = (
-            np.vecdot(rounded.rows, rounded.rows),
-            rounded.peak_squares * self._squared_norm,
-        )
-        return np.vecdot(energies, np.vecdot(exact.rows, exact.rows))
+        energies = np.vecdot(results.rows, results.rows), results.peak_squares * self._squared_norm
+        return np.vecdot(energies, np.vecdot(operand_rows, operand_rows))
 
     def _compute_loss_bounds(self, token_losses: Tensor) -> list[LossBounds]:
         """Bound `<head, gradient>`, which equals the mean loss minus the mean softmax entropy.
