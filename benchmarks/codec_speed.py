@@ -5,6 +5,7 @@ Usage: python benchmarks/codec_speed.py --shape home --threads 1
 
 import argparse
 import functools
+import resource
 import statistics
 import time
 from collections.abc import Callable
@@ -34,15 +35,17 @@ UPLOAD_COUNT = 30
 
 
 def print_duration(description: str, function: Callable[[], object]) -> None:
-    """Print the median and the maximum duration of at least 3 calls, over at least 0.3 s."""
+    """Print the wall time and the mean CPU time of at least 3 calls, over at least 0.3 s."""
     function()
     durations: list[float] = []
+    cpu_start = time.process_time()
     while len(durations) < 3 or sum(durations) < 0.3:
         start = time.perf_counter()
         function()
         durations.append(time.perf_counter() - start)
     median, maximum = 1e3 * statistics.median(durations), 1e3 * max(durations)
-    print(f"{description:<44} median {median:9.3f} ms, max {maximum:9.3f} ms", flush=True)
+    cpu_time = 1e3 * (time.process_time() - cpu_start) / len(durations)
+    print(f"{description:<44} median {median:9.3f}, max {maximum:9.3f}, CPU {cpu_time:9.3f} ms")
 
 
 def measure_hand_off(model: ModelConfig, name: str) -> None:
@@ -103,8 +106,9 @@ def main() -> None:
     gradient = torch.randn(layout.parameter_count).mul_(1e-4)
     for name in ("int8", "int6"):
         measure_hand_off(layout.model, name)
-    measure_gradients(layout, gradient)
     measure_update(layout, gradient)
+    print(f"peak memory: {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20:.1f} GiB")
+    measure_gradients(layout, gradient)
 
 
 if __name__ == "__main__":

@@ -14,12 +14,14 @@ is then the same for every input distribution, so the verifier knows it in advan
 
 | Codec | Bits | Noise, Gaussian input | Noise, SmolLM2-135M gradient | Mean of 16 seeds |
 |---|---|---|---|---|
+| int0.5 | 0.563 | 1.478 | 1.665 | 0.378 |
 | int1 | 1.063 | 0.755 | 0.692 | 0.192 |
 | int2 | 2.063 | 0.366 | 0.344 | 0.087 |
 | int4 | 4.125 | 0.106 | 0.094 | 0.029 |
 | int8 | 8.125 | 0.009 | 0.009 | 0.002 |
 
-The mean of 16 has a quarter of the noise, as an unbiased codec must.
+The mean of 16 has a quarter of the noise, as an unbiased codec must. `int0.5` keeps half of the
+rotated coordinates. It halves the slowest upload, and needed only a slice of the rotation matrix.
 
 ## Options rejected by analysis, without a measurement
 
@@ -45,6 +47,6 @@ operation alone, with a warm cache.
 | Unpacking | uint8 shifts 0.5 ms | NumPy table 0.2 to 0.5, torch table 0.5 to 1.9 | int64 shifts |
 
 The guess was that packing would dominate. It was the matrix product, because MKL does not use
-AVX-512 on this processor. In total, encoding went from 12.6 to 5.9 ms and decoding from 6.8 to
-3.2 ms, the latter pair on a busier machine. Everything stays in torch, although NumPy wins two
+AVX-512 on this processor. In total, encoding went from 12.6 to 5.2 ms and decoding from 6.8 to
+2.0 ms, measured under different background loads. Everything stays in torch, although NumPy wins two
 small steps, because torch runs each operator on all cores at real size, and runs on a GPU.

@@ -21,6 +21,8 @@ gradient error is that of the whole model's weight gradient. The exact loss is 2
 | int8, a scale for each 64 channels | 8.25 | 0.050 | 5.16 | +0.024 | 0.49 |
 | int8, a scale for each 32 channels | 8.5 | 0.036 | 5.10 | +0.032 | 0.44 |
 | **64 channels, and the largest 1/256 exact** | 8.5 | 0.024 | 0.18 | +0.002 | 0.045 |
+| The same with 6-bit levels | 6.5 | 0.097 | 0.71 | +0.015 | 0.16 |
+| The same with 5-bit levels | 5.5 | 0.200 | 1.49 | +0.054 | 0.46 |
 
 Smaller blocks, the usual remedy, do not fix the gradient: it stays 44% wrong. For the same 0.25
 bits, the outlier list takes the error from 49% to 4.5%. It also beats bfloat16 on the worst token

@@ -1,0 +1,57 @@
+# The replica delta, and the optimizer defaults
+
+## Problem
+
+Every worker downloads its stage's update in every step, so the update must take about 1 bit a
+weight, and the validation loss must stay within 2% of dense training.
+
+## Experiment
+
+`benchmarks/codec_quality.py`, shape `short` (16 stages, hidden 64, 32 tokens), 64 microbatches,
+1,000 steps, learning rate 3e-3, beta1 0.8 and seed 0 unless stated. The intended study was the `home`
+shape on a GPU. None was available, so this one ran on CPUs, at 7 to 12 minutes a run. The choices
+were made on the validation set that is reported here.
+
+| Uploads | Replica | Hand-offs | Change | Loss |
+|---|---|---|---|---|
+| dense | dense | dense | | **1.432** |
+| dense | dense | dense | seed 1 | 1.435 |
+| dense | dense | dense | beta1 0.6 / 0.7 / 0.9 | 1.442 / 1.439 / 1.471 |
+| dense | dense | dense | learning rate 6e-3 | 1.444 |
+| 1 to 8 bits | dense | dense | | 1.421 |
+| 1 to 8 bits | 1 bit, gain 1 | int8 | | 1.453 |
+| 1 to 8 bits | 1 bit, gain 1 | int8 | beta1 0.6 | 1.432 |
+| 1 to 8 bits | 1 bit, gain 1.35 | int8 | | **1.427** |
+| 0.5 to 4 bits | 1 bit, gain 1.35 | int6 | | 1.436 |
+| 0.5 to 4 bits | 1 bit, gain 1.35 | int6 | seed 1 | 1.440 |
+| 0.5 to 4 bits | 1 bit, gain 1.35 | int6 | beta1 0.7 | 1.449 |
+| 0.5 to 4 bits | 1 bit, gain 1.35 | int5 | | 1.566 |
+
+Quantized uploads alone cost nothing measurable. The first replica codec, signs times the mean
+magnitude, brought the loss to 1.5% above dense. A lower beta1 recovered that, which suggests that
+the cost is delay and not noise: a replica that lags acts like extra momentum.
+
+## The gain
+
+The mean magnitude minimizes the error of one delta, but transmits only 64% of the signal. A larger
+scale transmits more of it. For a master that moves by unit Gaussian steps with autocorrelation 0.8:
+
+| Gain | Lag in steps | RMS of master minus replica |
+|---|---|---|
+| 1 | 0.64 | 1.62 |
+| **1.35** | 0.29 | 1.23 |
+| 1.57 | 0.11 | 1.25 |
+| 1.8 | 0.00 | 1.73 |
+
+The guess was a trade of less lag for more noise. Up to about 1.5 both improve. The gain costs no
+bytes and changes only the encoder. By itself it took the loss from 1.453 to 1.427, on one seed.
+Values other than 1 and 1.35 were not trained.
+
+## Decisions
+
+- beta1 stays 0.8 and the learning rate 3e-3. A wider model probably needs a lower rate; that was not
+  measured.
+- Hand-offs stay `int8`. `int6` was within the noise here, but one bit less costs 9%, and on a
+  pretrained model `int6` already makes the gradient 16% wrong.
+- A rotation before the 1-bit delta was not built: it would add a matrix product on every worker in
+  every step, and the loss leaves nothing to gain.
