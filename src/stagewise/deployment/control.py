@@ -1,6 +1,7 @@
 """The operator's requests to the leading coordinator."""
 
 import asyncio
+from typing import cast
 
 import msgspec
 
@@ -16,6 +17,7 @@ from stagewise.transport.system import create_host
 
 REQUEST_TIMEOUT_SECONDS = 60.0
 STATUS_TIMEOUT_SECONDS = 5.0
+SUCCESSOR_TIMEOUT_SECONDS = 0.25
 
 
 class NoLeaderError(DeploymentError):
@@ -82,7 +84,7 @@ async def _call_coordinators(
     try:
         for call in asyncio.as_completed(calls, timeout=timeout_seconds):
             if (reply := await call) is not None:
-                return reply
+                return await _prefer_successor(reply, calls)
     except TimeoutError:
         pass
     finally:
@@ -92,3 +94,12 @@ async def _call_coordinators(
         # Lets the transports send their last frames and release their sockets.
         await asyncio.sleep(0.005)
     raise NoLeaderError(causes, is_stopped=len(unreachable_names) == len(names))
+
+
+async def _prefer_successor(reply: Reply, calls: list[asyncio.Task[Reply | None]]) -> Reply:
+    """A replaced leader that is cut off from the verifiers reports a stall in its old epoch."""
+    if not isinstance(reply, RunStatus) or reply.state != "stalled":
+        return reply
+    finished, _ = await asyncio.wait(calls, timeout=SUCCESSOR_TIMEOUT_SECONDS)
+    statuses = [status for call in finished if isinstance(status := call.result(), RunStatus)]
+    return cast(Reply, max(statuses, key=lambda status: (status.epoch, status.state != "stalled")))
