@@ -18,7 +18,12 @@ from stagewise.testing.attack import AttackSpec
 from stagewise.testing.attack_executor import AttackingExecutor
 from stagewise.testing.harness.scenario import Scenario
 from stagewise.verifier import pool
-from stagewise.verifier.routing import Router, choose_gradient_codec, compute_upload_budget
+from stagewise.verifier.routing import (
+    Router,
+    choose_gradient_codec,
+    compute_capacity,
+    compute_upload_budget,
+)
 from stagewise.verifier.standing import Standing
 
 Phase = Literal["forward", "backward", "upload"]
@@ -175,7 +180,7 @@ class WorkerPool:
         )
         self.active = [w for w in reliable if upload_size <= w.capacity * budget_seconds]
         capacities = {
-            worker.worker_id: worker.capacity**pool.CAPACITY_EXPONENT for worker in self.active
+            worker.worker_id: compute_capacity(1 / worker.capacity, 0) for worker in self.active
         }
         self._router = Router(capacities, self._route_generator)
         for worker in online:
