@@ -153,6 +153,20 @@ def test_zero_output_gradients_and_a_zero_upload_pass(setup):
     assert setup.observe(setup.pipeline.compute_share(operands), "int1").passed_checksum
 
 
+def test_rounding_errors_that_add_while_the_gradients_cancel_are_not_evidence():
+    """Near an optimum, with collapsed activations: few distinct gradients whose sum is zero."""
+    setup, generator = Setup(CONFIG, 0), torch.Generator().manual_seed(0)
+    operands = setup.operands[1].select_rows([0] * 256)
+    inputs = torch.randn(64, generator=generator).expand_as(operands.inputs)
+    choices = torch.randn(8, 64, generator=generator)
+    indices = torch.arange(8).repeat_interleave(32 * 24).view(256, 24)
+    gradients = (choices - 0.999 * choices.mean(0))[indices]
+    operands = operands._replace(inputs=inputs.clone(), output_gradients=gradients)
+    upload = setup.observe(setup.pipeline.compute_share(operands))
+    assert upload.passed_checksum
+    assert upload.slope.deviation == 0
+
+
 def test_massive_activations_and_zero_gains_are_not_violations():
     model = ModelConfig(
         stage_count=3, layer_count=3, hidden_size=192, head_count=6, sequence_length=24

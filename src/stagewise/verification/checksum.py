@@ -130,6 +130,9 @@ class Checksum:
         scale_scores = self._scale_identities.compute_scores(gradient, block_noise)
         scale_residual = self._scale_identities.compute_residual(scale_scores)
         comparisons.append(Comparison("the scale residual", scale_residual, 1))
+        if sketch.rotation_energy == 0:
+            description = "with a weight gradient of zero, the hand-offs' squared norm"
+            comparisons.append(Comparison(description, share.token_energy, math.sqrt(MIN_ENERGY)))
         if share.token_ids is not None:
             comparisons.append(self._compare_embedding_rows(share.token_ids, squared_norms))
         if share.loss_bounds is not None:
@@ -145,10 +148,7 @@ class Checksum:
         signal = float(np.vdot(expected, expected)) + MIN_ENERGY
         noise_fraction = (codec_variance + ARITHMETIC_ERROR**2) / (1 + codec_variance)
         gradient_noise = 2 * noise_fraction * sketch.rotation_energy
-        # Equal tokens have equal rounding errors, which add as coherently as the tokens' terms do.
-        coherence = share.get_squared_norm() / (share.token_energy + MIN_ENERGY)
-        hand_off_energy = share.rounding_energy * (1 + coherence)
-        hand_off_noise = 2 * self._hand_off_error**2 * hand_off_energy + MIN_ENERGY
+        hand_off_noise = 2 * self._hand_off_error**2 * share.compute_rounding_noise() + MIN_ENERGY
         noise = gradient_noise + ERASED_UPDATE_FACTOR * hand_off_noise
         energy_ratio = float(np.vdot(residual, residual)) / noise
         comparisons = [Comparison("the rotation residual", energy_ratio, MAX_ENERGY_RATIO)]

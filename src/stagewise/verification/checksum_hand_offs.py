@@ -6,6 +6,7 @@ antisymmetric part of `yᵀ·gy - xᵀ·gx`. It is kept only on secret probes, s
 """
 
 import math
+import sys
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -20,6 +21,9 @@ from stagewise.model.matmul import multiply_matrices
 
 MAX_PROBE_COUNT = 64
 GAUSSIAN_PEAK_TO_RMS = 2.56
+ROUNDING_CORRELATION = 0.03
+"""Allowed between the rounding errors of any two tokens. Measured: up to 0.02, if the update is
+about one step of the codec."""
 MIN_RELATIVE_GAIN = 0.5
 """A channel whose norm gain is below this fraction of the median gets a proportionally lower
 weight in the probes. The checksum divides by the gain, which amplifies the codec's noise."""
@@ -63,12 +67,24 @@ class BackwardSketch(NamedTuple):
     """The sum of the squared norms of each token's term in `products`."""
     rounding_energy: float
     """The same with the worker's `y` and `gx` replaced by noise of the size `peak_squares`."""
+    common_error_rows: np.ndarray
+    """[2, probes]: the sums of `gy` and of `x`, each token weighted by the size of that noise."""
     token_ids: np.ndarray | None
     loss_bounds: LossBounds | None
 
     def get_squared_norm(self) -> float:
         """Return the squared norm of `products`, a measure of the size of the share's gradient."""
         return float(np.vdot(self.products, self.products))
+
+    def compute_rounding_noise(self) -> float:
+        """Return the expected squared error of `products` at a relative hand-off error of 1.
+
+        Equal tokens have equal errors, which add as coherently as the tokens' terms do. The terms
+        of different tokens can cancel while their errors do not, hence the common error.
+        """
+        coherence = self.get_squared_norm() / (self.token_energy + sys.float_info.min)
+        common_energy = float(np.vdot(self.common_error_rows, self.common_error_rows))
+        return self.rounding_energy * (1 + coherence) + ROUNDING_CORRELATION * common_energy
 
 
 def sum_sketches(sketches: Sequence[BackwardSketch]) -> BackwardSketch:
@@ -82,6 +98,7 @@ def sum_sketches(sketches: Sequence[BackwardSketch]) -> BackwardSketch:
         products,
         sum(sketch.token_energy for sketch in sketches),
         sum(sketch.rounding_energy for sketch in sketches),
+        np.sum([sketch.common_error_rows for sketch in sketches], axis=0),
         np.concatenate(token_ids) if token_ids else None,
         LossBounds(*map(sum, zip(*bounds, strict=True))) if bounds else None,
     )
@@ -138,23 +155,23 @@ class Probes:
         """Return one sketch for each microbatch of a batch."""
         products = np.zeros((len(forward_sketches), 2, self.count, self.count), np.float32)
         energies = np.zeros((2, len(forward_sketches)))
+        common_rows = np.zeros((len(forward_sketches), 2, self.count))
         if output_gradients is not None:
             outputs = _stack_projections([sketch.outputs for sketch in forward_sketches])
             gradient_rows = self._project_rows(output_gradients)
             np.matmul(outputs.rows.mT, gradient_rows, out=products[:, 0])
             energies += self._compute_energies(outputs, gradient_rows)
+            common_rows[:, 0] = self._sum_weighted_rows(outputs, gradient_rows)
         if input_gradients is not None:
             input_rows = np.array([sketch.inputs for sketch in forward_sketches])
             gradients = self._project_results(input_gradients)
             np.matmul(input_rows.mT, gradients.rows, out=products[:, 1])
             energies += self._compute_energies(gradients, input_rows)
-        rows = zip(products, *energies.tolist(), forward_sketches, strict=True)
-        return [
-            BackwardSketch(
-                product, token_energy, rounding_energy, forward.token_ids, forward.loss_bounds
-            )
-            for product, token_energy, rounding_energy, forward in rows
-        ]
+            common_rows[:, 1] = self._sum_weighted_rows(gradients, input_rows)
+        token_ids = [sketch.token_ids for sketch in forward_sketches]
+        loss_bounds = [sketch.loss_bounds for sketch in forward_sketches]
+        columns = (products, *energies.tolist(), common_rows, token_ids, loss_bounds)
+        return list(map(BackwardSketch._make, zip(*columns, strict=True)))
 
     def _project_rows(self, hand_offs: Tensor) -> np.ndarray:
         if self._is_identity:
@@ -171,6 +188,9 @@ class Probes:
         """Return [2, batch]: the terms of `token_energy` and of `rounding_energy`."""
         energies = np.vecdot(results.rows, results.rows), results.peak_squares * self._squared_norm
         return np.vecdot(energies, np.vecdot(operand_rows, operand_rows))
+
+    def _sum_weighted_rows(self, results: _Projection, operand_rows: np.ndarray) -> np.ndarray:
+        return (np.sqrt(results.peak_squares * self._squared_norm)[:, None] @ operand_rows)[:, 0]
 
     def _compute_loss_bounds(self, token_losses: Tensor) -> list[LossBounds]:
         """Bound `<head, gradient>`, which equals the mean loss minus the mean softmax entropy.
