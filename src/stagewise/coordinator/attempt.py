@@ -47,6 +47,9 @@ Reply = TypeVar("Reply", bound=Message)
 ROUTES_FORMAT_VERSION = 1
 # Removing one worker's share changes about a quarter of all uploads, so rounds are expensive.
 MAX_REDUCE_ROUNDS = 3
+# A `Prepare` counts as a stall after this time, or this multiple of the previous step's.
+MIN_PREPARE_STALL_SECONDS = 3.0
+PREPARE_STALL_RATIO = 4
 
 
 class AttemptRefusedError(Exception):
@@ -81,6 +84,8 @@ class Attempt:
         self._stages = range(config.model.stage_count)
         self._sample_ids = state.plan_samples(config.training.microbatch_count)
         self._seal: AttemptSeal | None = None
+        self._refusal: Stall | None = None
+        self._pending_requests: dict[int, StageMessage] = {}
         self._phase_seconds: dict[str, float] = {}
         self._phase_start_time = asyncio.get_running_loop().time()
 
@@ -93,9 +98,22 @@ class Attempt:
             self._end_phase("reduce")
             await self._commit(seal, reports)
         except AttemptRefusedError as refusal:
+            self._refusal = refusal.stall
             await self._refuse(refusal.stall)
-            return refusal.stall
-        return None
+        return self._refusal
+
+    def find_stall(self) -> Stall | None:
+        """Return why the open attempt does not commit, as far as no verifier reports it."""
+        seconds = asyncio.get_running_loop().time() - self._phase_start_time
+        recent_steps = self._ledger.state.recent_steps
+        usual_seconds = recent_steps[-1].phase_seconds.get("prepare", 0.0) if recent_steps else 0.0
+        if seconds > max(MIN_PREPARE_STALL_SECONDS, PREPARE_STALL_RATIO * usual_seconds):
+            for stage_index, request in self._pending_requests.items():
+                if isinstance(request, Prepare):
+                    backup = self._placements[stage_index].backup
+                    cause = f"the step is not stored with a copy on {backup} after {seconds:.0f} s"
+                    return Stall(stage_index, cause)
+        return self._refusal
 
     async def _run_flow(self) -> AttemptSeal:
         samples = await self._host.run_blocking(self._sampler.get_samples, self._sample_ids)
@@ -236,6 +254,7 @@ class Attempt:
 
     async def _call_stage(self, request: StageMessage, reply_type: type[Reply]) -> Reply:
         owner = self._placements[request.stage_index].owner
+        self._pending_requests[request.stage_index] = request
         try:
             return await self._peers.call(owner, request, reply_type)
         except RequestError as error:
@@ -243,6 +262,8 @@ class Attempt:
         except ConnectionError as error:
             cause = f"its verifier, {owner}, is unreachable: {error}"
             raise AttemptRefusedError(request.stage_index, cause) from error
+        finally:
+            self._pending_requests.pop(request.stage_index, None)
 
     async def _watch_holders(self, requests: Sequence[StageMessage]) -> AttemptRefusedError:
         def find_refusal() -> AttemptRefusedError | None:

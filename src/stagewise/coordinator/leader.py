@@ -41,7 +41,7 @@ class Leader:
         }
         self._health = HealthMonitor(peers, list(self._machines), config.cluster.failover_seconds)
         self._refusal: Stall | None = None
-        self._is_attempt_open = False
+        self._attempt: Attempt | None = None
         # Reports from before the last refusal or assignment say nothing about the next attempt.
         self._required_ledger_length = ledger.state.length
 
@@ -56,7 +56,7 @@ class Leader:
         state = self._ledger.state
         if state.committed_step_count >= self._config.training.step_count:
             return "finished"
-        if state.is_paused and not self._is_attempt_open:
+        if state.is_paused and self._attempt is None:
             return "paused"
         if not self.find_stalls():
             return "training"
@@ -67,7 +67,8 @@ class Leader:
         stalls = self._find_unready_stages()
         if self._ledger.stall_cause is not None:
             stalls.append(Stall(None, self._ledger.stall_cause))
-        return stalls or ([self._refusal] if self._refusal else [])
+        stall = (self._attempt.find_stall() if self._attempt else None) or self._refusal
+        return stalls or ([stall] if stall else [])
 
     def get_stage_report(self, stage_index: int) -> StageReport | None:
         placements = self._ledger.state.placements
@@ -80,12 +81,11 @@ class Leader:
         refusal_count = 0
         while True:
             await self._wait_until_ready()
-            attempt = Attempt(
+            self._attempt = Attempt(
                 self._host, self._config, self._ledger, self._peers, self._health, self._sampler
             )
-            self._is_attempt_open = True
-            self._refusal = await attempt.run()
-            self._is_attempt_open = False
+            self._refusal = await self._attempt.run()
+            self._attempt = None
             refusal_count = refusal_count + 1 if self._refusal else 0
             if self._refusal is not None:
                 self._required_ledger_length = self._ledger.state.length

@@ -25,7 +25,7 @@ class AttemptSeal:
         }
         self._removed_counts = Counter[int]()
         for stage_index, report in enumerate(reports):
-            self._removed_counts[stage_index] += len(report.flags)
+            self._removed_counts[stage_index] += len(report.flags) + report.unflagged_drop_count
         for index in range(microbatch_count):
             route = [report.hops[index] for report in reports if index in report.hops]
             if len(route) == len(reports) and index not in self._flags and is_chain_intact(route):

@@ -65,6 +65,8 @@ class FlowReport(Message, frozen=True):
     flags: dict[int, int]
     """For each microbatch whose first flag was raised here, the responsible worker."""
     convictions: list[Conviction]
+    unflagged_drop_count: int = 0
+    """The microbatches that ended here without a flag: declined, disputed or a convict's."""
 
 
 class Reduce(StageMessage, frozen=True):

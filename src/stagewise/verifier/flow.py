@@ -24,6 +24,7 @@ from stagewise.verifier.tasks import Work
 DIGEST_SIZE = 8
 # Results are inspected in batches of about this many bytes, one thread for each.
 INSPECTION_BATCH_BYTES = 2**21
+MIN_NEIGHBOUR_STALL_SECONDS = 3.0
 
 
 @dataclass
@@ -71,6 +72,9 @@ class Flow:
         self._inbox = inbox
         self._send = send
         self._flags: dict[int, int] = {}
+        self._drop_count = 0
+        self._seal_times: dict[int, float] = {}
+        """By neighbouring stage, when this stage sent a `Seal` that is not confirmed yet."""
         self._group = asyncio.TaskGroup()
         self._worker_tasks: list[asyncio.Task[None]] = []
 
@@ -87,7 +91,16 @@ class Flow:
             for task in self._worker_tasks:  # Only tasks of tainted microbatches can remain.
                 task.cancel()
         hops = await self._tasks.host.run_blocking(self._describe_hops, passed)
-        return FlowReport(hops, self._flags, self._tasks.detector.get_convictions())
+        convictions = self._tasks.detector.get_convictions()
+        return FlowReport(hops, self._flags, convictions, self._drop_count - len(self._flags))
+
+    def find_stall_cause(self) -> str | None:
+        """Name a neighbour that the coordinator may still reach, but this verifier does not."""
+        for stage_index, send_time in self._seal_times.items():
+            seconds = asyncio.get_running_loop().time() - send_time
+            if seconds > max(MIN_NEIGHBOUR_STALL_SECONDS, self._shares.pool.flow_seconds):
+                return f"the verifier of stage {stage_index} has not answered for {seconds:.0f} s"
+        return None
 
     async def _run_pass(self, direction: Direction) -> list[int]:
         """Return the microbatches that are untainted after this stage in `direction`."""
@@ -116,7 +129,9 @@ class Flow:
                 # No corrupt input explains the missing result, so declining must not pay.
                 work.link.standing.record_failure(self._plan.attempt.number)
         cohort = [observations[index] for index in untainted if index in observations]
-        return self._seal(direction, cohort)
+        passed = self._seal(direction, cohort)
+        self._drop_count += len(untainted) - len(passed)
+        return passed
 
     def _accept_hand_off(self, hand_off: HandOff) -> None:
         arrivals = zip(hand_off.microbatches, hand_off.payloads, strict=True)
@@ -199,7 +214,7 @@ class Flow:
         if (target := self._find_target(direction)) is not None:
             confirmation = self._send(Seal(self._plan.attempt, *target, passed))
             if confirmation is not None:
-                self._group.create_task(_confirm_delivery(confirmation, target[0]))
+                self._group.create_task(self._confirm_delivery(confirmation, target[0]))
         return passed
 
     def _find_target(self, direction: Direction) -> tuple[int, Direction] | None:
@@ -220,10 +235,12 @@ class Flow:
             hops[index] = Hop(work.worker_ids, *digests)
         return hops
 
-
-async def _confirm_delivery(confirmation: asyncio.Future[Any], stage_index: int) -> None:
-    try:
-        await confirmation
-    except ConnectionError as error:
-        detail = f"cannot reach the verifier of stage {stage_index}: {error}"
-        raise RequestError("stalled", detail) from error
+    async def _confirm_delivery(self, confirmation: asyncio.Future[Any], stage_index: int) -> None:
+        self._seal_times[stage_index] = asyncio.get_running_loop().time()
+        try:
+            await confirmation
+        except ConnectionError as error:
+            detail = f"cannot reach the verifier of stage {stage_index}: {error}"
+            raise RequestError("stalled", detail) from error
+        finally:
+            del self._seal_times[stage_index]

@@ -41,6 +41,7 @@ SPARE_TIME_SAMPLE_COUNT = 4
 class _OpenAttempt:
     attempt: AttemptId
     shares: Shares
+    flow: Flow
     reduction: Reduction
     has_updated_detector: bool = False
 
@@ -107,8 +108,9 @@ class Stage:
         self.roster.maintenance.begin_attempt(tasks)
         shares = Shares(pool, tasks)
         reduction = Reduction(self._layout, shares)
-        self._open = _OpenAttempt(plan.attempt, shares, reduction)
-        report = await Flow(self._layout, plan, shares, inbox, send).run()
+        flow = Flow(self._layout, plan, shares, inbox, send)
+        self._open = _OpenAttempt(plan.attempt, shares, flow, reduction)
+        report = await flow.run()
         self._flow_end_time = asyncio.get_running_loop().time()
         pool.flow_seconds = self._flow_end_time - start_time
         if len(report.hops) >= MIN_EARLY_UPLOAD_FRACTION * len(plan.sample_ids):
@@ -186,7 +188,8 @@ class Stage:
 
     def report(self, ledger: LedgerState) -> StageReport:
         if self._open is not None:
-            return StageReport(self.roster.pool.find_stall_cause(), self.roster.report_workers())
+            cause = self.roster.pool.find_stall_cause() or self._open.flow.find_stall_cause()
+            return StageReport(cause, self.roster.report_workers())
         self._refresh_selection()
         enrolled_count = len(ledger.eligible_worker_ids[self._layout.stage_index])
         # After an eviction, the stage may never reach `min_workers_per_stage` again.
