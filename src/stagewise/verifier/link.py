@@ -115,6 +115,9 @@ class WorkerLink:
                 pending.result.set_result(None)
 
     def _finish_request(self, pending: PendingRequest, call: asyncio.Future[Any]) -> None:
+        if pending is not self.pending[0]:
+            # Each reply restarts the deadline, which would then never expire for the oldest.
+            self.connection.close("a reply is out of order")
         self.pending.remove(pending)
         now = asyncio.get_running_loop().time()
         seconds, self._head_start_time, self.waited_seconds = now - self._head_start_time, now, 0.0
@@ -130,6 +133,7 @@ class WorkerLink:
 
     def _record_duration(self, pending: PendingRequest, seconds: float) -> None:
         self.peak_seconds[pending.kind] = max(self.peak_seconds.get(pending.kind, 0.0), seconds)
-        if pending.kind is RequestKind.HAND_OFF:
+        # An abandoned task already counts in `standing`, and may have waited for any time.
+        if pending.kind is RequestKind.HAND_OFF and not pending.result.done():
             overhead = max(0.0, seconds - pending.transfer_size / self.uplink)
             self.overhead_seconds += OVERHEAD_SMOOTHING * (overhead - self.overhead_seconds)

@@ -33,6 +33,8 @@ FREE_UPLOAD_FLOW_FRACTION = 0.25
 OVERHEAD_TOLERANCE = 3.0
 MIN_OVERHEAD_SECONDS = 0.002
 PEAK_DECAY = 0.8
+# A worker controls its measured uplink, so slow replies extend its deadlines by at most this ratio.
+MAX_UPLINK_DECLINE_RATIO = 2
 
 
 class WorkerPool:
@@ -58,6 +60,7 @@ class WorkerPool:
         self._upload_budget_seconds = 0.0
         self._attempt_number = 0
         self._min_active_count = 0
+        self._min_uplinks: dict[int, float] = {}
 
     def add_link(self, link: WorkerLink) -> None:
         if (previous := self.links.get(link.worker_id)) is not None:
@@ -108,7 +111,8 @@ class WorkerPool:
         self._attempt_number = attempt_number
         self.active = self.get_ready_links(replica_hash)
         self._min_active_count = (len(self.active) + 1) // 2
-        for link in self.active.values():
+        for worker_id, link in self.active.items():
+            self._min_uplinks[worker_id] = link.uplink / MAX_UPLINK_DECLINE_RATIO
             for kind in link.peak_seconds:
                 link.peak_seconds[kind] *= PEAK_DECAY
 
@@ -202,6 +206,7 @@ class WorkerPool:
             if request.kind in peer.peak_seconds
         ]
         usual_seconds = statistics.median_low(peaks) if peaks else 2 * timeout_seconds
-        expected_seconds = max(usual_seconds, request.transfer_size / link.uplink)
+        min_uplink = self._min_uplinks[link.worker_id] if self.is_active(link) else 0.0
+        expected_seconds = max(usual_seconds, request.transfer_size / max(link.uplink, min_uplink))
         grace_seconds = min(timeout_seconds, max(MIN_GRACE_SECONDS, usual_seconds))
         return 1.5 * expected_seconds + grace_seconds
