@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import signal
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -132,6 +133,24 @@ class RecordedCluster(LocalCluster):
         yield
         for name in names:
             self.record_event(OutageEnded(start_time, node=name))
+
+    @contextlib.contextmanager
+    def stop_nodes(self, *names: str) -> Iterator[None]:
+        for name in names:
+            self.stop_node(name)
+        with self.record_outage(*names):
+            yield
+        for name in names:
+            self.start_node(name)
+
+    @contextlib.contextmanager
+    def pause_nodes(self, *names: str) -> Iterator[None]:
+        for name in names:
+            self.signal_node(name, signal.SIGSTOP)
+        with self.record_outage(*names):
+            yield
+        for name in names:
+            self.signal_node(name, signal.SIGCONT)
 
 
 def find_worker(status: RunStatus, name: str) -> WorkerStatus:

@@ -1,0 +1,146 @@
+"""P6 and P9: a stage that cannot be verified stalls the run by name, and slowness costs time."""
+
+import pytest
+
+from stagewise.launcher.attackers import read_attack_plan
+from stagewise.protocol.status import RunStatus
+from stagewise.testing.history.events import TaskReceived
+from tests.promises.recorded_cluster import RecordedCluster, check_history, find_worker
+
+
+def wait_for_stall(cluster: RecordedCluster, stage_index: int, cause: str) -> RunStatus:
+    return cluster.wait_until(
+        lambda status: (
+            status.state == "stalled"
+            and any(
+                item.stage_index == stage_index and cause in item.cause for item in status.stalls
+            )
+        )
+    )
+
+
+def test_emptied_stage_stalls_the_run_until_a_worker_returns(tmp_path):
+    with RecordedCluster(tmp_path) as cluster:
+        cluster.wait_for_steps(2)
+        for stage_index in range(3):
+            with cluster.stop_nodes(*cluster.list_nodes("worker", stage_index)):
+                wait_for_stall(cluster, stage_index, "no verified live worker")
+            cluster.wait_for_more_steps(2)
+        with cluster.pause_nodes(*cluster.list_nodes("worker", 1)):
+            wait_for_stall(cluster, 1, "have not answered")
+        cluster.wait_for_more_steps(2)
+    check_history(cluster)
+
+
+def test_paused_verifier_stalls_the_run_without_failover(tmp_path):
+    with RecordedCluster(tmp_path, overrides=["cluster.failover_seconds=600"]) as cluster:
+        cluster.wait_for_steps(2)
+        with cluster.pause_nodes("verifier-1"):
+            first = wait_for_stall(cluster, 1, "verifier-1, has not answered")
+            last = wait_for_stall(cluster, 1, "verifier-1, has not answered for 5 s")
+        assert last.committed_step_count == first.committed_step_count
+        assert cluster.wait_for_more_steps(2).stages[1].owner == "verifier-1"
+    check_history(cluster)
+
+
+def test_paused_verifier_is_replaced_and_fenced_when_it_wakes(tmp_path):
+    with RecordedCluster(tmp_path) as cluster:
+        cluster.wait_for_steps(2)
+        with cluster.pause_nodes("verifier-1"):
+            cluster.wait_until(lambda status: status.stages[1].owner != "verifier-1")
+            cluster.wait_for_more_steps(3)
+        cluster.wait_until(lambda status: status.stages[1].owner == "verifier-1")
+        cluster.wait_for_more_steps(3)
+    check_history(cluster)
+
+
+@pytest.mark.parametrize(
+    ("route", "stage_index", "cause"),
+    [
+        (("verifier-1", "verifier-2"), 1, "the verifier of stage 2 has not answered"),
+        (("verifier-2", "verifier-0"), 2, "not stored with a copy on verifier-0"),
+    ],
+    ids=["neighbour", "backup"],
+)
+def test_one_way_partition_between_two_verifiers_names_the_stage(
+    tmp_path, route, stage_index, cause
+):
+    overrides = ["cluster.failover_seconds=60"]
+    with RecordedCluster(tmp_path, overrides=overrides, uses_proxies=True) as cluster:
+        cluster.wait_for_steps(2)
+        with cluster.hold_in_phase("coordinator-0", "commit"):
+            cluster.network.is_blocked = lambda *endpoints: endpoints == route
+        wait_for_stall(cluster, stage_index, cause)
+        cluster.network.is_blocked = lambda *endpoints: False
+        cluster.wait_for_more_steps(2)
+    check_history(cluster)
+
+
+def test_status_comes_from_the_successor_of_a_leader_that_is_cut_off(tmp_path):
+    overrides = ["local.coordinator_count=2"]
+    with RecordedCluster(tmp_path, overrides=overrides, uses_proxies=True) as cluster:
+        old_leader = cluster.wait_for_steps(2).leader
+        cluster.network.is_blocked = lambda *endpoints: old_leader in endpoints
+        log_file = cluster.run_directory.get_log_file(old_leader)
+        cluster.wait_until(lambda status: "cannot lead" in log_file.read_text())
+        cluster.wait_until(lambda status: status.leader != old_leader)
+        leaders = [cluster.wait_for_steps(2).leader for _ in range(20)]
+    # A successor that a loaded machine delays can still miss its timeout.
+    assert leaders.count(old_leader) < 5
+    check_history(cluster)
+
+
+@pytest.mark.parametrize(
+    "attack",
+    [
+        "zeros",
+        "scale,factor=2",
+        "noise,target=weight_gradient",
+        "withhold",
+        "tests.promises.adversaries:Decline",
+    ],
+)
+def test_stage_with_only_attackers_commits_nothing(tmp_path, attack):
+    attacks = [f"{attack},stage=1,count=3,start_step=5"]
+    with RecordedCluster(tmp_path, attacks, workers_per_stage=3) as cluster:
+        status = cluster.wait_until(
+            lambda status: (
+                status.state == "stalled"
+                and (status.refused_attempt_count > 20 or status.stages[1].live_worker_count == 0)
+                and status.committed_step_count >= 5
+            )
+        )
+    assert [stall.stage_index for stall in status.stalls] == [1], status.stalls
+    assert len(check_history(cluster).timeline.steps) == 5
+
+
+@pytest.mark.parametrize(
+    "attack",
+    [
+        "withhold",
+        "withhold,target=weight_gradient",
+        "slow,seconds=60,target=input_gradient",
+        "tests.promises.adversaries:Decline",
+    ],
+)
+def test_worker_that_delivers_nothing_soon_gets_no_admitted_work(tmp_path, attack):
+    with RecordedCluster(tmp_path, [f"{attack},stage=1"], steps=30, workers_per_stage=4) as cluster:
+        status = cluster.wait_until_finished()
+        (attacker,) = read_attack_plan(cluster.run_directory).attacks
+    assert find_worker(status, attacker).state != "evicted"
+    steps = check_history(cluster).timeline.steps
+    assert all(step.commit.admitted_count == 16 for step in steps[-10:])
+
+
+def test_paused_worker_gets_its_share_back(tmp_path):
+    """A worker that gets no task is neither rewarded nor checked."""
+    name = "worker-1-0"
+    with RecordedCluster(tmp_path, workers_per_stage=4) as cluster:
+        with cluster.hold_in_phase(name, "flow"):
+            cluster.wait_for_more_steps(40)
+        cluster.wait_until(lambda status: find_worker(status, name).state == "active")
+        first_step = cluster.wait_for_more_steps(20).committed_step_count
+        cluster.wait_for_steps(first_step + 40)
+    tasks = check_history(cluster).select_events(TaskReceived)
+    steps = {task.attempt.step for task in tasks if task.node == name}
+    assert len(steps.intersection(range(first_step, first_step + 40))) >= 20
