@@ -89,14 +89,18 @@ class StageDetector:
         forward_limits = END_STAGE_LIMITS if layout.is_first else ACTIVATION_LIMITS
         self._forward = DirectionJudge(
             "loss" if layout.is_last else "activation",
-            LossFences(layout.model) if layout.is_last else HandOffFences(forward_limits),
+            LossFences(layout.model)
+            if layout.is_last
+            else HandOffFences(forward_limits, self._rounding_energy),
             is_randomized=True,
             secret=secret,
             state=self._state.forward,
         )
         self._backward = DirectionJudge(
             "input gradient",
-            HandOffFences(END_STAGE_LIMITS if layout.is_last else GRADIENT_LIMITS),
+            HandOffFences(
+                END_STAGE_LIMITS if layout.is_last else GRADIENT_LIMITS, self._rounding_energy
+            ),
             is_randomized=layout.is_last,
             secret=secret,
             state=self._state.backward,

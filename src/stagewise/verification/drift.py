@@ -25,7 +25,7 @@ from stagewise.verification.sketch import MAX_SKETCH_SIZE
 THRESHOLD = 23.0
 MIN_WORKER_COUNT = 3
 RANDOMIZED_BETS = (Bet(0.45, 0.5), Bet(0.15, 0.3), Bet(0.03, 0.05))
-TARGETABLE_BETS = (Bet(0.15, 0.5, adversarial_fraction=0.5),)
+TARGETABLE_BETS = (Bet(0.3, 0.7, 0.5), Bet(0.1, 0.6, 0.5))
 """A downstream neighbour picks its input gradient after the backward worker is fixed."""
 
 MIN_VARIATION = 8.0

@@ -33,11 +33,13 @@ class Feature(IntEnum):
     """As `ERROR`, for the worst token."""
     TOTAL_GAIN = 5
     """The log ratio of the tensors' norms, without the division by each token's norm."""
-    SLOPE_ERROR = 6
+    RADIAL = 6
+    """Only backward: the update's component along the forward input. Norms keep it near 0."""
+    SLOPE_ERROR = 7
     """The standard error of `SLOPE`."""
-    INVERSE_RANK = 7
+    INVERSE_RANK = 8
     """The reciprocal of the number of directions that the reference's tokens span."""
-    NOVELTY = 8
+    NOVELTY = 9
     """The log RMS of the whitened reference."""
 
 
@@ -51,8 +53,8 @@ class Measurements(NamedTuple):
 
     features: np.ndarray
     """[batch, FEATURE_COUNT + width of the mean prediction error]"""
-    rows: np.ndarray | None
-    """[batch, tokens, 2 * sketch]: normalized references and outputs of some of the tokens."""
+    rows: np.ndarray
+    """[batch, tokens, 2 * sketch]: normalized references and outputs of the retained tokens."""
 
 
 def measure_hand_offs(
@@ -81,12 +83,23 @@ def measure_hand_offs(
         scales = scales[:, None] * (math.sqrt(size / originals[0].shape[2]) / token_count)
         mean_errors = (scales @ originals[1] - scales @ originals[0])[:, 0]
 
-    features = np.empty((batch_size, FEATURE_COUNT + mean_errors.shape[1]), np.float32)
+    features = np.zeros((batch_size, FEATURE_COUNT + mean_errors.shape[1]), np.float32)
     features[:, FEATURE_COUNT:] = mean_errors
     _measure_sizes(rows, energies, token_weights, predictor, features)
     _measure_slopes(rows - mean_rows[:, None], predictor, features)
-    stride = -(-token_count // RETAINED_TOKEN_COUNT)
-    return Measurements(features, np.ascontiguousarray(rows[:, ::stride]))
+    return Measurements(features, select_retained_tokens(rows))
+
+
+def select_retained_tokens(rows: np.ndarray) -> np.ndarray:
+    """Return evenly spaced tokens of `rows` [batch, tokens, width], with no view of the rest."""
+    return np.ascontiguousarray(rows[:, :: -(-rows.shape[1] // RETAINED_TOKEN_COUNT)])
+
+
+def measure_radial_components(input_rows: np.ndarray, gradient_rows: np.ndarray) -> np.ndarray:
+    """Return `Feature.RADIAL` from the retained tokens of the forward input and of the gradients."""
+    size = input_rows.shape[2]
+    products = np.vecdot(input_rows, gradient_rows[..., size:] - gradient_rows[..., :size])
+    return (products / np.sqrt(np.vecdot(input_rows, input_rows) + TINY)).sum(1) / products.shape[1]
 
 
 def _measure_sizes(

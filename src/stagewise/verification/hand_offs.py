@@ -22,11 +22,14 @@ from stagewise.verification.fences import (
 from stagewise.verification.ranks import Cohort
 
 SPREAD_MULTIPLE = 5.0
+MAX_SKIPPED_UPDATE, MIN_VISIBLE_UPDATE = 0.16, 0.55
+"""Log update sizes above the rounding level. Encoding the input again gives about 0.1."""
 MIN_SHARE_SLOPE = 0.4
 MIN_SHARE_FRACTION = 0.8
+MIN_UPDATE_EXCESS = 1.0
 MAX_GAIN_EXCESS = 5.0
 """A gain that is higher than its center by this logarithm is a violation."""
-RANK_TOLERANCES = np.array([0.005, 0.008, 0.03, 0.04, 0.1, 0.05], np.float32)
+RANK_TOLERANCES = np.array([0.005, 0.008, 0.03, 0.04, 0.1, 0.05, 0.005], np.float32)
 """By `Feature`: about the 99th percentile of the difference between bfloat16 and float32."""
 DIRECTION_TOLERANCE = 0.002
 """As a fraction of the update's norm. Rounding a matrix to bfloat16 changes it by 0.0017."""
@@ -39,19 +42,28 @@ class Limits(NamedTuple):
     """False at the end stages, where the reference is only a table lookup."""
     outlier_slope: float
     violation_slope: float
+    min_skipped_update: float
+    """A skipped stage is a violation if the baseline's log update size is this far above rounding."""
     min_fences: tuple[float, ...]
-    """For each scored `Feature` after the slope, in natural logarithms."""
+    """For each scored `Feature` after the slope, in natural logarithms. Infinite: no fence."""
 
 
-ACTIVATION_LIMITS = Limits(True, 0.8, 1.1, (1.0, 2.0, 1.8, 2.6, 2.0))
-GRADIENT_LIMITS = Limits(True, 0.8, 1.1, (1.2, 2.6, 2.6, 3.2, 3.0))
-END_STAGE_LIMITS = Limits(False, 1.35, 1.7, (2.2, 2.2, 1.8, 2.6, 2.6))
+ACTIVATION_LIMITS = Limits(True, 0.8, 1.1, 1.2, (1.0, 2.0, 1.8, 2.6, 2.0, math.inf))
+GRADIENT_LIMITS = Limits(True, 0.8, 1.1, math.inf, (1.2, 2.6, 2.6, 3.2, 3.0, math.inf))
+END_STAGE_LIMITS = Limits(False, 1.35, 1.7, math.inf, (2.2, 2.2, 1.8, 2.6, 2.6, math.inf))
 
 
 def _compute_slope_units(features: np.ndarray, slope: float, spread: float) -> np.ndarray:
     """Return, for each row, about the largest honest deviation from `slope`."""
     common = 0.4 * max(abs(slope), 0.3) + 3 * spread
     return common + 3 * features[:, Feature.SLOPE_ERROR] + 0.5 * features[:, Feature.INVERSE_RANK]
+
+
+def _compute_widenings(features: np.ndarray, typical: Statistics) -> np.ndarray:
+    """Return a logarithmic measure of how unusual or repetitive each input is."""
+    novelties = np.abs(features[:, Feature.NOVELTY] - typical.centers[Feature.NOVELTY])
+    rank_ratios = features[:, Feature.INVERSE_RANK] / typical.centers[Feature.INVERSE_RANK]
+    return novelties + 0.5 * np.log(np.maximum(rank_ratios, 1))
 
 
 def _describe_feature(features: np.ndarray, column: int, center: float, fence: float) -> str:
@@ -86,7 +98,8 @@ class HandOffFences(Fences):
     feature_count = len(Feature)
     ranked_names = tuple(item.name.lower().replace("_", " ") for item in Feature)[:SCORED_COUNT]
 
-    def __init__(self, limits: Limits) -> None:
+    def __init__(self, limits: Limits, rounding_energy: float) -> None:
+        self._rounding_size = 0.5 * math.log(rounding_energy)
         self._limits = limits
         self._min_fences = np.array([np.inf, *limits.min_fences], np.float32)
 
@@ -113,6 +126,13 @@ class HandOffFences(Fences):
         flags = self._find_share_flags(features, cohort, slopes, spread)
         flags |= _find_slope_flags(features, slopes, spread, limits.outlier_slope, False)
         flags |= self._find_outliers(features, current, reference)
+        typical_update = min(
+            current.centers[Feature.UPDATE_SIZE], reference.centers[Feature.UPDATE_SIZE]
+        )
+        if limits.is_residual and typical_update > self._rounding_size + MIN_VISIBLE_UPDATE:
+            flags |= self._find_skips(features, current, False)
+        if baseline is not None:
+            flags |= self._find_skip_violations(features, baseline)
         if is_untrained:
             # Random weights are uncorrelated with the identity, so the expected slope is 1.
             slopes, spread = (1.0, 1.0), 0.0
@@ -127,9 +147,26 @@ class HandOffFences(Fences):
         if not self._limits.is_residual:
             return {}
         slope, spread = baseline.centers[Feature.SLOPE], baseline.spreads[Feature.SLOPE]
-        return _find_slope_flags(
+        return self._find_skip_violations(features, baseline) | _find_slope_flags(
             features, (slope, slope), spread, self._limits.violation_slope, True
         )
+
+    def _find_skip_violations(self, features: np.ndarray, baseline: Statistics) -> dict[int, Flag]:
+        update = baseline.centers[Feature.UPDATE_SIZE] - self._rounding_size
+        is_visible = update > self._limits.min_skipped_update
+        return self._find_skips(features, baseline, True) if is_visible else {}
+
+    def _find_skips(
+        self, features: np.ndarray, typical: Statistics, is_violation: bool
+    ) -> dict[int, Flag]:
+        """Flag the results that equal an ordinary input, up to encoding it again."""
+        is_skipped = features[:, Feature.UPDATE_SIZE] < self._rounding_size + MAX_SKIPPED_UPDATE
+        if not is_skipped.any():
+            return {}
+        is_skipped &= _compute_widenings(features, typical) < 0.5
+        size = math.exp(typical.centers[Feature.UPDATE_SIZE])
+        detail = f"the result equals its input, expected a relative difference of {size:.2f}"
+        return dict.fromkeys(np.flatnonzero(is_skipped).tolist(), Flag(is_violation, detail))
 
     def _find_share_flags(
         self, features: np.ndarray, cohort: Cohort, slopes: tuple[float, float], spread: float
@@ -153,14 +190,16 @@ class HandOffFences(Fences):
         self, features: np.ndarray, current: Statistics, reference: Statistics
     ) -> dict[int, Flag]:
         """Apply the fences after the slope's. They widen for an unusual or repetitive input."""
-        novelties = np.abs(features[:, Feature.NOVELTY] - current.centers[Feature.NOVELTY])
-        rank_ratios = features[:, Feature.INVERSE_RANK] / current.centers[Feature.INVERSE_RANK]
-        widenings = novelties + 0.5 * np.log(np.maximum(rank_ratios, 1))
+        widenings = _compute_widenings(features, current)
         spreads = np.maximum(current.spreads, reference.spreads)[:SCORED_COUNT]
         fences = self._min_fences + SPREAD_MULTIPLE * spreads + widenings[:, None]
         excesses = features - np.maximum(current.centers, reference.centers)
         deficits = np.minimum(current.centers, reference.centers) - features
         ratios = np.maximum(excesses, deficits)[:, :SCORED_COUNT] / fences
+        if self._limits.is_residual:
+            # The prediction also fails on rare data, but then the update has its usual size.
+            has_usual_size = excesses[:, Feature.UPDATE_SIZE] < MIN_UPDATE_EXCESS
+            ratios[has_usual_size, Feature.ERROR : Feature.WORST_ERROR + 1] = 0
         is_violation = (
             excesses[:, Feature.GAIN] > MAX_GAIN_EXCESS + SPREAD_MULTIPLE * spreads[Feature.GAIN]
         )

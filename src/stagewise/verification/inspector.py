@@ -12,7 +12,13 @@ from torch import Tensor
 
 from stagewise.model.layout import StageLayout
 from stagewise.verification.baseline import Predictor
-from stagewise.verification.features import Measurements, measure_hand_offs
+from stagewise.verification.features import (
+    Feature,
+    Measurements,
+    measure_hand_offs,
+    measure_radial_components,
+    select_retained_tokens,
+)
 from stagewise.verification.losses import find_impossible_losses, measure_losses
 from stagewise.verification.observation import Observation
 from stagewise.verification.sketch import Sketcher
@@ -51,33 +57,34 @@ class Inspector:
         labels: Tensor | None,
     ) -> list[Observation]:
         """Measure a batch of activations, or of token losses at the last stage."""
-        sketcher = self._sketcher
         references, results = inputs.numpy(), outputs.numpy()
-        if self._layout.is_first:
-            references = sketcher.get_embeddings(references)
-        sketches = self._upload_inspector.sketch_forward(inputs, outputs, labels)
         # After the first stage, the last token depends on all the others.
-        suffixes = inputs.numpy() if self._layout.is_first else references[:, -1]
+        suffixes = references if self._layout.is_first else references[:, -1]
         observations = [
             Observation(
                 worker_id, microbatch, self._attempt_number, crc32(suffix.tobytes()), sketch
             )
             for worker_id, microbatch, suffix, sketch in zip(
-                worker_ids, microbatches, suffixes, sketches, strict=True
+                worker_ids,
+                microbatches,
+                suffixes,
+                self._upload_inspector.sketch_forward(inputs, outputs, labels),
+                strict=True,
             )
         ]
+        if self._layout.is_first:
+            references = self._sketcher.get_embeddings(references)
+        sketches = self._sketcher.project_rows(references)
         if not self._layout.is_last:
-            self._measure_hand_offs(observations, references, results, self._forward_predictor)
-            return observations
-        if labels is None:
+            pair = sketches, self._sketcher.project_rows(results)
+            measurements = measure_hand_offs(*pair, self._forward_predictor, (references, results))
+            _attach_hand_offs(observations, measurements, *pair)
+        elif labels is None:
             raise ValueError("labels are required at the last stage")
-        alignments, gradients = sketcher.compute_label_references(references, labels.numpy())
-        gradients *= (LOSS_RESOLUTION - np.expm1(-results))[..., None]
-        _attach_measurements(observations, measure_losses(alignments, results, labels.numpy()))
-        for row in np.flatnonzero(find_impossible_losses(alignments, results)).tolist():
-            observations[row].violation = "the token losses are negative, or all equal"
-        for observation, gradient in zip(observations, gradients, strict=True):
-            observation.gradient_reference = gradient
+        else:
+            self._observe_losses(observations, references, sketches, results, labels.numpy())
+        for observation, rows in zip(observations, select_retained_tokens(sketches), strict=True):
+            observation.input_rows = rows
         return observations
 
     @np.errstate(all="ignore")
@@ -99,12 +106,18 @@ class Inspector:
         ]
         if input_gradients is None:
             return observations
+        results = self._sketcher.project_rows(input_gradients.numpy())
         if output_gradients is None:
+            originals = None
             references = np.array([item.gradient_reference for item in forward])
-            results = self._sketcher.project_rows(input_gradients.numpy())
         else:
-            references, results = output_gradients.numpy(), input_gradients.numpy()
-        self._measure_hand_offs(observations, references, results, self._backward_predictor)
+            originals = output_gradients.numpy(), input_gradients.numpy()
+            references = self._sketcher.project_rows(originals[0])
+        measurements = measure_hand_offs(references, results, self._backward_predictor, originals)
+        input_rows = np.array([item.input_rows for item in forward])
+        radial_components = measure_radial_components(input_rows, measurements.rows)
+        measurements.features[:, Feature.RADIAL] = radial_components
+        _attach_hand_offs(observations, measurements, references, results)
         return observations
 
     def observe_upload(
@@ -125,25 +138,43 @@ class Inspector:
             codec_names,
         )
 
-    def _measure_hand_offs(
+    def _observe_losses(
         self,
         observations: list[Observation],
-        references: np.ndarray,
-        results: np.ndarray,
-        predictor: Predictor,
+        inputs: np.ndarray,
+        input_sketches: np.ndarray,
+        losses: np.ndarray,
+        labels: np.ndarray,
     ) -> None:
-        sketches = self._sketcher.project_rows(references), self._sketcher.project_rows(results)
-        measurements = measure_hand_offs(*sketches, predictor, (references, results))
-        _attach_measurements(observations, measurements)
-        for observation, reference, result in zip(observations, *sketches, strict=True):
-            if result[0, 0] == 0 and not result.any() and np.abs(reference).max() > MIN_MAGNITUDE:
-                observation.violation = "the result is zero, but its input is not"
+        alignments, gradients = self._sketcher.compute_label_references(
+            inputs, input_sketches, labels
+        )
+        gradients *= (LOSS_RESOLUTION - np.expm1(-losses))[..., None]
+        _attach_features(observations, measure_losses(alignments, losses, labels))
+        is_impossible = find_impossible_losses(alignments, losses)
+        for row, observation in enumerate(observations):
+            observation.gradient_reference = gradients[row]
+            if is_impossible[row]:
+                observation.violation = "the token losses are negative, or all equal"
 
 
-def _attach_measurements(observations: list[Observation], measurements: Measurements) -> None:
-    is_finite = np.isfinite(measurements.features).all(1).tolist()
+def _attach_features(observations: list[Observation], features: np.ndarray) -> None:
+    is_finite = np.isfinite(features).all(1)
     for row, observation in enumerate(observations):
-        observation.features = measurements.features[row]
-        observation.rows = None if measurements.rows is None else measurements.rows[row]
+        observation.features = features[row]
         if not is_finite[row]:
             observation.violation = "the result is not finite, or too large to measure"
+
+
+def _attach_hand_offs(
+    observations: list[Observation],
+    measurements: Measurements,
+    references: np.ndarray,
+    results: np.ndarray,
+) -> None:
+    _attach_features(observations, measurements.features)
+    for row, observation in enumerate(observations):
+        observation.rows = measurements.rows[row]
+        is_zero = results[row, 0, 0] == 0 and not results[row].any()
+        if is_zero and np.abs(references[row]).max() > MIN_MAGNITUDE:
+            observation.violation = "the result is zero, but its input is not"

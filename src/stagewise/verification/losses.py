@@ -12,7 +12,6 @@ from typing import NamedTuple
 import numpy as np
 
 from stagewise.config import ModelConfig
-from stagewise.verification.features import Measurements
 from stagewise.verification.fences import (
     Fences,
     Flag,
@@ -29,13 +28,15 @@ LOSS_OFFSET = 0.1
 MIN_TYPICAL_CORRELATION = 0.6
 """Below this the alignments say too little about the losses, as on memorized data."""
 MIN_LABEL_COUNT = 7
-MIN_STAGE_LABEL_COUNT = 12
+RELIABLE_LABEL_COUNT = 12
 RANK_TOLERANCES = np.array([0.02, 0.08, 0.05, 0.05], np.float32)
 
 
 class _Limits(NamedTuple):
     """The fences for one level of aggregation."""
 
+    label_count: int
+    """A sample with fewer distinct labels is too repetitive to be judged."""
     inflation: float
     """The upper limit of the log inflation, which is 0.69 for doubled losses."""
     correlation_fraction: float
@@ -43,10 +44,10 @@ class _Limits(NamedTuple):
     """A correlation is too low below that fraction of the center, and this many spreads from it."""
 
 
-SAMPLE_LIMITS = _Limits(0.4, 0.35, 9.0)
-SHARE_LIMITS = _Limits(0.3, 0.45, 6.0)
-STAGE_LIMITS = _Limits(0.45, 0.3, 7.0)
-STRICT_LIMITS = _Limits(0.15, 0.8, 0.0)
+SAMPLE_LIMITS = _Limits(RELIABLE_LABEL_COUNT, 0.4, 0.35, 9.0)
+SHARE_LIMITS = _Limits(MIN_LABEL_COUNT, 0.3, 0.45, 6.0)
+STAGE_LIMITS = _Limits(MIN_LABEL_COUNT, 0.45, 0.3, 7.0)
+STRICT_LIMITS = _Limits(MIN_LABEL_COUNT, 0.15, 0.8, 0.0)
 
 
 class LossFeature(IntEnum):
@@ -67,8 +68,8 @@ class LossFeature(IntEnum):
     """The number of distinct labels."""
 
 
-def measure_losses(alignments: np.ndarray, losses: np.ndarray, labels: np.ndarray) -> Measurements:
-    """Measure `losses`. All arguments are [batch, tokens]."""
+def measure_losses(alignments: np.ndarray, losses: np.ndarray, labels: np.ndarray) -> np.ndarray:
+    """Return features [batch, LossFeature]. All arguments are [batch, tokens]."""
     pairs = np.stack((losses, alignments), 1).astype(np.float64)
     means = pairs.mean(2)
     pairs -= means[..., None]
@@ -85,7 +86,7 @@ def measure_losses(alignments: np.ndarray, losses: np.ndarray, labels: np.ndarra
         0.5 * np.log(alignment_variances),
         1 + (ordered_labels[:, 1:] != ordered_labels[:, :-1]).sum(1),
     )
-    return Measurements(np.array(columns, np.float32).T, None)
+    return np.array(columns, np.float32).T
 
 
 def find_impossible_losses(alignments: np.ndarray, losses: np.ndarray) -> np.ndarray:
@@ -119,7 +120,7 @@ def _find_row_flags(features: np.ndarray, typical: Statistics, limits: _Limits) 
         return {}
     shifts = features - centers
     is_comparable = np.abs(shifts[:, LossFeature.ALIGNMENT_DEVIATION]) < 0.5
-    is_comparable &= features[:, LossFeature.LABEL_COUNT] >= MIN_LABEL_COUNT
+    is_comparable &= features[:, LossFeature.LABEL_COUNT] >= limits.label_count
     inflations = _compute_inflations(features, centers)
     # The losses of a memorized sample are nearly zero, and correlate with nothing.
     is_memorized = (features[:, LossFeature.MEAN] < math.log(3 * LOSS_OFFSET)) & (
@@ -146,7 +147,7 @@ def _is_continuous(centers: np.ndarray, baseline: Statistics) -> bool:
     label_count = min(centers[LossFeature.LABEL_COUNT], baseline.centers[LossFeature.LABEL_COUNT])
     deviation = math.exp(baseline.centers[LossFeature.ALIGNMENT_DEVIATION])
     return bool(
-        label_count >= MIN_STAGE_LABEL_COUNT
+        label_count >= RELIABLE_LABEL_COUNT
         and shifts[LossFeature.MEAN_ALIGNMENT] < 0.5 * deviation
         and shifts[LossFeature.ALIGNMENT_DEVIATION] < 0.3
     )
@@ -191,7 +192,7 @@ class LossFences(Fences):
         return flags | expand_share_flags(_find_row_flags(votes, typical, SHARE_LIMITS), cohort)
 
     def find_shadow_flags(self, features: np.ndarray, baseline: Statistics) -> dict[int, Flag]:
-        return _find_row_flags(features, baseline, SAMPLE_LIMITS)
+        return _find_row_flags(features, baseline, STAGE_LIMITS)
 
     def _predict_untrained(self, current: np.ndarray) -> Statistics:
         """Random logits have the variance of the alignments, which determines the loss."""

@@ -22,6 +22,8 @@ class Observation:
     """A row of `Measurements.features`. None backward at the first stage, which sends nothing."""
     rows: np.ndarray | None = None
     """A row of `Measurements.rows`, which enters the baseline if the microbatch is clean."""
+    input_rows: np.ndarray | None = None
+    """Only forward: the sketch of the retained tokens of the input."""
     gradient_reference: np.ndarray | None = None
     """Only forward at the last stage: the sketch that the input gradient is compared with."""
 

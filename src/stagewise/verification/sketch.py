@@ -44,16 +44,14 @@ class Sketcher:
                 self._final_gain = tensors.final_norm.numpy()
 
     def project_rows(self, rows: np.ndarray) -> np.ndarray:
-        """Map [batch, tokens, hidden] to [batch, tokens, sketch]. A sketch maps to itself."""
-        if self._projection is None or rows.shape[2] == MAX_SKETCH_SIZE:
-            return rows
-        return rows @ self._projection
+        """Map [batch, tokens, hidden] to [batch, tokens, sketch]. Non-finite rows stay so."""
+        return rows if self._projection is None else rows @ self._projection
 
     def get_embeddings(self, token_ids: np.ndarray) -> np.ndarray:
         return self._embedding[token_ids]
 
     def compute_label_references(
-        self, inputs: np.ndarray, labels: np.ndarray
+        self, inputs: np.ndarray, input_sketches: np.ndarray, labels: np.ndarray
     ) -> tuple[np.ndarray, np.ndarray]:
         """Return the alignment [batch, tokens] of each input with its label's row of the head.
 
@@ -67,7 +65,7 @@ class Sketcher:
         mean_squares = np.vecdot(inputs, inputs) / hidden_size + self._model.norm_epsilon
         inverse_rms = mean_squares**-0.5
         alignments = np.vecdot(label_rows, inputs) * inverse_rms
-        gradients = self.project_rows(inputs) * (alignments * inverse_rms / hidden_size)[..., None]
+        gradients = input_sketches * (alignments * inverse_rms / hidden_size)[..., None]
         gradients -= self.project_rows(label_rows)
         gradients *= (inverse_rms / token_count)[..., None]
         return alignments, gradients
