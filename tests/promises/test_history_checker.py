@@ -1,0 +1,212 @@
+"""The history checker accepts a real history, and rejects each doctored copy of it."""
+
+import dataclasses
+import time
+from collections.abc import Callable
+
+import pytest
+from msgspec.structs import replace
+
+from stagewise.protocol.records import Commit, Conviction, Enrolment, Epoch, Eviction, Evidence
+from stagewise.testing.attack import AttackSpec
+from stagewise.testing.history.checker import find_violations
+from stagewise.testing.history.events import (
+    DetectorLoaded,
+    Event,
+    Joined,
+    OutageEnded,
+    ResultSent,
+    StatusReceived,
+    TaskReceived,
+)
+from stagewise.testing.history.history import History
+from tests.promises.recorded_cluster import RecordedCluster, check_history
+
+STEP = 25
+"""The step that most copies alter. The attacker is evicted before it."""
+EVIDENCE = Evidence("norm", STEP, STEP, 2.0, 1.0, "doctored")
+
+
+@pytest.fixture(scope="module")
+def history(tmp_path_factory) -> History:
+    directory = tmp_path_factory.mktemp("run")
+    with RecordedCluster(directory, ["noise,stage=1"], workers_per_stage=4) as cluster:
+        cluster.wait_for_steps(STEP + 2)
+        cluster.erase_node("verifier-1")
+        cluster.wait_for_more_steps(2)
+    return check_history(cluster)
+
+
+def get_commit(history: History, step: int = STEP) -> Commit:
+    return history.timeline.steps[step].commit
+
+
+def get_contributor(history: History, stage_index: int = 1) -> int:
+    return get_commit(history).stages[stage_index].contributors[0]
+
+
+def alter_commit(history: History, step: int = STEP, **changes) -> History:
+    commit = get_commit(history, step)
+    records = [replace(item, **changes) if item is commit else item for item in history.records]
+    return dataclasses.replace(history, records=records)
+
+
+def alter_stage(history: History, **changes) -> History:
+    first, middle, last = get_commit(history).stages
+    return alter_commit(history, stages=(first, replace(middle, **changes), last))
+
+
+def alter_events(history: History, event_type: type, alter: Callable[..., Event]) -> History:
+    events = [alter(item) if isinstance(item, event_type) else item for item in history.events]
+    return dataclasses.replace(history, events=events)
+
+
+def alter_results(history: History, kind: str, stage_index: int, **changes) -> History:
+    """Replace fields of the results of `STEP`. Each change maps the old value to the new one."""
+
+    def alter_result(result: ResultSent) -> ResultSent:
+        is_selected = (result.kind, result.attempt.step) == (kind, STEP)
+        if not is_selected or not result.node.startswith(f"worker-{stage_index}"):
+            return result
+        values = {name: change(getattr(result, name)) for name, change in changes.items()}
+        return replace(result, **values)
+
+    return alter_events(history, ResultSent, alter_result)
+
+
+def corrupt_digests(digests: tuple[str, ...]) -> tuple[str, ...]:
+    return ("0",) * len(digests)
+
+
+def add_events(history: History, *events: Event) -> History:
+    return dataclasses.replace(history, events=[*history.events, *events])
+
+
+def insert_record(history: History, record, index: int | None = None) -> History:
+    """By default, insert just before the commit of `STEP`."""
+    records = list(history.records)
+    records.insert(records.index(get_commit(history)) if index is None else index, record)
+    return dataclasses.replace(history, records=records)
+
+
+def evict_at_end(history: History, evidence: Evidence = EVIDENCE) -> History:
+    eviction = Eviction((Conviction(get_contributor(history), evidence),))
+    return insert_record(history, eviction, len(history.records))
+
+
+def declare_attack(history: History, attack: AttackSpec) -> History:
+    attacks = {**history.attacks, history.names[get_contributor(history)]: attack}
+    return dataclasses.replace(history, attacks=attacks)
+
+
+def commit_flagged_microbatches(history: History) -> History:
+    step = next(item for item in history.timeline.steps if item.commit.requeued)
+    return alter_commit(history, step.commit.attempt.step, requeued={})
+
+
+def commit_sample_twice(history: History) -> History:
+    return alter_commit(history, requeued={min(history.timeline.steps[0].samples.values()): 0})
+
+
+def remove_evictions(history: History) -> History:
+    records = [record for record in history.records if not isinstance(record, Eviction)]
+    return dataclasses.replace(history, records=records)
+
+
+def reuse_invitation(history: History) -> History:
+    identity = replace(history.timeline.identities[0], worker_id=1000, public_key=b"new")
+    return insert_record(history, Enrolment((identity,)))
+
+
+def send_task_after_eviction(history: History) -> History:
+    (attacker,) = history.attacks
+    task = TaskReceived("verifier-1", get_commit(history).attempt, None, node=attacker)
+    return add_events(history, task)
+
+
+def load_detector(history: History, attempt_count: int) -> History:
+    state_hash = history.timeline.detector_hashes[attempt_count].get(1)
+    return add_events(history, DetectorLoaded(1, state_hash, time.time(), node="verifier-1"))
+
+
+def roll_back_ledger(history: History) -> History:
+    records = history.records[: history.records.index(get_commit(history))]
+    return dataclasses.replace(history, records=records)
+
+
+DOCTORED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
+    ("P1", "has no honest", commit_flagged_microbatches),
+    ("P1", "again", commit_sample_twice),
+    (
+        "P1",
+        "forward pass at stage 0",
+        lambda h: alter_results(h, "forward", 0, inputs=corrupt_digests),
+    ),
+    (
+        "P1",
+        "forward pass at stage 2",
+        lambda h: alter_results(h, "forward", 2, labels=corrupt_digests),
+    ),
+    (
+        "P1",
+        "backward pass at stage 0",
+        lambda h: alter_results(h, "backward", 1, outputs=corrupt_digests),
+    ),
+    (
+        "P1",
+        "free of dropped",
+        lambda h: alter_results(h, "upload", 2, microbatches=lambda old: (*old, 99)),
+    ),
+    (
+        "P1",
+        "forward pass at stage 1",
+        lambda h: declare_attack(h, AttackSpec("zeros", target="activation")),
+    ),
+    ("P2", "operator heard of", roll_back_ledger),
+    (
+        "P2",
+        "other hashes",
+        lambda h: alter_events(h, StatusReceived, lambda item: replace(item, weights_hashes=())),
+    ),
+    ("P2", "uncommitted weights", lambda h: alter_stage(h, replica_hash="other")),
+    ("P3", "not in the ledger", remove_evictions),
+    (
+        "P3",
+        "contributed to",
+        lambda h: insert_record(h, Eviction((Conviction(get_contributor(h), EVIDENCE),))),
+    ),
+    ("P3", "after its eviction", send_task_after_eviction),
+    ("P3", "enrolled twice", reuse_invitation),
+    (
+        "P3",
+        "was admitted as",
+        lambda h: add_events(h, Joined(get_contributor(h), False, node="worker-0-0")),
+    ),
+    ("P5", "only honest results", evict_at_end),
+    ("P5", "only honest results", lambda h: evict_at_end(h, replace(EVIDENCE, check="operator"))),
+    ("P6", "committed in epoch", lambda h: insert_record(h, Epoch(1000, "coordinator-1"))),
+    (
+        "P6",
+        "does not own",
+        lambda h: alter_events(h, TaskReceived, lambda item: replace(item, verifier="verifier-9")),
+    ),
+    ("P6", "was cut off", lambda h: add_events(h, OutageEnded(0.0, node="verifier-1"))),
+    ("P8", "detector state None", lambda h: load_detector(h, 0)),
+    ("P8", "older than attempt", lambda h: load_detector(h, 5)),
+    (
+        "P8",
+        "sent corrupt hand-offs",
+        lambda h: declare_attack(h, AttackSpec("zeros", target="activation")),
+    ),
+    ("P9", "only honest results", lambda h: evict_at_end(declare_attack(h, AttackSpec("slow")))),
+]
+
+
+@pytest.mark.parametrize(
+    ("guarantee", "expected_text", "alter_history"),
+    DOCTORED_HISTORIES,
+    ids=[f"{guarantee} {text}" for guarantee, text, _ in DOCTORED_HISTORIES],
+)
+def test_doctored_history_is_rejected(history, guarantee, expected_text, alter_history):
+    violations = find_violations(alter_history(history))
+    assert any(name == guarantee and expected_text in text for name, text in violations), violations
