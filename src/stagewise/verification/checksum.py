@@ -173,8 +173,7 @@ class Checksum:
         if codec_variance > 1:
             variance *= SUBSAMPLING_VARIANCE_FACTOR
         deviation = float(np.vdot(expected, residual)) / information
-        # The hand-offs' rounding errors are in the regressor, which biases the slope.
-        excess = max(abs(deviation) - SLOPE_TOLERANCE - 1.5 * hand_off_noise / signal, 0.0)
+        excess = max(abs(deviation) - _compute_max_bias(deviation, hand_off_noise / signal), 0.0)
         noise_scale = (
             math.sqrt(codec_variance) / ONE_BIT_ERROR * MAX_PROBE_COUNT / self.probes.count
         )
@@ -216,6 +215,16 @@ class Checksum:
             math.sqrt(energies[self.grid.tensor_starts[-1] :].sum()),
             3 * error_probability * self._max_head_input_norm,
         )
+
+
+def _compute_max_bias(deviation: float, hand_off_noise_fraction: float) -> float:
+    """Return how far rounded hand-offs can move an honest slope in the direction of `deviation`.
+
+    Their noise is in the regressor, which lowers the slope. Only erased updates raise it.
+    """
+    if deviation < 0:
+        return SLOPE_TOLERANCE + 1.5 * hand_off_noise_fraction
+    return SLOPE_TOLERANCE + min(0.6 * hand_off_noise_fraction, 0.25)
 
 
 def _antisymmetrize(matrix: np.ndarray) -> np.ndarray:
