@@ -1,11 +1,12 @@
-"""Measure the validation loss that compression costs, in one process, preferably on a GPU.
+"""Measure the validation loss that compression costs, in one process.
 
 Usage: python benchmarks/codec_quality.py '{"beta1": 0.8}' '{"gradient": "auto", "replica": "int1"}'
 
 Each argument is an `Experiment` as JSON. The model, sampler, schedule, gradient quantizer and
 replica quantizer are the production code. The differences from a cluster are: matrix products run
 in bfloat16 on a GPU; all stages have the same shares; hand-offs are rounded without the outlier
-list; gradient scales are not rounded; the optimizer is `torch.optim.AdamW`.
+list; gradient scales are not rounded; the optimizer is `torch.optim.AdamW`. The `home` shape
+needs a GPU to finish in minutes. The CUDA path has not been run yet.
 """
 
 import argparse

@@ -50,3 +50,8 @@ The guess was that packing would dominate. It was the matrix product, because MK
 AVX-512 on this processor. In total, encoding went from 12.6 to 5.2 ms and decoding from 6.8 to
 2.0 ms, measured under different background loads. Everything stays in torch, although NumPy wins two
 small steps, because torch runs each operator on all cores at real size, and runs on a GPU.
+
+That scales poorly so far. At real size, 30 uploads and the optimizer take 41 s on one thread and
+23 s on four, on a machine with twice as many runnable threads as cores. The target is 5 s on 16
+cores. Each decode writes a new 1.6 GB tensor, which the sum then reads again. The next option is to
+decode, check and accumulate one chunk at a time.
