@@ -29,8 +29,10 @@ Raft assumes that a voter keeps its disk. Three rules remove that assumption:
   could refill it and regain a majority. The leader first needs a quorum's acknowledgements of
   messages sent after it saw the restart.
 - An old disk looks like a mirror that is behind. If the replies do not tolerate one old disk, the
-  election waits 4 s for more. Waiting forever was rejected: a power loss everywhere, with one of
-  three machines gone for good, must recover.
+  election waits 4 s for more. Waiting forever was first rejected, so that a power loss everywhere,
+  with one of three machines gone for good, would recover by itself. The simulator then forked the
+  ledger in that window (journal/simulator.md). The wait now ends only if etcd or a sole coordinator
+  has a complete copy.
 
 ## Wrong guesses
 

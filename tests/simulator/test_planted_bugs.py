@@ -13,6 +13,7 @@ from stagewise.protocol.storage import AppendEntries, AppendResult
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import STALE_EPOCH_CODE, LedgerMirror
+from stagewise.storage.quorum import Quorum
 from stagewise.testing.simulator.disk import FakeDisk
 from stagewise.testing.simulator.scenario import create_scenario
 from stagewise.testing.simulator.simulation import Simulation, run_seed
@@ -85,6 +86,14 @@ def acknowledge_stale_leaders(monkeypatch):
     monkeypatch.setattr(LedgerMirror, "handle", handle_without_fencing)
 
 
+def count_empty_mirrors_in_elections(monkeypatch):
+    def has_majority(quorum, replies):
+        return len(replies) >= quorum.majority
+
+    monkeypatch.setattr(Quorum, "is_sufficient", has_majority)
+    monkeypatch.setattr(Quorum, "is_certain", has_majority)
+
+
 def accept_every_upload(monkeypatch):
     def accept_uploads(detector, uploads):
         return [UploadVerdict(is_accepted=True) for _ in uploads]
@@ -125,6 +134,7 @@ def disable_failover(monkeypatch):
         (skip_backup, "P2: blob .* is durable only on"),
         (forget_evictions, "P3: evicted"),
         (keep_uploads_of_dropped_microbatches, "P1: .* the change of first_moment"),
+        (count_empty_mirrors_in_elections, "progress: .* two copies of the ledger differ|P2|P6"),
         (accept_every_upload, "P1: .* the change of first_moment"),
         (restart_without_baselines, "P8: .* without state"),
         (convict_on_timeouts, "P5: honest"),

@@ -87,14 +87,34 @@ async def test_failover_is_not_delayed_by_a_read_from_the_failed_machine():
     assert await cluster.wait_until(lambda: cluster.leader != leader) < 4.9
 
 
+@pytest.mark.parametrize("shape", [(3, 1, False), (3, 2, True), (4, 2, False), (5, 2, False)])
 @use_virtual_time
-async def test_restart_of_all_nodes_with_one_machine_gone_for_good():
-    cluster = await start_cluster(3, 2)
+async def test_restart_of_all_nodes_with_one_machine_gone_for_good(shape):
+    cluster = await start_cluster(*shape)
     cluster.crash()
-    cluster.start("coordinator-1", "verifier-1", "verifier-2")
+    cluster.start(cluster.coordinators[-1], *cluster.verifiers[1:])
     await cluster.check_convergence()
     cluster.crash("verifier-1")
     cluster.start("verifier-1")
+    await cluster.check_convergence()
+
+
+@pytest.mark.parametrize("is_disk_old", [False, True])
+@use_virtual_time
+async def test_standby_without_etcd_waits_while_one_of_a_bare_majority_could_be_old(is_disk_old):
+    cluster = await start_cluster(3, 2)
+    (standby,) = set(cluster.coordinators) - {cluster.leader}
+    old_disk = cluster.copy_disk("verifier-1")
+    cluster.crash(standby, "verifier-2")
+    await cluster.wait_for_appends()
+    cluster.crash()
+    if is_disk_old:
+        cluster.logs["verifier-1"] = old_disk
+    else:
+        cluster.erase("verifier-0")
+    cluster.start(standby, "verifier-1", "verifier-2")
+    await cluster.assert_stalled(100)
+    cluster.start("verifier-0")
     await cluster.check_convergence()
 
 

@@ -91,7 +91,11 @@ class VirtualCluster:
         self.coordinators = [f"coordinator-{index}" for index in range(coordinator_count)]
         self.verifiers = [f"verifier-{index}" for index in range(verifier_count)]
         self.names = [*self.coordinators, *self.verifiers]
-        cluster = ClusterConfig(coordinators=(*self.coordinators,), verifiers=(*self.verifiers,))
+        cluster = ClusterConfig(
+            coordinators=(*self.coordinators,),
+            verifiers=(*self.verifiers,),
+            etcd_endpoints=("etcd",) if has_etcd else (),
+        )
         self.config = RunConfig(cluster=cluster)
         self.logs = {name: MemoryLog(self.random) for name in self.names}
         self.logs["coordinator-0"].entries += encode_records([GENESIS])

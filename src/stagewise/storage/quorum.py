@@ -1,5 +1,6 @@
 """Which sets of mirrors suffice to confirm a record, and to know every confirmed record."""
 
+import math
 from collections.abc import Collection
 from typing import Protocol
 
@@ -26,8 +27,10 @@ class Quorum:
         self.majority = len(self.names) // 2 + 1
         self.read_count = len(self.names) - self.majority + 1
         """This many mirrors intersect every majority."""
-        self.grace_seconds = 2 * cluster.failover_seconds
-        """The wait for more replies when `is_sufficient` holds and `is_certain` does not."""
+        has_complete_copy = len(cluster.coordinators) <= 1 or bool(cluster.etcd_endpoints)
+        self.grace_seconds = 2 * cluster.failover_seconds if has_complete_copy else math.inf
+        """The wait for more replies when `is_sufficient` holds and `is_certain` does not. It may
+        end only if etcd or a sole coordinator has whatever a mirror with an old disk lacks."""
 
     def is_sufficient(self, replies: Collection[MirrorReply]) -> bool:
         """Return whether `replies` cover every confirmed record and promise, if no disk is old.

@@ -26,6 +26,7 @@ class FaultInjector:
         self._world = cluster.network.world
         self._generator = self._world.random
         self._old_images: dict[str, list[DiskImage]] = {}
+        self._slow_names: set[str] = set()
         self._old_etcd_images = [LogImage()]
         self.outages: list[Fault] = [
             self.kill_process,
@@ -46,6 +47,7 @@ class FaultInjector:
             self.reset_connections,
             self.slow_machine,
             self.evict_worker,
+            self.violate_protocol,
         ]
         if cluster.etcd is not None:
             self.faults += [self.delay_etcd, self.roll_back_etcd]
@@ -111,9 +113,17 @@ class FaultInjector:
             machine.disk.latency_seconds *= factor
             self._network.latency_seconds[machine.name] *= factor
 
+        def restore_speed() -> None:
+            self._slow_names.remove(machine.name)
+            scale_delays(1 / factor)
+
+        # Multiplied factors would give delays of minutes, which outlast the healing of the fault.
+        if machine.name in self._slow_names:
+            return _do_nothing
+        self._slow_names.add(machine.name)
         factor = self._generator.choice([16, 128])
         scale_delays(factor)
-        return functools.partial(scale_delays, 1 / factor)
+        return restore_speed
 
     def fill_disk(self, machine: Machine) -> Heal:
         machine.disk.is_full = True
@@ -146,6 +156,19 @@ class FaultInjector:
         """The operator evicts an honest worker, whose work in this step may have passed."""
         self._cluster.operator.start_process()
         return _do_nothing
+
+    def violate_protocol(self, machine: Machine) -> Heal:
+        if machine.is_trusted:
+            machine = self._generator.choice(self._cluster.workers)
+        logger.info("%s violates the protocol", machine.name)
+        self._network.hostile_machines.update([machine.name])
+
+        def restart_worker() -> None:
+            """The old process may wait for the reply to a request that it has omitted."""
+            self._network.hostile_machines.subtract([machine.name])
+            self.kill_process(machine)()
+
+        return restart_worker
 
     def delay_etcd(self, _: Machine) -> Heal:
         etcd = self._cluster.etcd

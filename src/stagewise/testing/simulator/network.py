@@ -52,7 +52,13 @@ class _Socket:
         message = decode_message(frame[HEADER.size :])
         if self._world.allow_effect(self.process, type(message).__name__):
             self._network.tap(self.process.name, self.peer.process.name, message)
-            self._send_segment(frame)
+            segments = [frame]
+            if self._network.hostile_machines.get(self.process.name):
+                garbage = HEADER.pack(1, kind, 0) + b"\xc1"
+                choices = [segments, [], [frame, frame], [garbage]]
+                [segments] = self._world.random.choices(choices, weights=[12, 2, 1, 1])
+            for segment in segments:
+                self._send_segment(segment)
 
     def get_write_buffer_size(self) -> int:
         return 0
@@ -131,6 +137,8 @@ class FakeNetwork:
         self.blocked_routes: Counter[tuple[str, str]] = Counter()
         """By (source, destination), the number of partitions that drop the packets."""
         self.unpowered_machines: set[str] = set()
+        self.hostile_machines: Counter[str] = Counter()
+        """The workers that omit, duplicate and malform some of their frames."""
 
     def is_reachable(self, source: str, destination: str) -> bool:
         is_blocked = self.blocked_routes.get((source, destination))

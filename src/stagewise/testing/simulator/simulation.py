@@ -103,8 +103,13 @@ class Simulation:
             await self.require_commits(1)
         for _ in range(EPISODE_COUNT):
             self.injector.save_images()
-            episodes = [self._overlap_faults, self._fail_one_machine, self._stall_one_stage]
-            await generator.choices(episodes, weights=[6, 3, 1])[0]()
+            episodes = [
+                self._overlap_faults,
+                self._fail_one_machine,
+                self._stall_one_stage,
+                self._swap_quorum,
+            ]
+            await generator.choices(episodes, weights=[6, 3, 1, 1])[0]()
             self.durability.check_copies()
         await self.require_commits(2)
         await self._wait_for_progress(
@@ -153,6 +158,27 @@ class Simulation:
         heal = await self._inject_fault(fault, TRIGGER_LABELS, generator.choice(candidates))
         await self.require_commits(2)
         heal()
+
+    async def _swap_quorum(self) -> None:
+        """Commit on a bare majority, lose one of its disks, and restart all but the rest."""
+        cluster, generator = self.cluster, self.world.random
+        await self.require_commits(1)
+        await self._wait_for_progress(self._are_machines_running, "all machines have started")
+        victim, *others = generator.sample(cluster.verifiers, len(cluster.verifiers))
+        minority, holders = others[: len(others) // 2], others[len(others) // 2 :]
+        leaders = [item for item in cluster.coordinators if item.name == self.history.leader]
+        standbys = [item for item in cluster.coordinators if item not in leaders]
+        logger.info("fault: %s will be the only reachable holder", victim.name)
+        self._counts["swap_quorum"] += 1
+        heals = [self.injector.cut_power(item) for item in (*minority, *standbys)]
+        await self._hold_faults(12.0)
+        heals.append(self.injector.lose_disk(victim))
+        last_heals = [self.injector.cut_power(item) for item in (*holders, *leaders)]
+        for heal in heals:
+            heal()
+        await self._hold_faults(12.0)
+        for heal in last_heals:
+            heal()
 
     async def _stall_one_stage(self) -> None:
         """A stage without an honest worker must commit nothing new, and must be named."""
