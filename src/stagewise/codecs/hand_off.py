@@ -14,7 +14,7 @@ from torch import Tensor
 
 from stagewise.codecs.blocks import GROUP_SIZE, BlockPacking, select_block_size
 from stagewise.codecs.errors import check_payload_size
-from stagewise.codecs.floats import FLOAT_RELATIVE_ERRORS, FLOAT_TYPES, decode_floats, encode_floats
+from stagewise.codecs.floats import FLOAT_RELATIVE_ERRORS, FLOAT_TYPES, view_bytes
 
 MAX_BLOCK_SIZE = 64
 ELEMENTS_PER_OUTLIER = 256
@@ -71,7 +71,9 @@ class HandOffCodec:
         if not len(tensors):
             return []
         if self.name in FLOAT_TYPES:
-            return [encode_floats(tensor, self.name) for tensor in tensors]
+            data = view_bytes(tensors.to(FLOAT_TYPES[self.name]))
+            starts = range(0, len(data), self.payload_size)
+            return [bytes(data[start : start + self.payload_size]) for start in starts]
         rows = tensors.detach().float().contiguous().view(-1, self._element_count).numpy()
         with np.errstate(all="ignore"):
             return [record.tobytes() for record in self._create_records(rows)]
@@ -82,9 +84,10 @@ class HandOffCodec:
             check_payload_size(f"the {self.name} hand-off", len(payload), self.payload_size)
         if not payloads:
             return torch.empty(0, *self._shape)
-        data = b"".join(payloads)
+        data = bytearray().join(payloads)
         if self.name in FLOAT_TYPES:
-            return decode_floats(data, self.name).view(-1, *self._shape)
+            floats = torch.frombuffer(data, dtype=FLOAT_TYPES[self.name])
+            return floats.view(-1, *self._shape).float()
         records = np.frombuffer(data, self._record_type)
         scales = (records["scales"].astype(np.uint32) << 16).view(np.float32)
         values = self._read_levels(records).astype(np.float32)

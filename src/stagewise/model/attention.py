@@ -57,15 +57,16 @@ class Attention:
             -1, self.token_count, self._head_counts[0], self._head_size
         ).transpose(1, 2)
         if self._is_cpu:
-            gradients = _run_cpu_backward(
-                head_gradient, *heads, next(saved), next(saved), 0.0, True
-            )
+            # The bfloat16 kernel is four times slower than converting its operands to float32.
+            operands = (head_gradient, *heads, next(saved), next(saved))
+            gradients = _run_cpu_backward(*(tensor.float() for tensor in operands), 0.0, True)
         else:
             with torch.enable_grad():
                 leaves = [tensor.detach().requires_grad_() for tensor in heads]
                 gradients = torch.autograd.grad(self._attend(*leaves), leaves, head_gradient)
         fused = torch.cat([gradient.transpose(1, 2) for gradient in gradients], 2).contiguous()
-        return self._rotate_in_place(fused, direction=-1).view(output_gradient.shape[0], -1)
+        rotated = self._rotate_in_place(fused.to(output_gradient.dtype), direction=-1)
+        return rotated.view(output_gradient.shape[0], -1)
 
     def _rotate_in_place(self, heads: Tensor, direction: int) -> Tensor:
         """Return the rotated `heads` as [batch, tokens, heads, 2, head_size / 2]."""

@@ -1,8 +1,8 @@
 """Runs one stage on a worker, with the backward pass split in two.
 
 `run_backward` computes only the input gradient, which the previous stage is waiting for.
-`compute_weight_gradient` runs once the admitted microbatches are known, as one matrix product for
-each weight matrix over exactly their rows. A dropped microbatch therefore never touches a sum.
+`compute_weight_gradient` runs once the admitted microbatches are known, as matrix products
+over exactly their rows. A dropped microbatch therefore never touches a sum.
 
 The derivatives are written out, without autograd. Saved tensors are plain rows, so the three
 passes can batch their keys differently. Matrix products and attention run in `dtype`. The
@@ -19,6 +19,10 @@ from stagewise.model.attention import Attention
 from stagewise.model.layout import LayerTensors, StageLayout, StageTensors
 from stagewise.model.matmul import multiply_matrices
 from stagewise.model.tensor_store import TensorStore
+
+CHUNK_ROWS_PER_CHANNEL = 8
+"""The weight gradient is summed over chunks of this many rows for each hidden channel. The rows of
+a narrow model then stay in the cache, and a wide model makes few passes over its gradient."""
 
 _run_silu_backward = torch.ops.aten.silu_backward.grad_input
 
@@ -125,26 +129,31 @@ class StageExecutor:
 
     def compute_weight_gradient(self, keys: Sequence[int]) -> Tensor:
         """Return the flat gradient summed over `keys`, which must have had a backward pass."""
-        if len(keys) == 0:
-            return torch.zeros(self.layout.parameter_count)
+        flat = torch.zeros(self.layout.parameter_count, device=self.device)
+        targets = self.layout.split_fused(flat)
+        model = self.layout.model
+        chunk_size = -(-CHUNK_ROWS_PER_CHANNEL * model.hidden_size // model.sequence_length)
+        for start in range(0, len(keys), chunk_size):
+            self._add_weight_gradient(keys[start : start + chunk_size], targets)
+        return flat.cpu()
+
+    def _add_weight_gradient(self, keys: Sequence[int], totals: StageTensors) -> None:
         gradients = self._gradients.gather_tensors(keys)
         matrix_inputs = self._matrix_inputs.gather_tensors(keys)
-        flat = torch.empty(self.layout.parameter_count, device=self.device)
-        embedding, layers, final_norm, head = self.layout.split_fused(flat)
+        embedding, layers, final_norm, head = totals
         targets = [tensor for layer in layers for tensor in layer]
         if head is not None and final_norm is not None:
             targets += (final_norm, head)
         # These products avoid multiply_matrices, which would cache a kernel for each share size.
         for target in reversed(targets):
             if target.ndim == 1:
-                torch.sum(next(gradients), 0, out=target)
+                target.add_(next(gradients).sum(0))
             elif self.dtype == torch.float32:
-                torch.mm(next(gradients).t(), next(matrix_inputs), out=target)
+                target.addmm_(next(gradients).t(), next(matrix_inputs))
             else:
-                target.copy_(torch.mm(next(gradients).t(), next(matrix_inputs)))
+                target.add_(torch.mm(next(gradients).t(), next(matrix_inputs)))
         if embedding is not None:
-            embedding.zero_().index_add_(0, next(matrix_inputs), next(gradients))
-        return flat.cpu()
+            embedding.index_add_(0, next(matrix_inputs), next(gradients))
 
     def _run_layer_forward(
         self,
@@ -216,7 +225,8 @@ class StageExecutor:
         """Differentiate a norm followed by `matrix`, and add the residual branch's gradient."""
         unit, inverse_rms = next(activations), next(activations)
         gradient = multiply_matrices(output_gradient, matrix).float()
-        gradients += (output_gradient, gradient * unit)
+        sequences = (gradient * unit).view(-1, self.layout.model.sequence_length, unit.shape[1])
+        gradients += (output_gradient, sequences.sum(1))
         radial_components = torch.linalg.vecdot(gradient.mul_(gain), unit).unsqueeze_(1)
         gradient.addcmul_(unit, radial_components, value=-1 / unit.shape[1]).mul_(inverse_rms)
         return gradient if residual_gradient is None else gradient.add_(residual_gradient)
