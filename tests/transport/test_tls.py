@@ -1,6 +1,7 @@
 """Real TLS connections on loopback, on uvloop and on the standard event loop."""
 
 import asyncio
+import gc
 import ssl
 
 import pytest
@@ -167,3 +168,28 @@ def test_peers_share_a_dial_and_redial_after_a_restart(run_with_server, tmp_path
                 await call
 
     run_with_server(run_test)
+
+
+@pytest.mark.parametrize("link", [None, LinkProfile()], ids=["direct", "shaped"])
+def test_closed_connection_frees_its_tls_buffers_without_garbage_collection(
+    run_with_server, tmp_path, link
+):
+    def count_tls_objects():
+        return sum(type(item) is ssl.SSLObject for item in gc.get_objects())
+
+    async def run_test(server):
+        network = create_host(tmp_path, OPERATOR.authority_certificate, link).network
+        initial_count = count_tls_objects()
+        for _ in range(10):
+            connection = await network.connect(server.listener.address, "verifier-0")
+            await connection.call(Hello(1), Challenge)
+            connection.close("the test ended")
+            await server.connections[-1].wait_closed()
+        # The last connections may still be closing.
+        assert count_tls_objects() - initial_count <= 4
+
+    gc.disable()
+    try:
+        run_with_server(run_test)
+    finally:
+        gc.enable()

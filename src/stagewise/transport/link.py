@@ -154,6 +154,16 @@ class Link:
         self.uplink.delay_seconds = self.downlink.delay_seconds = profile.round_trip_seconds / 2
 
 
+class ClosedTransport(asyncio.Transport):
+    """Replaces a lost transport, so that no reference cycle retains its TLS buffers."""
+
+    def is_closing(self) -> bool:
+        return True
+
+    def abort(self) -> None:
+        pass
+
+
 class ShapedStream:
     """Passes the bytes between a transport and its connection through a `Link`."""
 
@@ -198,6 +208,7 @@ class ShapedStream:
     def enqueue_end(self) -> None:
         """Accept the end of the stream, which follows the bytes that are still queued."""
         self._is_open = False
+        self._transport = ClosedTransport()
         self._link.uplink.flow_count -= 1
         self._link.downlink.flow_count -= 1
         self._outgoing.is_discarded = True

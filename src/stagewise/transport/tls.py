@@ -20,7 +20,7 @@ from typing import cast
 
 from stagewise.transport.connection import Connection
 from stagewise.transport.identity import Credentials
-from stagewise.transport.link import Link, ShapedStream
+from stagewise.transport.link import ClosedTransport, Link, ShapedStream
 from stagewise.transport.peers import parse_address
 
 CONNECT_TIMEOUT_SECONDS = 20.0
@@ -96,6 +96,7 @@ class _Channel(asyncio.Protocol):
             self._shaped_stream.enqueue_incoming(data)
 
     def connection_lost(self, error: Exception | None) -> None:
+        self._transport = ClosedTransport()
         if error is not None:
             self._end_reason = f"the connection was lost: {error}"
         if self._release is not None:
