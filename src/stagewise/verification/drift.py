@@ -18,6 +18,7 @@ from stagewise.verification.ranks import (
     Bet,
     Cohort,
     compute_rank_evidence,
+    count_higher_projections,
     count_higher_scores,
 )
 from stagewise.verification.sketch import MAX_SKETCH_SIZE
@@ -91,8 +92,8 @@ class DriftLog(EvidenceLog):
             (
                 count_higher_scores(
                     cohort,
-                    np.concatenate((scores, -scores))[:, None],
-                    np.concatenate((tolerances.features, tolerances.features))[:, None],
+                    np.concatenate((scores, -scores)),
+                    np.concatenate((tolerances.features, tolerances.features)),
                 ),
                 self._rank_directions(errors, tolerances.direction, cohort),
             )
@@ -133,7 +134,7 @@ class DriftLog(EvidenceLog):
         else:
             probes = self._whiten_directions(directions, deviations[cohort.is_valid], tolerance)
         tolerances = tolerance * np.linalg.norm(probes, axis=1)
-        return count_higher_scores(cohort, (probes @ errors.T)[None], tolerances[None])
+        return count_higher_projections(cohort, probes @ errors.T, tolerances)
 
     def _whiten_directions(
         self, directions: np.ndarray, deviations: np.ndarray, tolerance: float

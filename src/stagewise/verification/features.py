@@ -41,6 +41,8 @@ class Feature(IntEnum):
     """The reciprocal of the number of directions that the reference's tokens span."""
     NOVELTY = 9
     """The log RMS of the whitened reference."""
+    INPUT_SIZE = 10
+    """The mean log norm of the forward input's tokens. The relative update falls as it grows."""
 
 
 SCORED_COUNT = Feature.SLOPE_ERROR.value
@@ -95,11 +97,14 @@ def select_retained_tokens(rows: np.ndarray) -> np.ndarray:
     return np.ascontiguousarray(rows[:, :: -(-rows.shape[1] // RETAINED_TOKEN_COUNT)])
 
 
-def measure_radial_components(input_rows: np.ndarray, gradient_rows: np.ndarray) -> np.ndarray:
-    """Return `Feature.RADIAL` from the retained tokens of the forward input and of the gradients."""
-    size = input_rows.shape[2]
+def measure_against_inputs(
+    input_rows: np.ndarray, gradient_rows: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return `RADIAL` and `INPUT_SIZE` of a backward task, from the retained tokens."""
+    _, token_count, size = input_rows.shape
+    norms = np.sqrt(np.vecdot(input_rows, input_rows) + TINY)
     products = np.vecdot(input_rows, gradient_rows[..., size:] - gradient_rows[..., :size])
-    return (products / np.sqrt(np.vecdot(input_rows, input_rows) + TINY)).sum(1) / products.shape[1]
+    return (products / norms).sum(1) / token_count, np.log(norms).sum(1) / token_count
 
 
 def _measure_sizes(
@@ -124,6 +129,7 @@ def _measure_sizes(
     logarithms[:] = 0.5 * np.log(logarithms)
     log_energies = token_weights @ np.log(energies)
     features[:, Feature.GAIN] = 0.5 * (log_energies[:, 1] - log_energies[:, 0])
+    features[:, Feature.INPUT_SIZE] = 0.5 * log_energies[:, 0]
     whitened_references = rows[..., :size] @ predictor.reference_whitener
     features[:, Feature.NOVELTY] = 0.5 * np.log1p(_sum_squares(whitened_references))
 

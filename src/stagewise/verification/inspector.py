@@ -15,8 +15,8 @@ from stagewise.verification.baseline import Predictor
 from stagewise.verification.features import (
     Feature,
     Measurements,
+    measure_against_inputs,
     measure_hand_offs,
-    measure_radial_components,
     select_retained_tokens,
 )
 from stagewise.verification.losses import find_impossible_losses, measure_losses
@@ -115,8 +115,9 @@ class Inspector:
             references = self._sketcher.project_rows(originals[0])
         measurements = measure_hand_offs(references, results, self._backward_predictor, originals)
         input_rows = np.array([item.input_rows for item in forward])
-        radial_components = measure_radial_components(input_rows, measurements.rows)
+        radial_components, input_sizes = measure_against_inputs(input_rows, measurements.rows)
         measurements.features[:, Feature.RADIAL] = radial_components
+        measurements.features[:, Feature.INPUT_SIZE] = input_sizes
         _attach_hand_offs(observations, measurements, references, results)
         return observations
 
@@ -150,7 +151,7 @@ class Inspector:
             inputs, input_sketches, labels
         )
         gradients *= (LOSS_RESOLUTION - np.expm1(-losses))[..., None]
-        _attach_features(observations, measure_losses(alignments, losses, labels))
+        _attach_features(observations, measure_losses(input_sketches, alignments, losses, labels))
         is_impossible = find_impossible_losses(alignments, losses)
         for row, observation in enumerate(observations):
             observation.gradient_reference = gradients[row]

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from stagewise.config import ModelConfig
+from stagewise.verification.features import TINY
 from stagewise.verification.fences import (
     Fences,
     Flag,
@@ -51,7 +52,7 @@ STRICT_LIMITS = _Limits(MIN_LABEL_COUNT, 0.15, 0.8, 0.0)
 
 
 class LossFeature(IntEnum):
-    """The columns of a feature row. The last three do not depend on the worker."""
+    """The columns of a feature row. The last four do not depend on the worker."""
 
     MEAN = 0
     """The log of the mean loss."""
@@ -66,10 +67,14 @@ class LossFeature(IntEnum):
     """The log standard deviation of the alignments."""
     LABEL_COUNT = 6
     """The number of distinct labels."""
+    INPUT_SIZE = 7
+    """The mean log norm of the input's tokens."""
 
 
-def measure_losses(alignments: np.ndarray, losses: np.ndarray, labels: np.ndarray) -> np.ndarray:
-    """Return features [batch, LossFeature]. All arguments are [batch, tokens]."""
+def measure_losses(
+    inputs: np.ndarray, alignments: np.ndarray, losses: np.ndarray, labels: np.ndarray
+) -> np.ndarray:
+    """Return features [batch, LossFeature]. `inputs` are sketches, the others [batch, tokens]."""
     pairs = np.stack((losses, alignments), 1).astype(np.float64)
     means = pairs.mean(2)
     pairs -= means[..., None]
@@ -85,6 +90,7 @@ def measure_losses(alignments: np.ndarray, losses: np.ndarray, labels: np.ndarra
         means[:, 1],
         0.5 * np.log(alignment_variances),
         1 + (ordered_labels[:, 1:] != ordered_labels[:, :-1]).sum(1),
+        0.5 * np.log(np.vecdot(inputs, inputs) + TINY).mean(1),
     )
     return np.array(columns, np.float32).T
 
@@ -120,6 +126,7 @@ def _find_row_flags(features: np.ndarray, typical: Statistics, limits: _Limits) 
         return {}
     shifts = features - centers
     is_comparable = np.abs(shifts[:, LossFeature.ALIGNMENT_DEVIATION]) < 0.5
+    is_comparable &= np.abs(shifts[:, LossFeature.INPUT_SIZE]) < 0.5
     is_comparable &= features[:, LossFeature.LABEL_COUNT] >= limits.label_count
     inflations = _compute_inflations(features, centers)
     # The losses of a memorized sample are nearly zero, and correlate with nothing.
@@ -150,6 +157,7 @@ def _is_continuous(centers: np.ndarray, baseline: Statistics) -> bool:
         label_count >= RELIABLE_LABEL_COUNT
         and shifts[LossFeature.MEAN_ALIGNMENT] < 0.5 * deviation
         and shifts[LossFeature.ALIGNMENT_DEVIATION] < 0.3
+        and shifts[LossFeature.INPUT_SIZE] < 0.3
     )
 
 

@@ -70,19 +70,38 @@ def count_honest_peer_samples(counts: np.ndarray, enrolled_count: int) -> np.nda
 def count_higher_scores(cohort: Cohort, scores: np.ndarray, tolerances: np.ndarray) -> np.ndarray:
     """Return [tests, workers, slots]: the samples ahead of each one in its sequential ranking.
 
-    `scores` is [tests, workers or 1, rows]; each worker can score all rows in its own way. A peer's
-    score counts as higher unless it is lower by more than `tolerances` [tests, workers or 1].
+    `scores` is [tests, rows]. A peer's score counts as higher unless it is lower by more than
+    `tolerances` [tests].
     """
-    worker_count, slot_count = cohort.rows.shape
-    worker_indices = np.arange(worker_count)
-    scores = np.broadcast_to(scores, (len(scores), worker_count, scores.shape[2]))
-    own_scores = scores[:, worker_indices[:, None], cohort.rows]
-    is_own_sample = np.nonzero(cohort.is_valid)[0] == worker_indices[:, None]
-    peer_scores = np.where(is_own_sample, -np.inf, scores[:, :, cohort.rows[cohort.is_valid]])
-    limits = own_scores - tolerances[:, :, None].astype(scores.dtype)
-    peer_counts = (peer_scores[:, :, None, :] >= limits[..., None]).sum(3, dtype=np.int32)
-    is_earlier = np.tri(slot_count, k=-1, dtype=bool)
-    return peer_counts + ((own_scores[:, :, None, :] >= own_scores[..., None]) & is_earlier).sum(3)
+    own_scores = np.where(cohort.is_valid, scores[:, cohort.rows], -np.inf)
+    limits = own_scores - tolerances[:, None, None]
+    ordered = np.sort(own_scores.reshape(len(scores), -1))
+    lower_counts = np.array(list(map(np.searchsorted, ordered, limits)))
+    return _correct_own_counts(ordered.shape[1] - lower_counts, own_scores, limits)
+
+
+def count_higher_projections(
+    cohort: Cohort, scores: np.ndarray, tolerances: np.ndarray
+) -> np.ndarray:
+    """Return one test of `count_higher_scores`, in which each worker has its own scores.
+
+    `scores` is [workers, rows], and `tolerances` is [workers].
+    """
+    own_scores = np.where(cohort.is_valid, np.take_along_axis(scores, cohort.rows, 1), -np.inf)
+    limits = own_scores - tolerances[:, None]
+    counts = (scores[:, None, cohort.rows[cohort.is_valid]] >= limits[..., None]).sum(2)
+    return _correct_own_counts(counts[None], own_scores[None], limits[None])
+
+
+def _correct_own_counts(
+    counts: np.ndarray, own_scores: np.ndarray, limits: np.ndarray
+) -> np.ndarray:
+    """Replace a worker's own scores above each limit by its earlier scores above each score."""
+    for slot in range(own_scores.shape[2]):
+        scores = own_scores[..., slot, None]
+        counts -= scores >= limits
+        counts[..., slot + 1 :] += scores >= own_scores[..., slot + 1 :]
+    return counts
 
 
 def compute_rank_evidence(
