@@ -43,6 +43,7 @@ class Joiner:
         """Retry until the owner admits the worker. Raise `WorkerError` on a permanent refusal."""
         verifier = first_choice or self._draw_verifier(excluded=None)
         delay_seconds, timeout_seconds = MIN_RETRY_SECONDS, MIN_JOIN_TIMEOUT_SECONDS
+        is_redirected = False
         while True:
             try:
                 async with asyncio.timeout(timeout_seconds):
@@ -57,10 +58,12 @@ class Joiner:
                     self.last_error = None
                     return connection, admission
                 connection.close("redirected")
-                verifier = admission.owner
-                await asyncio.sleep(delay_seconds - MIN_RETRY_SECONDS)
-                continue
+                if not is_redirected:
+                    verifier, is_redirected = admission.owner, True
+                    continue
+                self.last_error = f"the verifiers disagree on whether {verifier} owns the stage"
             logger.debug("join failed: %s", self.last_error)
+            is_redirected = False
             verifier = self._draw_verifier(excluded=verifier)
             await asyncio.sleep(delay_seconds * self._host.random.uniform(0.5, 1.0))
             delay_seconds = min(1.5 * delay_seconds, MAX_RETRY_SECONDS)
