@@ -91,27 +91,39 @@ def test_status_comes_from_the_successor_of_a_leader_that_is_cut_off(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "attack",
+    ("attack", "stage_index"),
     [
-        "zeros",
-        "scale,factor=2",
-        "noise,target=weight_gradient",
-        "withhold",
-        "tests.promises.adversaries:Decline",
+        ("zeros", 0),
+        ("scale,factor=2", 1),
+        ("noise,target=weight_gradient", 2),
+        ("withhold", 1),
+        ("tests.promises.adversaries:Decline", 1),
     ],
 )
-def test_stage_with_only_attackers_commits_nothing(tmp_path, attack):
-    attacks = [f"{attack},stage=1,count=3,start_step=5"]
-    with RecordedCluster(tmp_path, attacks, workers_per_stage=3) as cluster:
+def test_stage_with_only_attackers_commits_nothing(tmp_path, attack, stage_index):
+    attacks = [f"{attack},stage={stage_index},count=3,start_step=5"]
+    with RecordedCluster(tmp_path, attacks, workers_per_stage=4) as cluster:
+        attackers = read_attack_plan(cluster.run_directory).attacks
+        (honest_worker,) = set(cluster.list_nodes("worker", stage_index)).difference(attackers)
+        with cluster.hold_in_phase("verifier-0", "flow"):
+            cluster.stop_node(honest_worker)
         status = cluster.wait_until(
             lambda status: (
-                status.state == "stalled"
-                and (status.refused_attempt_count > 20 or status.stages[1].live_worker_count == 0)
-                and status.committed_step_count >= 5
+                status.committed_step_count > 5
+                or (
+                    (status.state, status.committed_step_count) == ("stalled", 5)
+                    and (
+                        status.refused_attempt_count > 20
+                        or status.stages[stage_index].live_worker_count == 0
+                    )
+                )
             )
         )
-    assert [stall.stage_index for stall in status.stalls] == [1], status.stalls
-    assert len(check_history(cluster).timeline.steps) == 5
+        assert status.committed_step_count == 5
+        assert [stall.stage_index for stall in status.stalls] == [stage_index], status.stalls
+        cluster.start_node(honest_worker)
+        cluster.wait_for_steps(10)
+    check_history(cluster)
 
 
 @pytest.mark.parametrize(
