@@ -1,8 +1,12 @@
 """Little-endian float32 and bfloat16 encodings of tensors."""
 
+from collections.abc import Iterable
+
 import numpy as np
 import torch
 from torch import Tensor
+
+from stagewise.protocol.parts import Buffer
 
 FLOAT_TYPES = {"float32": torch.float32, "bfloat16": torch.bfloat16}
 FLOAT_RELATIVE_ERRORS = {"float32": 0.0, "bfloat16": 0.0017}
@@ -14,14 +18,19 @@ def view_bytes(values: Tensor) -> memoryview:
     return values.detach().cpu().contiguous().view(-1).view(torch.uint8).numpy().data
 
 
-def copy_to_tensor(payload: bytes | memoryview, dtype: torch.dtype) -> Tensor:
+def copy_to_tensor(payload: Buffer, dtype: torch.dtype) -> Tensor:
     """Copy a read-only, possibly unaligned buffer into a new one-dimensional tensor."""
     return torch.from_numpy(np.frombuffer(payload, np.uint8).copy()).view(dtype)
 
 
-def allocate_floats(count: int) -> Tensor:
-    """Return an uninitialized float32 tensor. NumPy requests huge pages for large arrays."""
-    return torch.from_numpy(np.empty(count, np.float32))
+def concatenate_buffers(buffers: Iterable[Buffer]) -> memoryview:
+    """Like `bytes.join`, but other threads run during the copy."""
+    return np.concatenate([np.frombuffer(buffer, np.uint8) for buffer in buffers]).data
+
+
+def allocate_floats(count: int, dtype: torch.dtype = torch.float32) -> Tensor:
+    """Return an uninitialized tensor. NumPy requests huge pages for large arrays."""
+    return torch.from_numpy(np.empty(count * dtype.itemsize, np.uint8)).view(dtype)
 
 
 def encode_floats(values: Tensor, name: str) -> bytes:
@@ -29,6 +38,6 @@ def encode_floats(values: Tensor, name: str) -> bytes:
     return bytes(view_bytes(values.to(FLOAT_TYPES[name])))
 
 
-def decode_floats(payload: bytes | memoryview, name: str) -> Tensor:
+def decode_floats(payload: Buffer, name: str) -> Tensor:
     """Return the one-dimensional float32 tensor that `encode_floats` serialized."""
     return copy_to_tensor(payload, FLOAT_TYPES[name]).float()

@@ -25,6 +25,7 @@ from stagewise.codecs.floats import (
 )
 from stagewise.codecs.quantizer import dequantize_blocks, quantize_blocks
 from stagewise.model.layout import StageLayout
+from stagewise.protocol.parts import Buffer
 
 INTEGER_CODECS = ("int0.5", "int1", "int2", "int4", "int8")
 """In order of size. The number is the bits for each value, without the scales."""
@@ -88,7 +89,7 @@ class GradientCodec:
         packed, scales = quantize_blocks(flat.detach(), self.packing, seed)
         return _encode_scales(scales.cpu().numpy(), self._scale_type, seed) + view_bytes(packed)
 
-    def decode(self, payload: bytes, seed: int) -> Tensor:
+    def decode(self, payload: Buffer, seed: int) -> Tensor:
         """Decode any payload of `payload_size` bytes. The result can be non-finite."""
         check_payload_size(f"the {self.name} gradient", len(payload), self.payload_size)
         if self.name in FLOAT_TYPES:

@@ -14,12 +14,13 @@ from stagewise.codecs.blocks import BlockPacking, encode_signs, select_block_siz
 from stagewise.codecs.errors import check_payload_size
 from stagewise.codecs.floats import (
     allocate_floats,
+    concatenate_buffers,
     copy_to_tensor,
     decode_floats,
-    encode_floats,
     view_bytes,
 )
 from stagewise.model.layout import StageLayout
+from stagewise.protocol.parts import Buffer
 
 BIT_COUNTS = {"int1": 1, "int2": 2}
 MAX_BLOCK_SIZE = 256
@@ -72,18 +73,18 @@ class ReplicaCodec:
 
     def create_replica(self, weights: Tensor) -> Tensor:
         """Return the replica of version 0."""
-        return weights.clone()
+        return allocate_floats(len(weights)).copy_(weights)
 
-    def encode_full(self, replica: Tensor) -> bytes:
-        """Encode a replica without loss, for a worker that has no recent version."""
-        return encode_floats(replica, "float32")
+    def encode_full(self, replica: Tensor) -> memoryview:
+        """Return a view of the replica's bytes, for a worker that has no recent version."""
+        return view_bytes(replica)
 
-    def decode_full(self, payload: bytes) -> Tensor:
+    def decode_full(self, payload: Buffer) -> Tensor:
         """Return the replica that `encode_full` encoded."""
         check_payload_size("the full replica", len(payload), self.full_size)
         return decode_floats(payload, "float32")
 
-    def encode_delta(self, weights: Tensor, replica: Tensor) -> bytes:
+    def encode_delta(self, weights: Tensor, replica: Tensor) -> memoryview:
         """Return a delta that moves `replica` towards `weights`."""
         if self.name == "float32":
             return self.encode_full(weights)
@@ -96,9 +97,9 @@ class ReplicaCodec:
             codes, scales[blocks] = quantize_difference(difference, packing.bit_count)
             packed[packing.get_byte_range(blocks)] = packing.pack_codes(codes)
         scales = torch.nn.functional.threshold(scales, MIN_SCALE, 0.0)
-        return encode_floats(scales, "bfloat16") + view_bytes(packed)
+        return concatenate_buffers((view_bytes(scales.bfloat16()), view_bytes(packed)))
 
-    def apply_delta(self, replica: Tensor, delta: bytes | memoryview) -> Tensor:
+    def apply_delta(self, replica: Tensor, delta: Buffer) -> Tensor:
         """Return the next replica as a new tensor."""
         check_payload_size(f"the {self.name} replica delta", len(delta), self.delta_size)
         if self.name == "float32":

@@ -6,6 +6,10 @@ import msgspec
 class Message(msgspec.Struct, tag=True, array_like=True, frozen=True):
     """A request, a reply or a notification."""
 
+    def get_payload_size(self) -> int:
+        """Return the bytes of tensor data. A large payload is sent without a copy."""
+        return 0
+
 
 class Done(Message, frozen=True):
     """The reply to a request that succeeded and returns nothing."""

@@ -17,6 +17,7 @@ import msgspec
 
 import stagewise.protocol
 from stagewise.protocol.base import Done, Failure, Message
+from stagewise.protocol.parts import MIN_SHARED_BYTES, Buffer, encode_parts
 from stagewise.protocol.worker import WORKER_MESSAGES
 
 HEADER = struct.Struct("<IBI")
@@ -77,6 +78,14 @@ def encode_frame(kind: FrameKind, call_id: int, message: Message) -> bytearray:
     _encoder.encode_into(message, frame, HEADER.size)
     HEADER.pack_into(frame, 0, len(frame) - HEADER.size, kind, call_id)
     return frame
+
+
+def encode_frame_parts(kind: FrameKind, call_id: int, message: Message) -> list[Buffer]:
+    """Like `encode_frame`, but in consecutive buffers that share the large payloads."""
+    if message.get_payload_size() < MIN_SHARED_BYTES:
+        return [encode_frame(kind, call_id, message)]
+    first, *others = parts = encode_parts(message)
+    return [HEADER.pack(sum(map(len, parts)), kind, call_id) + first, *others]
 
 
 def encode_control_frame(kind: FrameKind, text: str = "") -> bytes:

@@ -49,6 +49,9 @@ class HandOff(StageMessage, frozen=True):
     microbatches: list[int]
     payloads: list[bytes]
 
+    def get_payload_size(self) -> int:
+        return sum(map(len, self.payloads))
+
 
 class Seal(StageMessage, frozen=True):
     """Follows the last `HandOff` of a direction. Each microbatch not in `passed` is tainted."""

@@ -112,7 +112,10 @@ class WeightsDelta(Message, frozen=True):
 
     base_hash: str
     replica_hash: str
-    delta: bytes
+    delta: memoryview
+
+    def get_payload_size(self) -> int:
+        return len(self.delta)
 
 
 class Forward(Message, frozen=True):
@@ -125,6 +128,9 @@ class Forward(Message, frozen=True):
     labels: list[bytes]
     """Empty except at the last stage."""
 
+    def get_payload_size(self) -> int:
+        return sum(map(len, self.inputs))
+
 
 class Backward(Message, frozen=True):
     """Compute the input gradients of microbatches that this worker ran forward."""
@@ -132,6 +138,9 @@ class Backward(Message, frozen=True):
     attempt: AttemptId
     microbatches: list[int]
     output_gradients: list[bytes]
+
+    def get_payload_size(self) -> int:
+        return sum(map(len, self.output_gradients))
 
 
 class Tensors(Message, frozen=True):
@@ -142,6 +151,9 @@ class Tensors(Message, frozen=True):
     """
 
     payloads: Annotated[list[bytes], msgspec.Meta(max_length=MAX_PAYLOAD_COUNT)]
+
+    def get_payload_size(self) -> int:
+        return sum(map(len, self.payloads))
 
 
 class Upload(Message, frozen=True):
@@ -156,7 +168,10 @@ class Upload(Message, frozen=True):
 class WeightGradient(Message, frozen=True):
     """The reply to `Upload`."""
 
-    payload: bytes
+    payload: memoryview
+
+    def get_payload_size(self) -> int:
+        return len(self.payload)
 
 
 WORKER_MESSAGES = (Hello, Join, Ready, Drain, LinkSample, Tensors, WeightGradient)

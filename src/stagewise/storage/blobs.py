@@ -16,6 +16,7 @@ from blake3 import blake3
 
 from stagewise.config import RunConfig
 from stagewise.protocol.base import Done, Message, RequestError
+from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import BlobId
 from stagewise.protocol.storage import BlobChunk, ReadBlobChunk, StoreBlobs
 from stagewise.storage.blob_id import (
@@ -41,7 +42,7 @@ MAX_CONCURRENT_REPAIRS = 4
 logger = logging.getLogger(__name__)
 
 
-def create_blob_id(expiry: int, data: bytes) -> BlobId:
+def create_blob_id(expiry: int, data: Buffer) -> BlobId:
     """Return the ID of `data`, which the record that ends attempt `expiry` may still introduce."""
     return f"{expiry}-{blake3(data).hexdigest()}"
 
@@ -56,7 +57,7 @@ class BlobStore:
         self._peer_names = [other for other in Quorum(config.cluster).names if other != name]
         self._failover_seconds = config.cluster.failover_seconds
         self._intact: set[BlobId] = set()
-        self._outgoing: dict[BlobId, bytes] = {}
+        self._outgoing: dict[BlobId, Buffer] = {}
         """New blobs that a backup may pull before they are on this disk."""
         self._loads: dict[BlobId, asyncio.Task[bytes]] = {}
 
@@ -86,7 +87,7 @@ class BlobStore:
         return await asyncio.shield(self._loads[blob_id])
 
     async def replicate(
-        self, new: Mapping[BlobId, bytes], required: Sequence[BlobId], backup: str | None
+        self, new: Mapping[BlobId, Buffer], required: Sequence[BlobId], backup: str | None
     ) -> None:
         """Return once `new` and `required` are durable and intact here and on `backup`.
 
@@ -124,7 +125,7 @@ class BlobStore:
             self._intact.difference_update(blob_ids)
             await self._host.disk.delete_files([get_blob_path(blob_id) for blob_id in blob_ids])
 
-    async def _write_blobs(self, blobs: Mapping[BlobId, bytes]) -> None:
+    async def _write_blobs(self, blobs: Mapping[BlobId, Buffer]) -> None:
         if blobs:
             await self._host.disk.write_files({get_blob_path(key): blobs[key] for key in blobs})
             self._intact.update(blobs)
@@ -171,13 +172,13 @@ class BlobStore:
         await _run_all([drain_queue() for _ in range(min(len(queue), MAX_CONCURRENT_REPAIRS))])
 
     async def _send_to_backup(
-        self, new: Mapping[BlobId, bytes], old: Sequence[BlobId], backup: str
+        self, new: Mapping[BlobId, Buffer], old: Sequence[BlobId], backup: str
     ) -> None:
         inline, pulled, inline_bytes = {}, {}, 0
         for blob_id, data in sorted(new.items(), key=lambda item: len(item[1])):
             inline_bytes += len(data)
             if inline_bytes <= MAX_INLINE_BYTES:
-                inline[blob_id] = data
+                inline[blob_id] = bytes(data)
             else:
                 pulled[blob_id] = data
         self._outgoing.update(pulled)
@@ -205,8 +206,8 @@ class BlobStore:
 
     async def _read_chunk(self, request: ReadBlobChunk) -> BlobChunk:
         _validate_blob_ids([request.blob_id])
-        if (data := self._outgoing.get(request.blob_id)) is not None:
-            return BlobChunk(data[request.offset : request.offset + CHUNK_BYTES])
+        if (blob := self._outgoing.get(request.blob_id)) is not None:
+            return BlobChunk(bytes(blob[request.offset : request.offset + CHUNK_BYTES]))
         if (data := await self._read_file(request.blob_id, request.offset, CHUNK_BYTES)) is None:
             raise BlobUnavailableError(f"{self._name} does not have blob {request.blob_id}")
         return BlobChunk(data)

@@ -13,14 +13,20 @@ from typing import Literal, TypeVar
 
 import msgspec
 import numpy as np
-import torch
 from torch import Tensor
 
-from stagewise.codecs.floats import FLOAT_TYPES, decode_floats, view_bytes
+from stagewise.codecs.floats import (
+    FLOAT_TYPES,
+    allocate_floats,
+    concatenate_buffers,
+    decode_floats,
+    view_bytes,
+)
 from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.config import RunConfig
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import StageLayout
+from stagewise.protocol.parts import Buffer, encode_parts
 from stagewise.training.optimizer import AdamScalars, compute_scalars, run_adam_step
 
 Record = TypeVar("Record")
@@ -49,8 +55,8 @@ class StateUpdate:
     """The result of one optimizer step."""
 
     state: StageState
-    log: bytes
-    replica_delta: bytes
+    log: memoryview
+    replica_delta: memoryview
 
 
 class _Snapshot(msgspec.Struct):
@@ -84,7 +90,7 @@ def _create_state(
     )
 
 
-def _decode_record(data: bytes, record_type: type[Record], description: str) -> Record:
+def _decode_record(data: Buffer, record_type: type[Record], description: str) -> Record:
     try:
         return msgspec.msgpack.decode(data, type=record_type)
     except msgspec.DecodeError as error:
@@ -105,7 +111,8 @@ def create_initial_state(layout: StageLayout, config: RunConfig) -> StageState:
     """Return the state of version 0."""
     weights = create_initial_weights(layout, config.training.seed)
     replica = ReplicaCodec(layout, config.compression.weights).create_replica(weights)
-    return _create_state(0, weights, torch.zeros_like(weights), torch.zeros_like(weights), replica)
+    first_moment, second_moment = (allocate_floats(len(weights)).zero_() for _ in range(2))
+    return _create_state(0, weights, first_moment, second_moment, replica)
 
 
 def apply_gradient(
@@ -125,7 +132,9 @@ def apply_gradient(
     gradient_type: Literal["float32", "bfloat16"] = (
         "float32" if config.compression.weight_gradient == "float32" else "bfloat16"
     )
-    gradient = view_bytes(mean_gradient.to(FLOAT_TYPES[gradient_type]))
+    gradient = view_bytes(
+        allocate_floats(len(mean_gradient), FLOAT_TYPES[gradient_type]).copy_(mean_gradient)
+    )
     scalars = compute_scalars(config.optimizer, state.version, float(global_norm))
     weights, first_moment, second_moment = _run_optimizer(state, scalars, gradient, gradient_type)
     codec = ReplicaCodec(layout, config.compression.weights)
@@ -141,12 +150,12 @@ def apply_gradient(
         gradient_type=gradient_type,
         gradient=gradient,
         replica_codec=codec.name,
-        replica_delta=memoryview(b"" if replica is weights else delta),
+        replica_delta=memoryview(b"") if replica is weights else delta,
     )
-    return StateUpdate(result, msgspec.msgpack.encode(log), delta)
+    return StateUpdate(result, concatenate_buffers(encode_parts(log)), delta)
 
 
-def replay_update(state: StageState, layout: StageLayout, log: bytes) -> StageState:
+def replay_update(state: StageState, layout: StageLayout, log: Buffer) -> StageState:
     """Return the state that `log` produced from `state`, checked against the logged hashes."""
     update = _decode_record(log, _UpdateLog, "update log")
     if update.version != state.version + 1:
@@ -164,7 +173,7 @@ def replay_update(state: StageState, layout: StageLayout, log: bytes) -> StageSt
     return result
 
 
-def encode_snapshot(state: StageState) -> bytes:
+def encode_snapshot(state: StageState) -> memoryview:
     """Serialize a complete state, at 16 bytes for each parameter."""
     tensors = (
         view_bytes(state.weights),
@@ -172,16 +181,16 @@ def encode_snapshot(state: StageState) -> bytes:
         view_bytes(state.second_moment),
         view_bytes(state.replica),
     )
-    return msgspec.msgpack.encode(_Snapshot(1, state.version, tensors))
+    return concatenate_buffers(encode_parts(_Snapshot(1, state.version, tensors)))
 
 
-def decode_snapshot(snapshot: bytes) -> StageState:
+def decode_snapshot(snapshot: Buffer) -> StageState:
     """Return the state that `encode_snapshot` serialized."""
     record = _decode_record(snapshot, _Snapshot, "snapshot")
     return _create_state(record.version, *(decode_floats(t, "float32") for t in record.tensors))
 
 
-def rebuild_state(layout: StageLayout, snapshot: bytes, logs: Iterable[bytes]) -> StageState:
+def rebuild_state(layout: StageLayout, snapshot: Buffer, logs: Iterable[Buffer]) -> StageState:
     """Return the state after replaying `logs`, in order, on `snapshot`."""
     state = decode_snapshot(snapshot)
     for log in logs:

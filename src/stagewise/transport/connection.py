@@ -22,8 +22,9 @@ from stagewise.protocol.framing import (
     FrameParser,
     decode_message,
     encode_control_frame,
-    encode_frame,
+    encode_frame_parts,
 )
+from stagewise.protocol.parts import Buffer
 
 Reply = TypeVar("Reply", bound=Message)
 Handler = Callable[[Message], Message | Awaitable[Message | None] | None]
@@ -61,7 +62,7 @@ _DONE = Done()
 class Stream(Protocol):
     """The part of an asyncio transport that a connection uses."""
 
-    def write(self, data: bytes | bytearray | memoryview, /) -> None: ...
+    def write(self, data: Buffer, /) -> None: ...
 
     def get_write_buffer_size(self) -> int: ...
 
@@ -158,15 +159,15 @@ class Connection:
             _fail_future(future, ConnectionError(self.close_reason))
             return future
         call_id = self._last_call_id % MAX_CALL_ID + 1
-        frame = encode_frame(FrameKind.REQUEST, call_id, request)
+        parts = encode_frame_parts(FrameKind.REQUEST, call_id, request)
         self._last_call_id = call_id
         self._pending_calls[call_id] = (future, reply_type)
-        self._write_frame(frame)
+        self._write_frame(parts)
         return future
 
     def notify(self, message: Message) -> None:
         """Enqueue a message that has no reply. Does nothing on a closed connection."""
-        self._write_frame(encode_frame(FrameKind.NOTIFICATION, 0, message))
+        self._write_frame(encode_frame_parts(FrameKind.NOTIFICATION, 0, message))
 
     def close(self, reason: str) -> None:
         """Deliver what is queued, then `reason`. Running handlers are not cancelled."""
@@ -209,15 +210,16 @@ class Connection:
             _fail_future(future, ConnectionError(reason))
         self._pending_calls.clear()
 
-    def _write_frame(self, frame: bytes | bytearray) -> None:
+    def _write_frame(self, parts: list[Buffer]) -> None:
         if self.close_reason is not None:
             return
         limit = min(MAX_QUEUED_FRAMES * self._parser.max_frame_bytes, MAX_QUEUED_BYTES)
         if self._stream.get_write_buffer_size() > limit:
             self.close(f"more than {limit} bytes are queued for a peer that reads too slowly")
             return
-        self.sent_byte_count += len(frame)
-        self._stream.write(frame)
+        for part in parts:
+            self.sent_byte_count += len(part)
+            self._stream.write(part)
 
     def _dispatch_frame(self, kind: int, call_id: int, body: memoryview) -> None:
         self._tick_frame_count += 1
@@ -278,7 +280,7 @@ class Connection:
     def _send_reply(self, call_id: int | None, reply: Message | None) -> None:
         if call_id is not None:
             self._write_frame(
-                encode_frame(FrameKind.REPLY, call_id, _DONE if reply is None else reply)
+                encode_frame_parts(FrameKind.REPLY, call_id, _DONE if reply is None else reply)
             )
         elif self.peer_name is None and isinstance(reply, Failure):
             self.close(reply.detail)
@@ -313,7 +315,7 @@ class Connection:
         elif self.is_anonymous and self._tick_count >= MAX_ANONYMOUS_TICKS:
             self.close(f"the peer did not authenticate in {self._tick_count * TICK_SECONDS:g} s")
         elif self.sent_byte_count == sent:
-            self._write_frame(encode_control_frame(FrameKind.KEEPALIVE))
+            self._write_frame([encode_control_frame(FrameKind.KEEPALIVE)])
 
 
 def _fail_future(future: asyncio.Future[Any], error: Exception) -> None:

@@ -9,6 +9,8 @@ from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from stagewise.protocol.parts import Buffer
+
 _TEMPORARY_DIRECTORY_NAME = ".incomplete"
 _THREAD_COUNT = 4
 
@@ -37,7 +39,7 @@ def _create_directory(directory: Path) -> None:
         sync_directory(directory.parent)
 
 
-def _replace_file(path: Path, data: bytes, temporary_directory: Path) -> None:
+def _replace_file(path: Path, data: Buffer, temporary_directory: Path) -> None:
     descriptor, temporary_name = tempfile.mkstemp(dir=temporary_directory)
     try:
         with open(descriptor, "wb") as file:
@@ -59,7 +61,7 @@ class SystemDisk:
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, "disk")
         self._has_written = False
 
-    async def write_files(self, files: Mapping[str, bytes]) -> None:
+    async def write_files(self, files: Mapping[str, Buffer]) -> None:
         if not self._has_written:
             self._has_written = True
             shutil.rmtree(self._temporary_directory, ignore_errors=True)
@@ -84,7 +86,7 @@ class SystemDisk:
             raise ValueError(f"file name {name!r} is outside the node's directory")
         return self._directory / relative_path
 
-    def _write_files(self, files: dict[Path, bytes]) -> None:
+    def _write_files(self, files: dict[Path, Buffer]) -> None:
         directories = {path.parent for path in files}
         for directory in (self._temporary_directory, *directories):
             _create_directory(directory)

@@ -9,6 +9,7 @@ import random
 from collections.abc import Callable, Iterable, Mapping
 from typing import Protocol, TypeVar, TypeVarTuple
 
+from stagewise.protocol.parts import Buffer
 from stagewise.transport.connection import Connection
 
 Result = TypeVar("Result")
@@ -39,7 +40,7 @@ class Network(Protocol):
 class Disk(Protocol):
     """The files under a node's directory. Names are relative and use `/` as the separator."""
 
-    async def write_files(self, files: Mapping[str, bytes]) -> None:
+    async def write_files(self, files: Mapping[str, Buffer]) -> None:
         """Replace each file atomically, and return once all are durable.
 
         After a crash or an `OSError` (such as a full disk), any subset may have been written.

@@ -13,7 +13,7 @@ import ssl
 import sys
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable
 from pathlib import Path
 from typing import cast
@@ -32,6 +32,8 @@ _ACCEPT_RETRY_SECONDS = 0.1
 _BURST_GAP_SECONDS = 100e-6
 # OpenSSL keeps a buffer as large as the largest write. This size also stays in the CPU's cache.
 _WRITE_BYTES = 256 * 1024
+# Bounds the time for which one connection's encryption occupies the event loop.
+_MAX_WRITES_PER_ITERATION = 16
 
 logger = logging.getLogger(__name__)
 
@@ -71,6 +73,10 @@ class _Channel(asyncio.Protocol):
         self._release = release
         self._shaped_stream: ShapedStream | None = None
         self._burst = bytearray()
+        self._backlog: deque[memoryview] = deque()
+        """Slices that are encrypted only when the transport has room for them."""
+        self._backlog_size = 0
+        self._is_writing_paused = False
         self._last_write_time = 0.0
         self._end_reason = "the peer closed the connection"
 
@@ -97,6 +103,7 @@ class _Channel(asyncio.Protocol):
 
     def connection_lost(self, error: Exception | None) -> None:
         self._transport = ClosedTransport()
+        self._backlog.clear()
         if error is not None:
             self._end_reason = f"the connection was lost: {error}"
         if self._release is not None:
@@ -122,7 +129,17 @@ class _Channel(asyncio.Protocol):
             self._flush_burst()
 
     def get_write_buffer_size(self) -> int:
-        return 0 if self._transport.is_closing() else self._transport.get_write_buffer_size()
+        if self._transport.is_closing():
+            return 0
+        return self._backlog_size + self._transport.get_write_buffer_size()
+
+    def pause_writing(self) -> None:
+        self._is_writing_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_writing_paused = False
+        if self._backlog:
+            asyncio.get_running_loop().call_soon(self._write_backlog)
 
     def abort(self) -> None:
         self._transport.abort()
@@ -132,11 +149,26 @@ class _Channel(asyncio.Protocol):
         self._write_slices(burst)
 
     def _write_slices(self, data: bytes | bytearray | memoryview) -> None:
-        view = memoryview(data)
-        while view and not self._transport.is_closing():
-            self._transport.write(view[:_WRITE_BYTES])
-            view = view[_WRITE_BYTES:]
+        if not data or self._transport.is_closing():
+            return
+        if not self._backlog and len(data) <= _WRITE_BYTES:
+            self._transport.write(data)
+        else:
+            view, was_idle = memoryview(data), not self._backlog
+            starts = range(0, len(view), _WRITE_BYTES)
+            self._backlog.extend(view[start : start + _WRITE_BYTES] for start in starts)
+            self._backlog_size += len(view)
+            if was_idle:
+                self._write_backlog()
         self._last_write_time = time.perf_counter()
+
+    def _write_backlog(self) -> None:
+        for _ in range(_MAX_WRITES_PER_ITERATION):
+            if not self._backlog or self._is_writing_paused or self._transport.is_closing():
+                return
+            self._backlog_size -= len(self._backlog[0])
+            self._transport.write(self._backlog.popleft())
+        asyncio.get_running_loop().call_soon(self._write_backlog)
 
     def _deliver_bytes(self, data: bytes | memoryview) -> None:
         assert self.connection is not None

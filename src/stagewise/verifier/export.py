@@ -10,7 +10,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from stagewise.codecs.floats import encode_floats
+from stagewise.codecs.floats import view_bytes
 from stagewise.config import RunConfig
 from stagewise.model.layout import create_layout
 from stagewise.protocol.base import RequestError
@@ -45,8 +45,7 @@ class WeightExporter:
         try:
             async with self._lock:
                 state = await self._get_state(request.stage_index, stored)
-                data = await self._host.run_blocking(encode_floats, state.weights, "float32")
-                await self._blobs.replicate({blob_id: data}, [], None)
+                await self._blobs.replicate({blob_id: view_bytes(state.weights)}, [], None)
         except (*STORAGE_ERRORS, StateError) as error:
             raise RequestError("unavailable", str(error)) from error
         return ExportedWeights(blob_id)

@@ -9,9 +9,9 @@ that this stage expects the coordinator to admit.
 import asyncio
 from dataclasses import dataclass
 
-import torch
 from torch import Tensor
 
+from stagewise.codecs.floats import allocate_floats
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.trusted import ReduceReport
 from stagewise.verification.uploads import UploadObservation
@@ -116,7 +116,7 @@ class Reduction:
             observation, gradient = await run_blocking(self._tasks.inspect_upload, works, encoded)
             async with self._adding:
                 if not self._contributions:
-                    self._running_sum = gradient.clone()
+                    self._running_sum = gradient
                 elif self._running_sum is not None:
                     await run_blocking(self._running_sum.add_, gradient)
                 self._contributions.append(_Contribution(works, encoded, observation))
@@ -147,7 +147,7 @@ class Reduction:
         return [verdict.scales for verdict in verdicts]
 
     def _sum_contributions(self, scales: list[dict[str, float]]) -> Tensor:
-        total = torch.zeros(self._layout.parameter_count)
+        total = allocate_floats(self._layout.parameter_count).zero_()
         for contribution, tensor_scales in zip(self._contributions, scales, strict=True):
             gradient = self._tasks.decode_gradient(contribution.encoded)
             if tensor_scales:

@@ -7,7 +7,6 @@ from stagewise.codecs.replica import ReplicaCodec
 from stagewise.protocol.base import Done
 from stagewise.protocol.worker import Ready, WeightsChunk, WeightsDelta
 from stagewise.training.state import StageState, StateUpdate
-from stagewise.transport.host import Host
 from stagewise.verifier.link import RequestKind, WorkerLink
 
 CHUNK_SIZE = 256 * 1024
@@ -20,27 +19,25 @@ DOWNLINK_RATIO = 2
 @dataclass(frozen=True)
 class _FullReplica:
     replica_hash: str
-    content: bytes
+    content: memoryview
 
 
 class ReplicaFeed:
     """The committed replica of one stage, and the recent deltas that lead to it."""
 
-    def __init__(self, host: Host, codec: ReplicaCodec, state: StageState) -> None:
-        self._host = host
+    def __init__(self, codec: ReplicaCodec, state: StageState) -> None:
         self._codec = codec
         self._state = state
         self._deltas: dict[str, WeightsDelta] = {}
         """By the hash of the replica that each applies to, oldest first."""
         self._max_delta_count = max(MIN_DELTA_COUNT, codec.full_size // codec.delta_size)
         self._full: _FullReplica | None = None
-        self._encoding = asyncio.Lock()
 
     @property
     def replica_hash(self) -> str:
         return self._state.replica_hash
 
-    def publish(self, state: StageState, delta: bytes) -> None:
+    def publish(self, state: StageState, delta: memoryview) -> None:
         """Advance by one committed step."""
         if state.replica_hash != self.replica_hash:
             self._deltas[self.replica_hash] = WeightsDelta(
@@ -99,21 +96,19 @@ class ReplicaFeed:
         return link.request(request, Done, RequestKind.WEIGHTS, size // DOWNLINK_RATIO)
 
     async def _send_full_replica(self, link: WorkerLink) -> bool:
-        async with self._encoding:
-            if self._full is None:
-                state = self._state
-                content = await self._host.run_blocking(self._codec.encode_full, state.replica)
-                self._full = _FullReplica(state.replica_hash, content)
-            full = self._full
+        if self._full is None:
+            content = self._codec.encode_full(self._state.replica)
+            self._full = _FullReplica(self.replica_hash, content)
+        full = self._full
         start = 0
         if link.declared.download_hash == full.replica_hash:
             start = min(max(link.declared.download_size, 0), len(full.content) - 1)
         link.declared = Ready([], None, 0)
         replies = []
         for offset in range(start, len(full.content), CHUNK_SIZE):
-            content = full.content[offset : offset + CHUNK_SIZE]
-            chunk = WeightsChunk(full.replica_hash, offset, content)
-            replies.append(self._send(link, chunk, len(content)))
+            data = bytes(full.content[offset : offset + CHUNK_SIZE])
+            chunk = WeightsChunk(full.replica_hash, offset, data)
+            replies.append(self._send(link, chunk, len(data)))
             if len(replies) >= CHUNK_WINDOW and await replies[-CHUNK_WINDOW] is None:
                 return False
         return await replies[-1] is not None

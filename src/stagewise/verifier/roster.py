@@ -11,7 +11,6 @@ from stagewise.protocol.trusted import WorkerReport
 from stagewise.protocol.worker import Drain, Progress, Ready
 from stagewise.training.state import StageState, StateUpdate
 from stagewise.transport.connection import Connection
-from stagewise.transport.host import Host
 from stagewise.verifier.link import WorkerLink
 from stagewise.verifier.maintenance import MAX_LINK_SAMPLE_SIZE, WorkerMaintenance
 from stagewise.verifier.pool import WorkerPool
@@ -31,10 +30,10 @@ FRAME_OVERHEAD_BYTES = 64 * 1024
 class Roster:
     """Owns the pool, the replica feed and the background work for one stage's workers."""
 
-    def __init__(self, host: Host, config: RunConfig, codecs: StageCodecs, state: StageState):
+    def __init__(self, config: RunConfig, codecs: StageCodecs, state: StageState):
         self._config = config
         self.pool = WorkerPool(config, codecs)
-        self.feed = ReplicaFeed(host, codecs.replica, state)
+        self.feed = ReplicaFeed(codecs.replica, state)
         self.maintenance = WorkerMaintenance(self.pool, self.feed, codecs.hand_off_size)
         self.run_activity = ""
         self._version = state.version
@@ -82,7 +81,9 @@ class Roster:
         for link in self.pool.active.values():
             self.feed.push_provisional_delta(link, update)
 
-    def publish_step(self, state: StageState, delta: bytes, contributors: Iterable[int]) -> None:
+    def publish_step(
+        self, state: StageState, delta: memoryview, contributors: Iterable[int]
+    ) -> None:
         """`contributors` has one entry for each committed microbatch."""
         self._version = state.version
         self.feed.publish(state, delta)

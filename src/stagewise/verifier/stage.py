@@ -4,6 +4,9 @@ import asyncio
 from collections import deque
 from dataclasses import dataclass
 
+import torch
+
+from stagewise.codecs.floats import allocate_floats
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
@@ -83,7 +86,7 @@ class Stage:
         self._spare_seconds: deque[float] = deque(maxlen=SPARE_TIME_SAMPLE_COUNT)
         """Recent times from the end of this stage's flow to the start of Reduce."""
         self.state = state
-        self.roster = Roster(host, config, self._codecs, state)
+        self.roster = Roster(config, self._codecs, state)
 
     async def run_flow(
         self, plan: Plan, ledger: LedgerState, inbox: Inbox, send: Sender
@@ -130,7 +133,8 @@ class Stage:
             raise RequestError("out_of_order", "Prepare needs a Reduce that rejected nothing")
 
         def compute_update() -> StateUpdate:
-            gradient = gradient_sum / len(admitted)
+            output = allocate_floats(len(gradient_sum))
+            gradient = torch.div(gradient_sum, len(admitted), out=output)
             return apply_gradient(
                 self.state, self._layout, self._config, gradient, request.gradient_norm
             )

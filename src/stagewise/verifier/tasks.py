@@ -66,7 +66,7 @@ class EncodedGradient:
 
     codec: str
     seed: int
-    payload: bytes
+    payload: memoryview
 
 
 class StageTasks:

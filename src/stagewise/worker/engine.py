@@ -113,13 +113,13 @@ class Engine:
         if self._executor.checks_results and not math.isfinite(gradient.sum()):
             raise RequestError("non_finite", "the device computed a non-finite weight gradient")
         codec = self.codecs.get_gradient_codec(request.codec)
-        return WeightGradient(codec.encode(gradient, request.seed))
+        return WeightGradient(memoryview(codec.encode(gradient, request.seed)))
 
     def _append_chunk(self, chunk: WeightsChunk) -> None:
         self._download_hash = chunk.replica_hash
         self._download[chunk.offset :] = chunk.content
         if len(self._download) >= self.codecs.replica.full_size:
-            content, self._download, self._download_hash = bytes(self._download), bytearray(), None
+            content, self._download, self._download_hash = self._download, bytearray(), None
             self._replicas = {}
             self._install_replica(self.codecs.replica.decode_full(content), chunk.replica_hash)
 

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar
 
+from stagewise.protocol.parts import Buffer
 from stagewise.storage.errors import LogDamagedError
 from stagewise.testing.simulator.loop import Process
 from stagewise.testing.simulator.world import World
@@ -149,7 +150,7 @@ class _DiskClient:
 class FakeFiles(_DiskClient):
     """The `Disk` of one process. Concurrent operations land in any order."""
 
-    async def write_files(self, files: Mapping[str, bytes]) -> None:
+    async def write_files(self, files: Mapping[str, Buffer]) -> None:
         await self._run_operation(functools.partial(self._write_files, dict(files)))
 
     async def read_file(self, name: str, offset: int = 0, size: int | None = None) -> bytes | None:
@@ -166,7 +167,7 @@ class FakeFiles(_DiskClient):
     def _run_operation(self, operation: Callable[[], Result]) -> asyncio.Future[Result]:
         return self._submit(self._draw_end_time(self._world.loop.now), operation)
 
-    def _write_files(self, files: dict[str, bytes]) -> None:
+    def _write_files(self, files: dict[str, Buffer]) -> None:
         for name, data in files.items():
             self._disk.check_free_space()
             if self._world.allow_effect(self._process, f"write {posixpath.dirname(name)}"):
