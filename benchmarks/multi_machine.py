@@ -5,9 +5,9 @@ Start it on every machine with the same options, apart from `--index`:
     python benchmarks/multi_machine.py --machines a,b,c,d --index 0 --secret TEXT --new \\
         --run-dir DIR --preset home --steps 50 --attack mixed,count=48
 
-Trusted node `i` runs on machine `i` modulo the machine count. A stage's workers run on the machine
-`--worker-offset` after its verifier's. Without `--new`, a machine rejoins the run. Machine 0
-prints the JSON line of `goodput.py`.
+Trusted node `i` runs on machine `i` modulo the machine count. A stage's workers run on its
+verifier's machine, or with `--spread-workers` on all machines. Without `--new`, a machine rejoins
+the run. Machine 0 prints the JSON line of `goodput.py`.
 """
 
 import argparse
@@ -55,10 +55,11 @@ def create_config(options: argparse.Namespace, machines: list[str]) -> RunConfig
     return replace(config, cluster=cluster, scheduling=scheduling)
 
 
-def get_machine_index(spec: NodeSpec, machine_count: int, worker_offset: int) -> int:
+def get_machine_index(spec: NodeSpec, machine_count: int, spreads_workers: bool) -> int:
+    number = int(spec.name.rpartition("-")[2])
     if spec.role == "worker":
-        return (spec.stage_index + worker_offset) % machine_count
-    return int(spec.name.rpartition("-")[2]) % machine_count
+        number = spec.stage_index + spreads_workers * number
+    return number % machine_count
 
 
 def parse_options() -> argparse.Namespace:
@@ -74,7 +75,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--set", action="append", default=[])
     parser.add_argument("--attack", action="append", default=[])
     parser.add_argument("--port", type=int, default=9000)
-    parser.add_argument("--worker-offset", type=int, default=0)
+    parser.add_argument("--spread-workers", action="store_true")
     parser.add_argument(
         "--linger-seconds",
         type=float,
@@ -100,7 +101,7 @@ def main() -> None:
         specs = [
             spec
             for spec in create_node_specs(config, credentials, plan.attacks)
-            if get_machine_index(spec, len(machines), options.worker_offset) == options.index
+            if get_machine_index(spec, len(machines), options.spread_workers) == options.index
         ]
         raise_open_file_limit()
         supervisor = Supervisor(run_directory, specs, lock_descriptor)
