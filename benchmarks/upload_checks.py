@@ -31,7 +31,7 @@ from stagewise.testing.shares import (
     transmit_gradient,
 )
 from stagewise.verification.checksum import Checksum
-from stagewise.verification.checksum_hand_offs import sum_sketches
+from stagewise.verification.checksum_hand_offs import Probes, sum_sketches
 from stagewise.verification.uploads import UploadJudge
 
 CODECS = ("float32", *reversed(INTEGER_CODECS[:-2]))
@@ -54,9 +54,8 @@ class Results:
         context = pipeline.create_context(layout.stage_index, next(self._seeds))
         judge = UploadJudge(layout, pipeline.config, b"secret", None)
         inspector = judge.begin_attempt(context)
-        checksum = Checksum(
-            layout, pipeline.config.compression.hand_off, context.replica, next(self._seeds)
-        )
+        probes = Probes(layout, context.replica, next(self._seeds))
+        checksum = Checksum(layout, pipeline.config.compression.hand_off, context.replica, probes)
         for codec in CODECS:
             cohort = []
             for worker_id, (kind, share) in enumerate(shares):

@@ -5,8 +5,17 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from benchmarks.fuzz_parsers import TARGET_NAMES, run_fuzzer
-from stagewise.protocol.framing import FrameKind, FrameParser, decode_message, encode_frame
-from stagewise.protocol.worker import LinkSample, Tensors
+from stagewise.protocol.framing import (
+    FrameKind,
+    FrameParser,
+    decode_message,
+    encode_frame,
+    encode_frame_parts,
+)
+from stagewise.protocol.parts import MIN_SHARED_BYTES
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.trusted import Direction, HandOff
+from stagewise.protocol.worker import LinkSample, Tensors, WeightsDelta
 
 
 @settings(derandomize=True, deadline=None, database=None)
@@ -25,6 +34,19 @@ def test_frames_do_not_depend_on_chunk_boundaries(calls, boundaries):
         for kind, call_id, body in parser.parse_chunk(stream[start:end], 0.0)
     ]
     assert frames == expected
+
+
+def test_large_payloads_are_framed_without_a_copy():
+    payload = bytes(range(256)) * (MIN_SHARED_BYTES // 256)
+    for message in (
+        Tensors([payload, b"", payload, b"short"]),
+        HandOff(AttemptId(1, 2, 3), 4, Direction.BACKWARD, [5], [payload]),
+        WeightsDelta("base", "next", memoryview(payload)),
+    ):
+        parts = encode_frame_parts(FrameKind.REQUEST, 7, message)
+        assert any(memoryview(part).obj is payload for part in parts)
+        [(kind, call_id, body)] = FrameParser(2**30).parse_chunk(b"".join(parts), 0.0)
+        assert (kind, call_id, decode_message(body)) == (FrameKind.REQUEST, 7, message)
 
 
 def test_rate_estimate_ignores_a_pause_and_a_coalesced_frame():

@@ -9,7 +9,7 @@ from cryptography import x509
 
 from stagewise.config import ClusterConfig
 from stagewise.protocol.base import Done
-from stagewise.protocol.worker import Challenge, Hello, LinkSample
+from stagewise.protocol.worker import Challenge, Hello, LinkSample, Tensors
 from stagewise.transport.identity import Credentials
 from stagewise.transport.link import LinkProfile
 from stagewise.transport.peers import Peers, parse_address
@@ -59,6 +59,19 @@ def test_one_port_serves_trusted_nodes_and_workers(run_with_server):
             connection = await server.connect(identity)
             assert connection.peer_name == "verifier-0"
             assert await connection.call(Hello(1), Challenge) == Challenge(name)
+
+    run_with_server(run_test)
+
+
+def test_frames_stay_in_order_behind_a_large_payload(run_with_server):
+    async def run_test(server):
+        connection = await server.connect(OPERATOR)
+        sizes = [10, 20 * 2**20, 10, 2**19, 2**20, 10]
+        requests = [Tensors([bytes([index]) * size]) for index, size in enumerate(sizes)]
+        calls = [connection.call(request, Tensors) for request in requests]
+        assert connection.queued_byte_count > 2**20
+        assert await asyncio.gather(*calls) == requests
+        assert connection.queued_byte_count == 0
 
     run_with_server(run_test)
 

@@ -4,18 +4,22 @@ import asyncio
 from unittest import mock
 
 from stagewise.codecs.stage import StageCodecs
-from stagewise.config import RunConfig
+from stagewise.config import ModelConfig, RunConfig
 from stagewise.model.layout import create_layout
 from stagewise.protocol.base import Done
 from stagewise.protocol.worker import Ready
+from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.verifier.link import RequestKind, WorkerLink
 from stagewise.verifier.pool import WorkerPool
 
 UPLINK_BYTES_PER_SECOND = 1e6
+LARGE_MODEL = ModelConfig(
+    layer_count=32, hidden_size=4096, intermediate_size=11008, head_count=32, sequence_length=512
+)
 
 
-def create_pool(worker_count: int) -> WorkerPool:
-    config = RunConfig()
+def create_pool(worker_count: int, model: ModelConfig | None = None) -> WorkerPool:
+    config = RunConfig(model=model or ModelConfig())
     pool = WorkerPool(config, StageCodecs(create_layout(config.model, 1), config.compression))
     for worker_id in range(worker_count):
         connection = mock.Mock(receive_bytes_per_second=UPLINK_BYTES_PER_SECOND)
@@ -41,3 +45,39 @@ def test_worker_cannot_extend_its_deadline_by_trickling_earlier_replies():
         timer.cancel()
 
     asyncio.run(wait_for_upload())
+
+
+def wait_for_replies(pool: WorkerPool, kind: RequestKind, seconds: float) -> None:
+    """Give each active worker a task, and enforce the deadlines while none of them replies."""
+
+    async def run_timer() -> None:
+        for link in pool.active.values():
+            link.request(Done(), Done, kind, transfer_size=0)
+        timer = asyncio.create_task(pool.enforce_deadlines())
+        await asyncio.sleep(seconds)
+        timer.cancel()
+
+    run_in_virtual_time(run_timer())
+
+
+def count_disconnections(pool: WorkerPool) -> int:
+    return sum(link.connection.close.called for link in pool.links.values())
+
+
+def test_first_task_of_a_large_stage_may_take_minutes():
+    pool = create_pool(worker_count=4, model=LARGE_MODEL)
+    wait_for_replies(pool, RequestKind.HAND_OFF, seconds=120)
+    assert (len(pool.active), count_disconnections(pool)) == (4, 0)
+
+
+def test_workers_far_slower_than_their_peers_are_replaced_but_stay_connected():
+    pool = create_pool(worker_count=4, model=LARGE_MODEL)
+    wait_for_replies(pool, RequestKind.UPLOAD, seconds=90)
+    assert (len(pool.active), count_disconnections(pool)) == (1, 0)
+
+
+def test_unresponsive_workers_are_disconnected():
+    for model, seconds in ((None, 21), (LARGE_MODEL, 110)):
+        pool = create_pool(worker_count=4, model=model)
+        wait_for_replies(pool, RequestKind.UPLOAD, seconds)
+        assert count_disconnections(pool) == 4

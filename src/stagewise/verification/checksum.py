@@ -94,8 +94,8 @@ class ChecksumResult(NamedTuple):
 class Checksum:
     """Checks the uploads of one attempt. Immutable and thread-safe."""
 
-    def __init__(self, layout: StageLayout, hand_off_codec: str, replica: Tensor, seed: int):
-        self.probes = Probes(layout, replica, seed)
+    def __init__(self, layout: StageLayout, hand_off_codec: str, replica: Tensor, probes: Probes):
+        self.probes = probes
         self._layout = layout
         self._sketcher = GradientSketcher(layout, replica, self.probes)
         self.grid = self._sketcher.grid

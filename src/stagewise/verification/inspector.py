@@ -121,6 +121,10 @@ class Inspector:
         _attach_hand_offs(observations, measurements, references, results)
         return observations
 
+    def prepare_uploads(self) -> None:
+        """Do the work that the first `observe_upload` would otherwise begin with."""
+        self._upload_inspector.prepare_tables()
+
     def observe_upload(
         self, backward: list[Observation], gradient: Tensor, codec_name: str
     ) -> UploadObservation:

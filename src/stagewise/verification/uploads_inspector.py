@@ -1,7 +1,9 @@
 """Measures the uploads of one attempt as they arrive."""
 
+import threading
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import blake3
 import numpy as np
@@ -10,7 +12,12 @@ from torch import Tensor
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
 from stagewise.verification.checksum import Checksum, Slope
-from stagewise.verification.checksum_hand_offs import BackwardSketch, ForwardSketch, sum_sketches
+from stagewise.verification.checksum_hand_offs import (
+    BackwardSketch,
+    ForwardSketch,
+    Probes,
+    sum_sketches,
+)
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.influence import OUTLIER_NORM_RATIO, Preconditioner
 from stagewise.verification.uploads_drift import CountSketcher, fold_scores
@@ -44,6 +51,14 @@ class UploadObservation:
         return self.passed_checksum or (self.violation is None and has_ordinary_norm)
 
 
+class _Tables(NamedTuple):
+    """What the checks of an upload derive from the weights and the optimizer state."""
+
+    checksum: Checksum
+    preconditioner: Preconditioner
+    count_sketcher: CountSketcher
+
+
 def _derive_seed(secret: bytes, purpose: str) -> int:
     return int.from_bytes(blake3.blake3(f"{purpose}/".encode() + secret).digest())
 
@@ -55,18 +70,31 @@ class UploadInspector:
         self, layout: StageLayout, config: RunConfig, context: AttemptContext, secret: bytes
     ) -> None:
         seed = _derive_seed(secret, f"checksum/{layout.stage_index}/{context.attempt_number}")
-        self._checksum = Checksum(layout, config.compression.hand_off, context.replica, seed)
-        self._preconditioner = Preconditioner(self._checksum.grid, context.second_moment)
+        self._probes = Probes(layout, context.replica, seed)
+        self._layout, self._hand_off_codec = layout, config.compression.hand_off
+        self._drift_seed = _derive_seed(secret, "drift")
         self._has_hand_offs = layout.model.stage_count > 1
-        self._count_sketcher = CountSketcher(
-            self._checksum.grid, self._preconditioner.stage_weights, _derive_seed(secret, "drift")
-        )
+        self._tables: _Tables | AttemptContext = context
+        """The tables replace the context, which would retain the optimizer state."""
+        self._tables_lock = threading.Lock()
+
+    def prepare_tables(self) -> _Tables:
+        """Compute the tables once. That takes several passes over the stage's parameters."""
+        with self._tables_lock:
+            if isinstance(self._tables, AttemptContext):
+                replica, second_moment = self._tables.replica, self._tables.second_moment
+                checksum = Checksum(self._layout, self._hand_off_codec, replica, self._probes)
+                preconditioner = Preconditioner(checksum.grid, second_moment)
+                weights = preconditioner.stage_weights
+                count_sketcher = CountSketcher(checksum.grid, weights, self._drift_seed)
+                self._tables = _Tables(checksum, preconditioner, count_sketcher)
+            return self._tables
 
     def sketch_forward(
         self, inputs: Tensor, outputs: Tensor, labels: Tensor | None
     ) -> list[ForwardSketch]:
         """Return one sketch for each microbatch. No identity involves the `labels`."""
-        return self._checksum.probes.sketch_forward(inputs, outputs)
+        return self._probes.sketch_forward(inputs, outputs)
 
     def sketch_backward(
         self,
@@ -74,8 +102,7 @@ class UploadInspector:
         output_gradients: Tensor | None,
         input_gradients: Tensor | None,
     ) -> list[BackwardSketch]:
-        probes = self._checksum.probes
-        return probes.sketch_backward(forward_sketches, output_gradients, input_gradients)
+        return self._probes.sketch_backward(forward_sketches, output_gradients, input_gradients)
 
     def observe_uploads(
         self,
@@ -99,14 +126,15 @@ class UploadInspector:
         codec_name: str,
     ) -> UploadObservation:
         share = sum_sketches(sketches)
-        result = self._checksum.check_upload(share, gradient, codec_name)
+        checksum, preconditioner, count_sketcher = self.prepare_tables()
+        result = checksum.check_upload(share, gradient, codec_name)
         energy = share.get_squared_norm() if self._has_hand_offs else len(sketches) ** 2
         return UploadObservation(
             worker_id,
             microbatches,
             result.find_violation(),
             result.slope,
-            self._preconditioner.compute_log_norms(result.squared_norms, energy),
+            preconditioner.compute_log_norms(result.squared_norms, energy),
             fold_scores(result.scale_scores),
-            self._count_sketcher.sketch_gradient(gradient),
+            count_sketcher.sketch_gradient(gradient),
         )

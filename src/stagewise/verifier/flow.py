@@ -86,6 +86,7 @@ class Flow:
             self._inbox.put(Direction.FORWARD, HandOff(*address, microbatches, plan.tokens))
             self._inbox.put(Direction.FORWARD, Seal(*address, microbatches))
         async with self._group:
+            self._group.create_task(self._tasks.prepare_uploads())
             self._group.create_task(self._run_pass(Direction.FORWARD))
             passed = await self._run_pass(Direction.BACKWARD)
             for task in self._worker_tasks:  # Only tasks of tainted microbatches can remain.

@@ -39,6 +39,7 @@ class PendingRequest:
     kind: RequestKind
     transfer_size: int
     """The bytes of the larger of request and reply."""
+    microbatch_count: int
     result: asyncio.Future[Any]
 
 
@@ -97,12 +98,17 @@ class WorkerLink:
         self._latencies.append((seconds - reply_size / self.uplink) / microbatch_count)
 
     def request(
-        self, message: Message, reply_type: type[Reply], kind: RequestKind, transfer_size: int
+        self,
+        message: Message,
+        reply_type: type[Reply],
+        kind: RequestKind,
+        transfer_size: int,
+        microbatch_count: int = 1,
     ) -> asyncio.Future[Reply | None]:
         loop = asyncio.get_running_loop()
         if not self.pending:
             self._head_start_time, self.waited_seconds = loop.time(), 0.0
-        pending = PendingRequest(kind, transfer_size, loop.create_future())
+        pending = PendingRequest(kind, transfer_size, microbatch_count, loop.create_future())
         self.pending.append(pending)
         call = self.connection.call(message, reply_type)
         call.add_done_callback(lambda call: self._finish_request(pending, call))

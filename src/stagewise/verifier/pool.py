@@ -23,9 +23,11 @@ logger = logging.getLogger(__name__)
 TIMER_SECONDS = 0.05
 MIN_GRACE_SECONDS = 0.25
 STALL_SECONDS = 1.0
-# A worker that is this many times over its deadline, and at least this long, is disconnected.
-DISCONNECT_DEADLINE_RATIO = 8
-MIN_DISCONNECT_SECONDS = 10.0
+# A worker that is this many times over its deadline, and at least this long, is unresponsive.
+UNRESPONSIVE_DEADLINE_RATIO = 8
+MIN_UNRESPONSIVE_SECONDS = 10.0
+# The slowest device that must stay connected. A pass of a 7B stage takes it 83 s.
+MIN_FLOPS_PER_SECOND = 5e9
 # An upload that takes less than this, or than this fraction of the flow, excludes no worker.
 FREE_UPLOAD_SECONDS = 0.05
 FREE_UPLOAD_FLOW_FRACTION = 0.25
@@ -43,6 +45,8 @@ class WorkerPool:
     def __init__(self, config: RunConfig, codecs: StageCodecs) -> None:
         self._config = config
         self._hand_off_size = codecs.hand_off_size
+        pass_flops = 2 * codecs.layout.parameter_count * config.model.sequence_length
+        self._max_pass_seconds = pass_flops / MIN_FLOPS_PER_SECOND
         configured = config.compression.weight_gradient
         names: tuple[str, ...] = INTEGER_CODECS if configured == "auto" else (configured,)
         if configured == "auto" and codecs.layout.is_last:
@@ -181,20 +185,26 @@ class WorkerPool:
 
     def _check_deadline(self, link: WorkerLink) -> None:
         deadline = self._compute_deadline(link)
-        if link.waited_seconds > max(DISCONNECT_DEADLINE_RATIO * deadline, MIN_DISCONNECT_SECONDS):
-            link.connection.close(f"no reply to a task for {link.waited_seconds:.0f} s")
+        limit = max(UNRESPONSIVE_DEADLINE_RATIO * deadline, MIN_UNRESPONSIVE_SECONDS)
         # If most workers are late, the deadline is wrong, and reassigning would only add load.
+        min_active_count = 1 if link.waited_seconds > limit else self._min_active_count
+        if link.waited_seconds > limit + self._get_max_compute_seconds(link):
+            link.connection.close(f"no reply to a task for {link.waited_seconds:.0f} s")
         elif (
             link.waited_seconds > deadline
             and self.is_active(link)
             and link.pending[-1].kind is not RequestKind.WEIGHTS  # No task waits for it.
-            and len(self.active) > self._min_active_count
+            and len(self.active) > min_active_count
         ):
             logger.info(
                 "worker %d is late: %s after %.2f s",
                 *(link.worker_id, link.pending[0].kind.name, link.waited_seconds),
             )
             self.deactivate(link)
+
+    def _get_max_compute_seconds(self, link: WorkerLink) -> float:
+        """Return the time of the slowest device for all requests, which it may run as a batch."""
+        return sum(request.microbatch_count for request in link.pending) * self._max_pass_seconds
 
     def _compute_deadline(self, link: WorkerLink) -> float:
         """Return the seconds that the oldest request may take, given its size and the peers."""
@@ -205,7 +215,10 @@ class WorkerPool:
             for peer in self.selected.values()
             if request.kind in peer.peak_seconds
         ]
-        usual_seconds = statistics.median_low(peaks) if peaks else 2 * timeout_seconds
+        if peaks:
+            usual_seconds = statistics.median_low(peaks)
+        else:
+            usual_seconds = 2 * timeout_seconds + request.microbatch_count * self._max_pass_seconds
         min_uplink = self._min_uplinks[link.worker_id] if self.is_active(link) else 0.0
         expected_seconds = max(usual_seconds, request.transfer_size / max(link.uplink, min_uplink))
         grace_seconds = min(timeout_seconds, max(MIN_GRACE_SECONDS, usual_seconds))

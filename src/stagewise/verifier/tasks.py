@@ -142,7 +142,7 @@ class StageTasks:
         size = self.codecs.get_gradient_codec(codec).payload_size
         seed = self.host.random.getrandbits(31)
         request = Upload(self.attempt, [work.microbatch for work in works], codec, seed)
-        reply = await link.request(request, WeightGradient, RequestKind.UPLOAD, size)
+        reply = await link.request(request, WeightGradient, RequestKind.UPLOAD, size, len(works))
         if reply is None or not self._check_sizes(link, [len(reply.payload)], [size]):
             return None
         return EncodedGradient(codec, seed, reply.payload)
@@ -168,6 +168,9 @@ class StageTasks:
         for work, observation in zip(works, observations, strict=True):
             work.backward = observation
         return observations
+
+    async def prepare_uploads(self) -> None:
+        await self.host.run_blocking(self._inspector.prepare_uploads)
 
     def decode_gradient(self, encoded: EncodedGradient) -> Tensor:
         return self.codecs.get_gradient_codec(encoded.codec).decode(encoded.payload, encoded.seed)
@@ -205,7 +208,9 @@ class StageTasks:
         transfer_size = len(works) * self.codecs.hand_off_size
         loop = asyncio.get_running_loop()
         was_idle, start_time = not link.pending, loop.time()
-        reply = await link.request(request, Tensors, RequestKind.HAND_OFF, transfer_size)
+        reply = await link.request(
+            request, Tensors, RequestKind.HAND_OFF, transfer_size, len(works)
+        )
         if reply is None:
             return None
         if was_idle:

@@ -29,15 +29,16 @@ ExecutorFactory = Callable[[StageLayout], StageExecutor]
 
 # Larger batches gain little arithmetic efficiency, and delay the first result of the batch.
 MAX_BATCH_SIZE = 16
+MAX_BATCH_TOKEN_COUNT = 1024
 
 
-def can_batch(batch: Sequence[Message], request: Message) -> bool:
+def can_batch(batch: Sequence[Message], request: Message, max_size: int = MAX_BATCH_SIZE) -> bool:
     """Return whether `request` can run in one executor call with the requests in `batch`."""
     if not isinstance(request, Forward | Backward) or type(batch[0]) is not type(request):
         return False
     tasks = [task for task in batch if isinstance(task, Forward | Backward)]
     row_count = sum(len(task.microbatches) for task in (*tasks, request))
-    return request.attempt == tasks[0].attempt and row_count <= MAX_BATCH_SIZE
+    return request.attempt == tasks[0].attempt and row_count <= max_size
 
 
 class Engine:
@@ -47,6 +48,9 @@ class Engine:
         self, layout: StageLayout, compression: CompressionConfig, executor: StageExecutor
     ) -> None:
         self.codecs = StageCodecs(layout, compression)
+        self.max_batch_size = min(
+            MAX_BATCH_SIZE, MAX_BATCH_TOKEN_COUNT // layout.model.sequence_length
+        )
         self._executor = executor
         self._attempt: AttemptId | None = None
         self._replicas: dict[str, Tensor] = {}

@@ -162,8 +162,8 @@ class _Session:
 
     def _take_batch(self) -> tuple[list[Message], list[asyncio.Future[Message]]]:
         batch: list[Message] = []
-        futures = []
-        while self._queue and (not batch or can_batch(batch, self._queue[0][0])):
+        futures, max_size = [], self._engine.max_batch_size
+        while self._queue and (not batch or can_batch(batch, self._queue[0][0], max_size)):
             request, future = self._queue.popleft()
             batch.append(request)
             futures.append(future)

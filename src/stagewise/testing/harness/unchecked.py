@@ -55,6 +55,9 @@ class UncheckedDetector:
     ) -> list[Any]:
         return [PlainObservation(item.worker_id, item.microbatch) for item in forward]
 
+    def prepare_uploads(self) -> None:
+        """There are no tables to compute."""
+
     def observe_uploads(
         self, backward: list[list[Any]], gradients: Tensor, codec_names: Sequence[str]
     ) -> list[None]:
