@@ -190,7 +190,7 @@ class PublishedDetector(UncheckedDetector):
 
 def main() -> None:
     parser = create_matrix_parser(__doc__)
-    parser.add_argument("--fence", type=float, default=6.0, help="in interquartile ranges")
+    parser.add_argument("--fence", type=float, default=8.0, help="in interquartile ranges")
     parser.set_defaults(start_step=200)
     arguments = parser.parse_args()
     create_detector = functools.partial(
