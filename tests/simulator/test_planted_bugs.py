@@ -134,7 +134,6 @@ def disable_failover(monkeypatch):
         (skip_backup, "P2: blob .* is durable only on"),
         (forget_evictions, "P3: evicted"),
         (keep_uploads_of_dropped_microbatches, "P1: .* the change of first_moment"),
-        (count_empty_mirrors_in_elections, "progress: .* two copies of the ledger differ|P2|P6"),
         (accept_every_upload, "P1: .* the change of first_moment"),
         (restart_without_baselines, "P8: .* without state"),
         (convict_on_timeouts, "P5: honest"),
@@ -187,3 +186,21 @@ def test_commit_of_a_stale_leader_is_caught(monkeypatch):
     acknowledge_stale_leaders(monkeypatch)
     with pytest.raises(ViolationError, match="P6: a stale leader reports a Commit"):
         DeposedLeaderSimulation(seed).run()
+
+
+class SwappedQuorumSimulation(Simulation):
+    """Runs only the episode that tests which mirrors an election may rely on."""
+
+    async def run_episodes(self):
+        self.start_machines()
+        await self.require_commits(1)
+        self.injector.save_images()
+        await self.swap_quorum()
+        await self.require_commits(1)
+
+
+def test_vote_of_a_mirror_that_lost_its_disk_is_caught(monkeypatch):
+    count_empty_mirrors_in_elections(monkeypatch)
+    with pytest.raises(ViolationError, match=r"two copies of the ledger differ|^P[26]"):
+        for seed in range(MAX_SEED_COUNT):
+            SwappedQuorumSimulation(seed).run()

@@ -15,12 +15,13 @@ from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Message
 from stagewise.protocol.framing import FrameKind, encode_frame
 from stagewise.protocol.records import Commit, Record
+from stagewise.protocol.storage import AppendResult
 from stagewise.testing.simulator.cluster import Cluster
 from stagewise.testing.simulator.detectors import DetectorChecker
 from stagewise.testing.simulator.durability import DurabilityChecker
 from stagewise.testing.simulator.faults import Fault, FaultInjector, Heal
 from stagewise.testing.simulator.history import HistoryChecker
-from stagewise.testing.simulator.loop import Process
+from stagewise.testing.simulator.loop import Process, get_current_process
 from stagewise.testing.simulator.machine import Machine
 from stagewise.testing.simulator.network import FakeNetwork
 from stagewise.testing.simulator.reference import ReferenceChecker
@@ -78,6 +79,7 @@ class Simulation:
         self.injector = FaultInjector(self.cluster, self.durability)
         self._reference = ReferenceChecker(config, sampler)
         self._detectors = DetectorChecker(world.loop)
+        self._accepted_mirrors: set[Process | None] = set()
         self._trace = blake3()
         self._counts: Counter[str] = Counter()
 
@@ -107,7 +109,7 @@ class Simulation:
                 self._overlap_faults,
                 self._fail_one_machine,
                 self._stall_one_stage,
-                self._swap_quorum,
+                self.swap_quorum,
             ]
             await generator.choices(episodes, weights=[6, 3, 1, 1])[0]()
             self.durability.check_copies()
@@ -146,7 +148,7 @@ class Simulation:
         """Steps must commit while any one redundant machine is out."""
         cluster, generator = self.cluster, self.world.random
         await self.require_commits(1)
-        await self._wait_for_progress(self._are_machines_running, "all machines have started")
+        await self._wait_for_progress(self._have_machines_rejoined, "all machines have rejoined")
         candidates = [generator.choice(cluster.workers)]
         if len(cluster.verifiers) > 2 and self.durability.is_repaired:
             candidates += generator.choices(cluster.verifiers, k=3)
@@ -159,11 +161,11 @@ class Simulation:
         await self.require_commits(2)
         heal()
 
-    async def _swap_quorum(self) -> None:
+    async def swap_quorum(self) -> None:
         """Commit on a bare majority, lose one of its disks, and restart all but the rest."""
         cluster, generator = self.cluster, self.world.random
         await self.require_commits(1)
-        await self._wait_for_progress(self._are_machines_running, "all machines have started")
+        await self._wait_for_progress(self._have_machines_rejoined, "all machines have rejoined")
         victim, *others = generator.sample(cluster.verifiers, len(cluster.verifiers))
         minority, holders = others[: len(others) // 2], others[len(others) // 2 :]
         leaders = [item for item in cluster.coordinators if item.name == self.history.leader]
@@ -183,7 +185,7 @@ class Simulation:
     async def _stall_one_stage(self) -> None:
         """A stage without an honest worker must commit nothing new, and must be named."""
         await self.require_commits(1)
-        await self._wait_for_progress(self._are_machines_running, "all machines have started")
+        await self._wait_for_progress(self._have_machines_rejoined, "all machines have rejoined")
         stage_index = self.world.random.randrange(len(self.cluster.stage_workers))
         logger.info("fault: stage %d loses its workers", stage_index)
         self._counts["empty_stage"] += 1
@@ -251,8 +253,11 @@ class Simulation:
         target_count = len(self.history.commits) + 1
         await self._wait_until(lambda: len(self.history.commits) >= target_count, seconds)
 
-    def _are_machines_running(self) -> bool:
-        return all(machine.process is not None for machine in self.cluster.machines)
+    def _have_machines_rejoined(self) -> bool:
+        """A restarted verifier is still out until a leader has accepted its mirror."""
+        return all(machine.process is not None for machine in self.cluster.machines) and all(
+            machine.process in self._accepted_mirrors for machine in self.cluster.verifiers
+        )
 
     async def _wait_until(self, condition: Callable[[], bool], timeout_seconds: float) -> bool:
         deadline = self.world.loop.now + timeout_seconds
@@ -280,6 +285,8 @@ class Simulation:
         self._counts["messages"] += 1
         self._trace.update(f"{self.world.loop.now} {source} {destination}".encode())
         self._trace.update(encode_frame(FrameKind.NOTIFICATION, 0, message))
+        if isinstance(message, AppendResult) and message.is_current:
+            self._accepted_mirrors.add(get_current_process())
         logger.debug("to %s: %.200s", destination, message)
         try:
             self.history.add_message(source, destination, message)

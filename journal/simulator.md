@@ -1,0 +1,56 @@
+# Simulator
+
+Fault tests on real processes take a minute each, cannot stop between two chosen writes, and do not
+replay. The simulator has to run thousands of fault schedules on the code that ships.
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What runs? | The nodes' coroutines, on a virtual-time loop behind `Host` | Only pure state machines. Most bugs below were in the shell around them. |
+| How does a process crash? | Its effects are refused from that instant, and its tasks are then cancelled | Dropping its tasks. The garbage collector would run their `finally` blocks at arbitrary times. |
+| Which model? | A real one of hidden size 16, with the real detector | Fake tensors. P1 is a statement about arithmetic, and only a reference step can judge it. |
+| Which reference? | One step from the previous committed state, tolerance 1e-4 | A whole reference run. AdamW amplifies rounding, so it needs a loose tolerance. |
+| When does a fault strike? | A few effects after a chosen message or write | At a random time, which seldom falls between an append and its confirmation. |
+
+A seed takes about 1.0 CPU-s, and has about 10 commits and 3,300 messages. The profile is flat: the
+workers' arithmetic is 16% and the checkers are 9%.
+
+## Bugs that it found
+
+| Bug | Rate | Fix |
+|---|---|---|
+| A worker that learned of its eviction while probing for a new owner raised an `ExceptionGroup` | 2 of 200 seeds | The probe ends the session |
+| When all workers of a stage lost power in mid-attempt, the status showed `training` for over 20 s | 1 of 400 | An open attempt reports overdue workers |
+| A verifier with a full disk never learned that its stage had moved, and kept the workers for good | 2 of 300 | `Progress.has_leader` makes workers ask another verifier |
+| An eviction before the first attempt left its stage below `min_workers_per_stage` for good | 1 of 300 | The minimum ends with the first eviction |
+| A damaged ledger entry before the saved checkpoint was never noticed | 9 of 600 | A background scrub of the log |
+| An old disk in a bare majority forked the ledger, with standbys and without etcd | 7 of 100 directed seeds | That configuration waits for one more mirror |
+| Honest first-stage uploads had their embedding gradient clipped to 0.5 to 0.8 | 9 in 2,063 commits | None here. The totals count `clipped_uploads` |
+
+The fork was a known trade-off for availability, which 1,500 random seeds never reached. The fix has
+a price: three verifiers with standbys and no etcd stall if one is down while another rejoins.
+
+## What did not work
+
+- The first 400 seeds found one bug. Shrinking the chunk sizes and the checkpoint interval, and
+  giving each seed a subset of the faults, found three more in the next 300.
+- Random schedules are weak on the election. A planted stale leader's commit took 107 seeds, and a
+  planted vote of an empty mirror was not caught in 100. A directed episode catches the second in 18
+  of 100, so it is now one of the episodes. The tests use directed schedules for both.
+- One planted strike for each timeout never convicted anyone in 200 seeds, because a run is short.
+  The planted bug now gives ten.
+
+## Mistakes in the simulator
+
+Each of these failed seeds, and each was corrected in the simulator.
+
+- The reference ignored the detector's clipping. It now applies the same factors to its own
+  gradients, so a corrupted upload still fails the comparison.
+- Constant and noisy *losses* were committed near step 0, with the step's loss off by 0.1%. No
+  checksum covers the loss, so this is a real detection limit. The scenarios attack the loss only
+  with zeros, non-finite values and scaling.
+- "Repaired" required a standby to hold the newest record at the instant of the leader's report.
+- Two slowdowns of one machine multiplied, and a delay of minutes outlasted the fault.
+- A worker that omitted its own `Ready` was expected to recover without a restart.
+- The outage of "one" machine began while another verifier had restarted but not yet rejoined.
