@@ -13,6 +13,8 @@ from pathlib import Path
 
 import pytest
 
+from stagewise.launcher.resources import reserve_addresses
+
 START_TIMEOUT_SECONDS = 60
 
 
@@ -30,7 +32,10 @@ class EtcdCluster:
     def __init__(
         self, directory: Path, member_count: int = 3, tls_arguments: Sequence[str] = ()
     ) -> None:
-        urls = [f"http://127.0.0.1:{port}" for port in find_free_ports(3 * member_count)]
+        # An outgoing connection could otherwise take the port of a member that is down.
+        self._reservations = ExitStack()
+        addresses = reserve_addresses((), 3 * member_count, self._reservations)
+        urls = [f"http://{address}" for address in addresses]
         self.endpoints = tuple(
             url.replace("http", "https") if tls_arguments else url for url in urls[0::3]
         )
@@ -62,12 +67,16 @@ class EtcdCluster:
 
     def erase(self) -> None:
         """Restart with no data, on the same ports."""
-        self.close()
+        self._kill_members()
         for index in range(len(self.endpoints)):
             shutil.rmtree(self._directory / f"member-{index}")
         self.start()
 
     def close(self) -> None:
+        self._kill_members()
+        self._reservations.close()
+
+    def _kill_members(self) -> None:
         for index in list(self._processes):
             self.kill_member(index)
 
