@@ -1,10 +1,18 @@
 """P6 and P9: a stage that cannot be verified stalls the run by name, and slowness costs time."""
 
+import os
+import time
+from pathlib import Path
+from unittest import mock
+
 import pytest
 
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.attackers import read_attack_plan
+from stagewise.launcher.messages import NodeSpec
 from stagewise.protocol.status import RunStatus
 from stagewise.testing.history.events import TaskReceived
+from tests.promises.instrumentation import instrument_node
 from tests.promises.recorded_cluster import RecordedCluster, check_history, find_worker
 
 
@@ -156,3 +164,38 @@ def test_paused_worker_gets_its_share_back(tmp_path):
     tasks = check_history(cluster).select_events(TaskReceived)
     steps = {task.attempt.step for task in tasks if task.node == name}
     assert len(steps.intersection(range(first_step, first_step + 40))) >= 20
+
+
+class BlockedDiskCluster(RecordedCluster):
+    node_hook = f"{__name__}:instrument_disk"
+
+
+def get_disk_block_file(run_directory: RunDirectory, name: str) -> Path:
+    return run_directory.launcher_directory / f"{name}.disk"
+
+
+def instrument_disk(run_directory: RunDirectory, spec: NodeSpec) -> None:
+    """Make the node's file writes block for as long as its block file exists."""
+    block_file, fsync = get_disk_block_file(run_directory, spec.name), os.fsync
+
+    def sync_when_unblocked(descriptor: int) -> None:
+        while block_file.exists():
+            time.sleep(0.05)
+        fsync(descriptor)
+
+    instrument_node(run_directory, spec)
+    mock.patch.object(os, "fsync", sync_when_unblocked).start()
+    mock.patch("stagewise.verifier.node.DISK_TIMEOUT_SECONDS", 5.0).start()
+
+
+def test_verifier_whose_disk_hangs_is_replaced(tmp_path):
+    with BlockedDiskCluster(tmp_path) as cluster:
+        cluster.wait_for_steps(2)
+        block_file = get_disk_block_file(cluster.run_directory, "verifier-1")
+        block_file.touch()
+        cluster.wait_until(lambda status: status.stages[1].owner != "verifier-1")
+        cluster.wait_for_more_steps(2)
+        block_file.unlink()
+        cluster.wait_until(lambda status: status.stages[1].owner == "verifier-1")
+        cluster.wait_for_more_steps(2)
+    check_history(cluster)

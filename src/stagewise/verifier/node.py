@@ -24,6 +24,8 @@ logger = logging.getLogger(__name__)
 
 LEDGER_TIMEOUT_SECONDS = 10.0
 DISK_CHECK_SECONDS = 1.0
+# The probe can wait behind the sync of a snapshot of several gigabytes.
+DISK_TIMEOUT_SECONDS = 120.0
 DISK_PROBE_NAME = "probe"
 DISK_PROBE_SIZE = 64 * 1024
 SCRUB_SECONDS = 600.0
@@ -186,9 +188,12 @@ class Verifier:
         """Delete garbage, and report a disk that cannot be written, so that the stages move."""
         while True:
             try:
-                await self._blobs.collect_garbage(self._mirror.state)
-                await self._host.disk.write_files({DISK_PROBE_NAME: bytes(DISK_PROBE_SIZE)})
+                async with asyncio.timeout(DISK_TIMEOUT_SECONDS):
+                    await self._blobs.collect_garbage(self._mirror.state)
+                    await self._host.disk.write_files({DISK_PROBE_NAME: bytes(DISK_PROBE_SIZE)})
                 self._disk_error = None
+            except TimeoutError:
+                self._disk_error = f"a write has not finished in {DISK_TIMEOUT_SECONDS:g} s"
             except OSError as error:
                 self._disk_error = str(error)
             await asyncio.sleep(DISK_CHECK_SECONDS)
