@@ -84,3 +84,14 @@ def test_wrong_sizes_are_refused_even_if_their_sum_is_right(name):
 @pytest.mark.parametrize("name", NAMES)
 def test_empty_batch_round_trips(name):
     assert round_trip(name, torch.empty(0, 4, 8)).shape == (0, 4, 8)
+
+
+@pytest.mark.parametrize("name", ["float32", "bfloat16", "int8", "int6"])
+@pytest.mark.parametrize("count", [1, 64])
+@pytest.mark.parametrize("value", [0.0, 1e38, -1e38, float("inf"), -float("inf"), float("nan")])
+def test_is_finite_agrees_with_decode(name, count, value):
+    codec = HandOffCodec(name, 4, 64)
+    tensors = torch.linspace(-1, 1, 256).view(1, 4, 64)
+    tensors[0, 2, :count] = value
+    payloads = codec.encode(tensors)
+    assert codec.is_finite(payloads[0]) == bool(codec.decode(payloads).isfinite().all())

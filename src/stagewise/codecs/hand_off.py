@@ -14,7 +14,13 @@ from torch import Tensor
 
 from stagewise.codecs.blocks import GROUP_SIZE, BlockPacking, select_block_size
 from stagewise.codecs.errors import check_payload_size
-from stagewise.codecs.floats import FLOAT_RELATIVE_ERRORS, FLOAT_TYPES, view_bytes
+from stagewise.codecs.floats import (
+    FLOAT_RELATIVE_ERRORS,
+    FLOAT_TYPES,
+    allocate_floats,
+    are_floats_finite,
+    view_bytes,
+)
 
 MAX_BLOCK_SIZE = 64
 ELEMENTS_PER_OUTLIER = 256
@@ -87,7 +93,9 @@ class HandOffCodec:
         data = bytearray().join(payloads)
         if self.name in FLOAT_TYPES:
             floats = torch.frombuffer(data, dtype=FLOAT_TYPES[self.name])
-            return floats.view(-1, *self._shape).float()
+            if floats.dtype != torch.float32:
+                floats = allocate_floats(len(floats)).copy_(floats)
+            return floats.view(-1, *self._shape)
         records = np.frombuffer(data, self._record_type)
         scales = (records["scales"].astype(np.uint32) << 16).view(np.float32)
         values = self._read_levels(records).astype(np.float32)
@@ -96,6 +104,14 @@ class HandOffCodec:
         outlier_indices = records["outlier_indices"] % self._element_count
         values.reshape(len(records), -1)[row_indices, outlier_indices] = records["outlier_values"]
         return output.view(-1, *self._shape)
+
+    def is_finite(self, payload: bytes) -> bool:
+        """Return whether every float that `payload` stores is finite, without decoding it."""
+        if self.name in FLOAT_TYPES:
+            return are_floats_finite(np.frombuffer(payload, f"<u{FLOAT_TYPES[self.name].itemsize}"))
+        record = np.frombuffer(payload, self._record_type)
+        outlier_codes = record["outlier_values"].view("<u4")
+        return are_floats_finite(record["scales"]) and are_floats_finite(outlier_codes)
 
     def _create_records(self, rows: np.ndarray) -> np.ndarray:
         """Return one record for each row of [batch, elements]."""

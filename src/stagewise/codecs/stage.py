@@ -55,6 +55,12 @@ class StageCodecs:
             return self._loss.decode(payloads).squeeze(-1)
         return self._hand_off.decode(payloads)
 
+    def is_output_finite(self, payload: bytes) -> bool:
+        return (self._loss if self.layout.is_last else self._hand_off).is_finite(payload)
+
+    def is_input_gradient_finite(self, payload: bytes) -> bool:
+        return self._hand_off.is_finite(payload)
+
     def decode_output_gradients(self, payloads: Sequence[bytes]) -> Tensor | None:
         return None if self.layout.is_last else self._hand_off.decode(payloads)
 

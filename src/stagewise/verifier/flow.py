@@ -1,29 +1,23 @@
 """The flow of one attempt through one stage: dispatch, gate, hand on, seal.
 
-Each direction is one pass. A hand-off that passes the gate moves on at once. The neighbour's
-`Seal` follows its last hand-off and names the microbatches that are still untainted. This stage
-then judges exactly those, as one cohort, and seals in turn. Verdicts are thus computed in path
-order, only the first flag on a path is blamed, and sealing overlaps the flow.
+Each direction is one pass. A finite result moves on at once, and is inspected afterwards. The
+neighbour's `Seal` follows its last hand-off and names the microbatches that are still untainted.
+This stage then judges exactly those, as one cohort, and seals in turn. Verdicts are thus computed
+in path order, only the first flag on a path is blamed, and sealing overlaps the flow.
 """
 
 import asyncio
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
 
-from blake3 import blake3
-
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.records import Hop
 from stagewise.protocol.trusted import Direction, FlowReport, HandOff, Plan, Seal
 from stagewise.verification.observation import Observation
 from stagewise.verifier.shares import Shares
-from stagewise.verifier.tasks import Work
+from stagewise.verifier.tasks import Work, describe_hops
 
-DIGEST_SIZE = 8
-# Results are inspected in batches of about this many bytes, one thread for each.
-INSPECTION_BATCH_BYTES = 2**21
 MIN_NEIGHBOUR_STALL_SECONDS = 3.0
 
 
@@ -91,7 +85,8 @@ class Flow:
             passed = await self._run_pass(Direction.BACKWARD)
             for task in self._worker_tasks:  # Only tasks of tainted microbatches can remain.
                 task.cancel()
-        hops = await self._tasks.host.run_blocking(self._describe_hops, passed)
+        works = [self._shares.works[index] for index in passed]
+        hops = dict(zip(passed, await self._tasks.map_batches(describe_hops, works), strict=True))
         convictions = self._tasks.detector.get_convictions()
         return FlowReport(hops, self._flags, convictions, self._drop_count - len(self._flags))
 
@@ -105,9 +100,24 @@ class Flow:
 
     async def _run_pass(self, direction: Direction) -> list[int]:
         """Return the microbatches that are untainted after this stage in `direction`."""
+        untainted, results = await self._relay_results(direction)
+        observations = {result.microbatch: result for result in results}
+        for index in untainted:
+            if index not in observations and (work := self._shares.works.get(index)):
+                # No corrupt input explains the missing result, so declining must not pay.
+                work.link.standing.record_failure(self._plan.attempt.number)
+        cohort = [observations[index] for index in untainted if index in observations]
+        passed = self._seal(direction, cohort)
+        self._drop_count += len(untainted) - len(passed)
+        return passed
+
+    async def _relay_results(self, direction: Direction) -> tuple[list[int], list[Observation]]:
+        """Return the microbatches in the neighbour's `Seal` and the observations of all results."""
         pending: set[int] = set()
-        observations: dict[int, Observation] = {}
         untainted: list[int] | None = None
+        uninspected: list[Work] = []
+        inspections: list[asyncio.Task[list[Observation]]] = []
+        batch_size = self._tasks.inspection_batch_size
         while untainted is None or not pending.isdisjoint(untainted):
             returned: list[Work] = []
             for event in await self._inbox.take_all(direction):
@@ -120,19 +130,14 @@ class Flow:
                     case _TaskResult():
                         returned += event.returned
                         pending.difference_update(work.microbatch for work in event.finished)
-            if returned:
-                results = await self._inspect(direction, returned)
-                observations.update((result.microbatch, result) for result in results)
-                gated = zip(returned, results, strict=True)
-                self._hand_on(direction, [work for work, result in gated if result.passed_gate])
-        for index in untainted:
-            if index not in observations and (work := self._shares.works.get(index)):
-                # No corrupt input explains the missing result, so declining must not pay.
-                work.link.standing.record_failure(self._plan.attempt.number)
-        cohort = [observations[index] for index in untainted if index in observations]
-        passed = self._seal(direction, cohort)
-        self._drop_count += len(untainted) - len(passed)
-        return passed
+            self._hand_on(direction, returned)
+            uninspected += returned
+            if len(uninspected) >= batch_size:
+                inspections.append(self._group.create_task(self._inspect(direction, uninspected)))
+                uninspected = []
+        if uninspected:
+            inspections.append(self._group.create_task(self._inspect(direction, uninspected)))
+        return untainted, [result for inspection in inspections for result in await inspection]
 
     def _accept_hand_off(self, hand_off: HandOff) -> None:
         arrivals = zip(hand_off.microbatches, hand_off.payloads, strict=True)
@@ -181,23 +186,25 @@ class Flow:
         self._dispatch(self._run_backward, copies)
 
     async def _inspect(self, direction: Direction, works: list[Work]) -> list[Observation]:
-        is_forward = direction is Direction.FORWARD
-        inspect = self._tasks.inspect_forward if is_forward else self._tasks.inspect_backward
-        size = max(1, INSPECTION_BATCH_BYTES // self._tasks.codecs.hand_off_size)
-        run_blocking = self._tasks.host.run_blocking
-        if len(works) <= size:
-            return await run_blocking(inspect, works)
-        batches = [works[start : start + size] for start in range(0, len(works), size)]
-        results = await asyncio.gather(*(run_blocking(inspect, batch) for batch in batches))
-        return [observation for result in results for observation in result]
+        """A backward result can overtake the inspection of its forward result, which it needs."""
+        if uninspected := [work for work in works if work.forward is None]:
+            await self._tasks.map_batches(self._tasks.inspect_forward, uninspected)
+        if direction is Direction.FORWARD:
+            return [work.forward for work in works if work.forward is not None]
+        return await self._tasks.map_batches(self._tasks.inspect_backward, works)
 
     def _hand_on(self, direction: Direction, works: list[Work]) -> None:
-        target = self._find_target(direction)
-        if works and target is not None:
-            if direction is Direction.BACKWARD:
-                payloads = [work.input_gradient for work in works]
-            else:
-                payloads = [b"" if self._layout.is_last else work.output for work in works]
+        """Send the finite results. The inspection flags the others."""
+        if (target := self._find_target(direction)) is None:
+            return
+        codecs = self._tasks.codecs
+        if direction is Direction.BACKWARD:
+            works = [work for work in works if codecs.is_input_gradient_finite(work.input_gradient)]
+            payloads = [work.input_gradient for work in works]
+        else:
+            works = [work for work in works if codecs.is_output_finite(work.output)]
+            payloads = [b"" if self._layout.is_last else work.output for work in works]
+        if works:
             microbatches = [work.microbatch for work in works]
             self._send(HandOff(self._plan.attempt, *target, microbatches, payloads))
 
@@ -226,15 +233,6 @@ class Flow:
         if direction is Direction.BACKWARD and self._layout.is_first:
             return None
         return stage_index + direction, direction
-
-    def _describe_hops(self, microbatches: Iterable[int]) -> dict[int, Hop]:
-        hops = {}
-        for index in microbatches:
-            work = self._shares.works[index]
-            payloads = (work.input, work.output, work.output_gradient, work.input_gradient)
-            digests = (blake3(payload).digest(DIGEST_SIZE) for payload in payloads)
-            hops[index] = Hop(work.worker_ids, *digests)
-        return hops
 
     async def _confirm_delivery(self, confirmation: asyncio.Future[Any], stage_index: int) -> None:
         self._seal_times[stage_index] = asyncio.get_running_loop().time()

@@ -6,11 +6,13 @@ The flow, the redoing of a lost share and shadow shares are all built from these
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
+from typing import TypeVar
 
+from blake3 import blake3
 from torch import Tensor
 
 from stagewise.codecs.stage import StageCodecs
-from stagewise.protocol.records import AttemptId
+from stagewise.protocol.records import AttemptId, Hop
 from stagewise.protocol.worker import Backward, Forward, Tensors, Upload, WeightGradient
 from stagewise.transport.host import Host
 from stagewise.verification.agreement import do_results_agree
@@ -23,6 +25,12 @@ from stagewise.verifier.link import RequestKind, WorkerLink
 # Batching saves per-message overhead, but a result waits for the rest of its batch to transfer.
 MAX_TASK_SIZE = 8
 MAX_TASK_TRANSFER_SECONDS = 0.005
+# Results are inspected in batches of about this many values, one thread for each. A smaller batch
+# costs more interpreter time for each result, and a larger one does not fit in the cache.
+INSPECTION_BATCH_ELEMENTS = 2**16
+DIGEST_SIZE = 8
+
+Result = TypeVar("Result")
 
 
 @dataclass(eq=False)
@@ -91,6 +99,8 @@ class StageTasks:
         self.codecs = codecs
         self.detector = detector
         self._inspector = inspector
+        element_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
+        self.inspection_batch_size = max(1, INSPECTION_BATCH_ELEMENTS // element_count)
 
     def split_into_batches(self, works: Sequence[Work]) -> list[list[Work]]:
         """Return the batches in which `request_forward` and `request_backward` take `works`."""
@@ -146,6 +156,17 @@ class StageTasks:
         if reply is None or not self._check_sizes(link, [len(reply.payload)], [size]):
             return None
         return EncodedGradient(codec, seed, reply.payload)
+
+    async def map_batches(
+        self, function: Callable[[list[Work]], list[Result]], works: list[Work]
+    ) -> list[Result]:
+        """Return the result of a blocking `function` for each work, using several threads."""
+        size = self.inspection_batch_size
+        if len(works) <= size:
+            return await self.host.run_blocking(function, works)
+        batches = [works[start : start + size] for start in range(0, len(works), size)]
+        calls = (self.host.run_blocking(function, batch) for batch in batches)
+        return [result for results in await asyncio.gather(*calls) for result in results]
 
     def inspect_forward(self, works: Sequence[Work]) -> list[Observation]:
         observations = self._inspector.observe_forward(
@@ -226,6 +247,16 @@ class StageTasks:
             self.detector.add_malformed_strike(link.worker_id, detail)
             link.connection.close(f"malformed reply: {detail}")
         return sizes == expected
+
+
+def describe_hops(works: Sequence[Work]) -> list[Hop]:
+    """Return the workers of each work, and the digests of its payloads."""
+    hops = []
+    for work in works:
+        payloads = (work.input, work.output, work.output_gradient, work.input_gradient)
+        digests = (blake3(payload).digest(DIGEST_SIZE) for payload in payloads)
+        hops.append(Hop(work.worker_ids, *digests))
+    return hops
 
 
 def group_by_worker(works: Sequence[Work]) -> list[list[Work]]:
