@@ -106,7 +106,7 @@ def _run_phases(
     intervals = {}
     for index, phase in enumerate(scenario.phases):
         leader = _wait_for_full_strength(cluster, honest_workers)
-        victim = _choose_victim(cluster, scenario.role, leader, honest_workers)
+        victim = _choose_victim(cluster, scenario.role, leader, honest_workers, index)
         new_attackers = attackers[index :: len(scenario.phases)]
         _start_attackers(cluster, new_attackers)
         sees_phase = scenario.role == "verifier" or (
@@ -142,13 +142,20 @@ def _wait_for_full_strength(cluster: RecordedCluster, honest_workers: Sequence[s
 
 
 def _choose_victim(
-    cluster: RecordedCluster, role: str, leader: str, honest_workers: Sequence[str]
+    cluster: RecordedCluster,
+    role: str,
+    leader: str,
+    honest_workers: Sequence[str],
+    fault_index: int,
 ) -> str:
     if role == "standby":
         return next(name for name in cluster.list_nodes("coordinator") if name != leader)
     if role == "worker":
         return next(name for name in honest_workers if cluster.nodes[name].stage_index == 1)
-    return {"verifier": "verifier-1", "leader": leader, "etcd": "etcd-0"}[role]
+    if role == "etcd":
+        # Each fault moves the leader on to the next endpoint.
+        return f"etcd-{fault_index % len(cluster.config.cluster.etcd_endpoints)}"
+    return "verifier-1" if role == "verifier" else leader
 
 
 def _start_attackers(cluster: RecordedCluster, names: Sequence[str]) -> None:
@@ -180,7 +187,7 @@ def _inject_fault(
             yield
         cluster.network.is_blocked = lambda sender, receiver: False
     elif victim.startswith("etcd"):
-        _fail_etcd(etcd, fault)
+        _fail_etcd(etcd, int(victim.removeprefix("etcd-")), fault)
         yield
         etcd.start()
     elif fault == "pause":
@@ -198,13 +205,13 @@ def _inject_fault(
         yield
 
 
-def _fail_etcd(etcd: EtcdCluster, fault: str) -> None:
+def _fail_etcd(etcd: EtcdCluster, member_index: int, fault: str) -> None:
     """A member cannot rejoin without its data, so `erase` empties all members."""
     if fault == "erase":
         etcd.erase()
     elif fault == "pause":
-        etcd.pause_member(0)
+        etcd.pause_member(member_index)
     else:
-        etcd.kill_member(0)
+        etcd.kill_member(member_index)
         if fault == "restart":
             etcd.start()
