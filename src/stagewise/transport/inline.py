@@ -8,8 +8,8 @@ from collections.abc import Callable
 
 from stagewise.transport.host import Arguments, Host, Result
 
-# Parameters times tokens of one microbatch. At this size a batch blocks the loop for about 50 ms.
-MAX_INLINE_STAGE_SIZE = 10**8
+# About 5 ms on one core.
+MAX_INLINE_MULTIPLICATIONS = 10**8
 
 
 class _InlineHost:
@@ -26,6 +26,6 @@ class _InlineHost:
         return function(*args)
 
 
-def select_compute_host(host: Host, parameter_count: int, token_count: int) -> Host:
-    """Return the host on which to compute a stage with `parameter_count` parameters."""
-    return _InlineHost(host) if parameter_count * token_count <= MAX_INLINE_STAGE_SIZE else host
+def select_compute_host(host: Host, multiplication_count: int) -> Host:
+    """Return the host for calls that each take about `multiplication_count` multiplications."""
+    return _InlineHost(host) if multiplication_count <= MAX_INLINE_MULTIPLICATIONS else host

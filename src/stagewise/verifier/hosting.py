@@ -20,6 +20,7 @@ from stagewise.verification.detector import StageDetector
 from stagewise.verifier.durability import STORAGE_ERRORS, StageStorage
 from stagewise.verifier.flow import Inbox, Sender
 from stagewise.verifier.stage import Stage, get_next_attempt
+from stagewise.verifier.tasks import MULTIPLICATIONS_PER_VALUE
 
 logger = logging.getLogger(__name__)
 
@@ -41,9 +42,8 @@ class HostedStage:
     ) -> None:
         self._config = config
         self._layout = create_layout(config.model, stage_index)
-        self._host = select_compute_host(
-            host, self._layout.parameter_count, config.model.sequence_length
-        )
+        upload_cost = MULTIPLICATIONS_PER_VALUE * self._layout.parameter_count
+        self._host = select_compute_host(host, upload_cost)
         self._secret = derive_secret(run_secret, f"detector {stage_index}")
         self._mirror = mirror
         self._blobs = blobs

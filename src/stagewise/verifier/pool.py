@@ -30,7 +30,7 @@ MIN_UNRESPONSIVE_SECONDS = 10.0
 MIN_FLOPS_PER_SECOND = 5e9
 # An upload that takes less than this, or than this fraction of the flow, excludes no worker.
 FREE_UPLOAD_SECONDS = 0.05
-FREE_UPLOAD_FLOW_FRACTION = 0.25
+FREE_UPLOAD_FLOW_FRACTION = 0.1
 # Overheads below this multiple of the stage's median are scheduling noise.
 OVERHEAD_TOLERANCE = 3.0
 MIN_OVERHEAD_SECONDS = 0.002
@@ -151,10 +151,10 @@ class WorkerPool:
     def choose_gradient_codec(self, link: WorkerLink, spare_seconds: float = 0.0) -> str:
         """`spare_seconds` is how long before the Reduce phase the upload starts."""
         # The stages' budgets differ by about a factor of two, and the smallest should set the pace.
-        budget_seconds = max(
-            self._upload_budget_seconds, spare_seconds + self._upload_budget_seconds / 2
-        )
-        return choose_gradient_codec(self.upload_sizes, link.uplink, budget_seconds)
+        # Uploads that could be smaller end before the others, so their checks do not queue up.
+        budget_seconds = self._upload_budget_seconds
+        target_seconds = max(0.8 * budget_seconds, spare_seconds + 0.4 * budget_seconds)
+        return choose_gradient_codec(self.upload_sizes, link.uplink, target_seconds)
 
     def find_stall_cause(self) -> str | None:
         """Return a cause if the attempt waits for late workers that nobody can replace."""

@@ -15,6 +15,7 @@ from stagewise.codecs.stage import StageCodecs
 from stagewise.protocol.records import AttemptId, Hop
 from stagewise.protocol.worker import Backward, Forward, Tensors, Upload, WeightGradient
 from stagewise.transport.host import Host
+from stagewise.transport.inline import select_compute_host
 from stagewise.verification.agreement import do_results_agree
 from stagewise.verification.detector import StageDetector
 from stagewise.verification.inspector import Inspector
@@ -28,6 +29,8 @@ MAX_TASK_TRANSFER_SECONDS = 0.005
 # Results are inspected in batches of about this many values, one thread for each. A smaller batch
 # costs more interpreter time for each result, and a larger one does not fit in the cache.
 INSPECTION_BATCH_ELEMENTS = 2**16
+# The approximate cost of decoding and inspecting one value of a hand-off or an upload.
+MULTIPLICATIONS_PER_VALUE = 256
 DIGEST_SIZE = 8
 
 Result = TypeVar("Result")
@@ -99,6 +102,8 @@ class StageTasks:
         self.codecs = codecs
         self.detector = detector
         self._inspector = inspector
+        value_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
+        self._hand_off_host = select_compute_host(host, MULTIPLICATIONS_PER_VALUE * value_count)
         element_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
         self.inspection_batch_size = max(1, INSPECTION_BATCH_ELEMENTS // element_count)
 
@@ -163,9 +168,9 @@ class StageTasks:
         """Return the result of a blocking `function` for each work, using several threads."""
         size = self.inspection_batch_size
         if len(works) <= size:
-            return await self.host.run_blocking(function, works)
+            return await self._hand_off_host.run_blocking(function, works)
         batches = [works[start : start + size] for start in range(0, len(works), size)]
-        calls = (self.host.run_blocking(function, batch) for batch in batches)
+        calls = (self._hand_off_host.run_blocking(function, batch) for batch in batches)
         return [result for results in await asyncio.gather(*calls) for result in results]
 
     def inspect_forward(self, works: Sequence[Work]) -> list[Observation]:

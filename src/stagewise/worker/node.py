@@ -64,7 +64,7 @@ async def run_worker(
                 layout = create_layout(admission.model, admission.stage_index)
                 executor = await host.run_blocking(create_executor, layout)
                 token_count = layout.model.sequence_length
-                host = select_compute_host(host, layout.parameter_count, token_count)
+                host = select_compute_host(host, layout.parameter_count * token_count)
                 engine = Engine(layout, admission.compression, executor)
             session = _Session(host, connection, engine, progress)
             owner = await session.run(joiner, admission.owner, drain)
