@@ -102,10 +102,9 @@ class StageTasks:
         self.codecs = codecs
         self.detector = detector
         self._inspector = inspector
-        value_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
-        self._hand_off_host = select_compute_host(host, MULTIPLICATIONS_PER_VALUE * value_count)
         element_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
         self.inspection_batch_size = max(1, INSPECTION_BATCH_ELEMENTS // element_count)
+        self._hand_off_host = select_compute_host(host, MULTIPLICATIONS_PER_VALUE * element_count)
 
     def split_into_batches(self, works: Sequence[Work]) -> list[list[Work]]:
         """Return the batches in which `request_forward` and `request_backward` take `works`."""

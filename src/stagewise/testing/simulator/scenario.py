@@ -12,7 +12,7 @@ _ATTACKS = ("zeros", "constant", "noise", "non_finite", "scale,factor=10", "with
 _LOSS_ATTACKS = ("zeros", "non_finite", "scale,factor=10", "withhold")
 # With these values, a short run of a small model takes the code paths of a long run of a large one.
 _SMALL_CONSTANTS = {
-    "transport.inline.MAX_INLINE_STAGE_SIZE": 0,
+    "transport.inline.MAX_INLINE_MULTIPLICATIONS": 0,
     "storage.blobs.CHUNK_BYTES": 32768,
     "storage.blobs.MAX_INLINE_BYTES": 65536,
     "storage.chain.CHECKPOINT_INTERVAL": 4,
