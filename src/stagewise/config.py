@@ -91,6 +91,8 @@ class DataConfig(Section, frozen=True, kw_only=True):
     sources: tuple[DataSource, ...] = ()
     """Default: the source of the interpreter's standard library, as bytes."""
     validation_fraction: Fraction = 0.02
+    revision: NonNegativeInt = 0
+    """Increase it to change the data of a run that has started. Any other change is refused."""
 
 
 class SchedulingConfig(Section, frozen=True, kw_only=True):

@@ -121,9 +121,9 @@ def test_checkpoint_supplies_the_shape(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "override", ["model.hidden_size=128", "training.seed=1", "data.sources=['/corpus']"]
+    "override", ["model.hidden_size=128", "training.seed=1", "compression.weights=int2"]
 )
-def test_existing_run_refuses_a_changed_shape_seed_or_data(override):
+def test_existing_run_refuses_a_changed_shape_seed_or_replica_codec(override):
     with pytest.raises(DeploymentError, match=override.partition("=")[0]):
         check_continuation(RunConfig(), load_config(overrides=[override]))
 

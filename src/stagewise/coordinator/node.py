@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 from stagewise.config import RunConfig
 from stagewise.coordinator.leader import Leader
 from stagewise.coordinator.status import create_run_status
+from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import OPERATOR_CHECK, Conviction, Eviction, Evidence, Pause, Record
@@ -37,7 +38,9 @@ class Coordinator:
         self._name = name
         self._sampler = sampler
         self._peers = Peers(host, config.cluster)
-        self._ledger = Ledger(host, config, name, self._peers, local_log, shared_log)
+        self._ledger = Ledger(
+            host, config, name, self._peers, local_log, shared_log, sampler.version
+        )
         self._leader: Leader | None = None
 
     async def run(
@@ -62,6 +65,8 @@ class Coordinator:
                     await self._leader.run()
                 except* LeadershipLostError as errors:
                     logger.warning("no longer leading: %s", errors.exceptions[0])
+                except* DataError as errors:
+                    raise errors.exceptions[0] from None
                 self._leader = None
         finally:
             listener.close()

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from blake3 import blake3
 
 from stagewise.data.documents import Fragment, ReadOptions, read_fragments
 from stagewise.data.errors import DataError
@@ -38,6 +39,8 @@ class TokenFileMetadata(msgspec.Struct, frozen=True):
     max_token_id: int
     token_count: int
     document_count: int
+    content_hash: str | None = None
+    """The BLAKE3 hash of `NAME.bin`."""
 
 
 def read_metadata(token_file: Path) -> TokenFileMetadata | None:
@@ -105,9 +108,11 @@ def _write_tokens(
 ) -> TokenFileMetadata:
     sequence_lengths = array("i")
     sequence_length = token_count = document_count = max_token_id = 0
+    hasher = blake3()
     with token_file.open("wb") as file:
         for fragments, (tokens, lengths) in batches:
             file.write(tokens.data)
+            hasher.update(tokens.view(np.uint8).data)
             for fragment, length in zip(fragments, lengths, strict=True):
                 sequence_length += length
                 document_count += fragment.is_last
@@ -128,6 +133,7 @@ def _write_tokens(
         max_token_id=max_token_id,
         token_count=token_count,
         document_count=document_count,
+        content_hash=hasher.hexdigest(),
     )
 
 

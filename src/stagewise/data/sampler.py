@@ -16,6 +16,7 @@ import numpy as np
 
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
+from stagewise.data.fingerprint import compute_data_version
 from stagewise.data.permutation import permute_indices
 from stagewise.data.sources import Shard, open_sources
 
@@ -34,6 +35,7 @@ class Sampler:
         self._validation: list[_Split] = []
         for index, source in enumerate(self.sources):
             self._add_source(index, source.name, source.shards)
+        self.version = compute_data_version(config, self.sources)
 
     def get_samples(self, sample_ids: Sequence[int]) -> np.ndarray:
         """Returns int64 tokens of shape `[len(sample_ids), sequence_length + 1]`."""
@@ -118,6 +120,7 @@ class _Split:
         samples = np.empty((len(positions), self._stride + 1), np.int64)
         for shard_index in set(shard_indices.tolist()):
             shard, is_selected = self._shards[shard_index], shard_indices == shard_index
+            shard.check_unmodified()
             tokens = shard.tokens[offsets[is_selected, None] + np.arange(self._stride + 1)]
             check_token_range(tokens, shard.name, self._vocabulary_size)
             samples[is_selected] = tokens

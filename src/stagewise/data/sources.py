@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+from blake3 import blake3
 
 from stagewise.config import RunConfig
 from stagewise.data.documents import ReadOptions, expand_path, find_document_files
@@ -41,6 +42,28 @@ class Shard:
     tokens: np.ndarray
     metadata: TokenFileMetadata | None
     """None for a token file from another tool, whose tokenizer is unknown."""
+    file_status: os.stat_result | None = None
+    """For a memory-mapped shard, the status of the file `name` when it was opened."""
+
+    def check_unmodified(self) -> None:
+        """Raises `DataError` after a write to the mapped file.
+
+        A file that was deleted, or replaced by a rename, stays mapped with its original content.
+        """
+        if (original := self.file_status) is None:
+            return
+        try:
+            current = os.stat(self.name)
+        except FileNotFoundError:
+            return
+        is_modified = current.st_mtime_ns != original.st_mtime_ns
+        if os.path.samestat(current, original) and (
+            is_modified or current.st_size != original.st_size
+        ):
+            raise DataError(
+                f"{self.name} was modified while the run was reading it. Restore the file, or "
+                "increase data.revision to continue with the new data. Then restart."
+            )
 
 
 @dataclass(frozen=True)
@@ -82,7 +105,8 @@ def find_token_files(path: str) -> list[Path]:
 def _open_shards(path: str, checkpoint: str | None) -> list[Shard]:
     if token_files := find_token_files(path):
         return [
-            Shard(str(file), open_token_file(file), read_metadata(file)) for file in token_files
+            Shard(str(file), open_token_file(file), read_metadata(file), file.stat())
+            for file in token_files
         ]
     files, _ = find_document_files(path, ReadOptions())
     return [_tokenize_files(path, files, load_checkpoint_tokenizer(checkpoint) or ByteTokenizer())]
@@ -114,6 +138,7 @@ def _create_text_shard(
         max_token_id=int(tokens.max(initial=0)),
         token_count=len(tokens),
         document_count=document_count,
+        content_hash=blake3(tokens.view(np.uint8).data).hexdigest(),
     )
     return Shard(name, tokens, metadata)
 

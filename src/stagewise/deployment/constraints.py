@@ -3,8 +3,10 @@
 from stagewise.config import ClusterConfig, ModelConfig, RunConfig
 from stagewise.deployment.settings import SettingError, flatten_config, format_value
 
-IMMUTABLE_KEY_PREFIXES = ("model.", "data.", "training.seed", "compression.weights")
-"""The stored weights, their replicas and the sample IDs in the ledger depend on these keys."""
+IMMUTABLE_KEY_PREFIXES = ("model.", "training.seed", "compression.weights")
+"""The stored weights, their replicas and the sample IDs in the ledger depend on these keys.
+
+`[data]` is checked against the fingerprint in the ledger instead: see `data.version`."""
 
 
 def check_relations(config: RunConfig) -> None:

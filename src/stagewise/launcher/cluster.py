@@ -24,11 +24,14 @@ from msgspec.structs import replace
 from stagewise.config import RunConfig
 from stagewise.dashboard.monitor import URL_FILE_NAME
 from stagewise.data.checks import check_data
+from stagewise.data.sampler import Sampler
+from stagewise.data.version import check_data_version
 from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import NoLeaderError, call_leader
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.provisioning import provision_run
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.launcher.attackers import extend_attack_plan, read_attack_plan, write_attack_plan
 from stagewise.launcher.messages import NodeExited, NodeSpec, Role
 from stagewise.launcher.resources import (
@@ -185,7 +188,9 @@ class LocalCluster:
         self.config = replace(config, cluster=cluster, scheduling=scheduling)
         if existing:
             check_continuation(existing, self.config)
-        else:
+            _, state = read_longest_ledger(run_directory)
+            check_data_version(state.data, Sampler(config).version)
+        if existing is None or existing.data != config.data:
             check_data(config)
         plan = extend_attack_plan(read_attack_plan(run_directory), self._attacks, config)
         credentials = provision_run(run_directory, self.config)

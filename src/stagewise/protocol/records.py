@@ -79,6 +79,14 @@ class StageCommit(msgspec.Struct, frozen=True):
     contributors: tuple[int, ...]
 
 
+class DataVersion(msgspec.Struct, frozen=True):
+    """Identifies the data from which sample IDs select their tokens."""
+
+    revision: int
+    fingerprint: str
+    token_count: int
+
+
 class Record(msgspec.Struct, tag=True, frozen=True):
     """Base class of all records."""
 
@@ -97,6 +105,8 @@ class Epoch(Record, frozen=True):
     coordinator: str
     storage: StorageConfig = StorageConfig()
     """The retention settings from this record on."""
+    data: DataVersion | None = None
+    """The coordinator's data. It becomes the run's if it is the first of a higher revision."""
 
 
 class Enrolment(Record, frozen=True):

@@ -14,7 +14,9 @@ import logging
 from collections.abc import Callable
 
 from stagewise.config import RunConfig
-from stagewise.protocol.records import AnyRecord, Epoch, Record
+from stagewise.data.errors import DataError
+from stagewise.data.version import check_data_version
+from stagewise.protocol.records import AnyRecord, DataVersion, Epoch, Record
 from stagewise.storage.chain import Chain
 from stagewise.storage.election import Election, ElectionBlockedError, ElectionResult
 from stagewise.storage.errors import LeadershipLostError, LogDamagedError
@@ -41,6 +43,7 @@ class Ledger:
         peers: Peers,
         local_log: LocalLog,
         shared_log: Log | None = None,
+        data_version: DataVersion | None = None,
     ) -> None:
         self.on_record: Callable[[AnyRecord], None] = lambda record: None
         """Called for each record that is confirmed after the local log was loaded, on a standby
@@ -50,6 +53,7 @@ class Ledger:
         self._name = name
         self._peers = peers
         self._shared_log = shared_log
+        self._data_version = data_version
         self._chain = Chain(local_log, lambda record: self.on_record(record))
         self._replicator: Replicator | None = None
         self._election_stall_cause: str | None = None
@@ -69,7 +73,11 @@ class Ledger:
         return self._election_stall_cause
 
     async def acquire_leadership(self) -> None:
-        """Follow the ledger until this coordinator is elected and its `Epoch` is confirmed."""
+        """Follow the ledger until this coordinator is elected and its `Epoch` is confirmed.
+
+        Raises `DataError`, on a standby too, as soon as the ledger shows that the run has other
+        data than `data_version`.
+        """
         while True:
             self._step_down()
             result = await self._wait_for_election()
@@ -77,11 +85,15 @@ class Ledger:
                 self._config.cluster, self._name, self._peers, self._chain, self._shared_log, result
             )
             try:
-                await self.append(Epoch(result.epoch, self._name, self._config.storage))
+                await self.append(
+                    Epoch(result.epoch, self._name, self._config.storage, self._data_version)
+                )
+                # The epoch also confirms earlier records, which the election could not apply.
+                check_data_version(self.state.data, self._data_version)
             except LeadershipLostError as error:
                 self._set_stall_cause(str(error))
                 await self._sleep_between_rounds()
-            except asyncio.CancelledError:
+            except (asyncio.CancelledError, DataError):
                 self._step_down()
                 raise
             else:
@@ -124,6 +136,7 @@ class Ledger:
             try:
                 await self._load_chain()
                 await self._chain.scrub_when_due()
+                check_data_version(self.state.data, self._data_version)
                 result = await election.run_round()
                 self._set_stall_cause(None)
                 if result is not None:

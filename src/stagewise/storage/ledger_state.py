@@ -17,6 +17,7 @@ from stagewise.protocol.records import (
     AttemptId,
     BlobId,
     Commit,
+    DataVersion,
     Enrolment,
     Epoch,
     Eviction,
@@ -90,6 +91,7 @@ class LedgerState(msgspec.Struct):
     retry_counts: dict[int, int] = {}
     """The queue of requeued samples, oldest first: the retries used so far, by sample ID."""
     next_sample_id: int = 0
+    data: DataVersion | None = None
 
     def plan_samples(self, count: int) -> list[int]:
         """Return the sample IDs of the next attempt: requeued samples first, then fresh ones."""
@@ -150,8 +152,7 @@ class LedgerState(msgspec.Struct):
             case Genesis():
                 self._apply_genesis(record)
             case Epoch():
-                self.epoch, self.leader = record.epoch, record.coordinator
-                self.storage = record.storage
+                self._apply_epoch(record)
             case Enrolment():
                 self._apply_enrolment(record)
             case Eviction():
@@ -270,6 +271,11 @@ class LedgerState(msgspec.Struct):
         self.detectors = [None] * stage_count
         self.holders = [()] * stage_count
         self.eligible_worker_ids = [set() for _ in range(stage_count)]
+
+    def _apply_epoch(self, record: Epoch) -> None:
+        self.epoch, self.leader, self.storage = record.epoch, record.coordinator, record.storage
+        if record.data and (self.data is None or record.data.revision > self.data.revision):
+            self.data = record.data
 
     def _apply_enrolment(self, record: Enrolment) -> None:
         for worker in record.workers:

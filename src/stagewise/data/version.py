@@ -1,0 +1,28 @@
+"""Decides whether a coordinator's data may continue a run.
+
+The ledger stores only sample IDs, so it also stores the `DataVersion` that gives them a meaning.
+"""
+
+from stagewise.data.errors import DataError
+from stagewise.protocol.records import DataVersion
+
+
+def check_data_version(recorded: DataVersion | None, local: DataVersion | None) -> None:
+    """Raises `DataError` unless `local` equals `recorded`, or has a higher revision."""
+    if recorded is None or local is None or local == recorded or local.revision > recorded.revision:
+        return
+    if local.revision < recorded.revision:
+        raise DataError(
+            f"data.revision = {local.revision}, but the run has changed to the data of revision "
+            f"{recorded.revision}. Copy the current run file and data to this machine."
+        )
+    raise DataError(
+        f"the training data differs from the run's: {_describe_version(local)} here, but "
+        f"{_describe_version(recorded)} in the ledger. The fingerprint covers the tokens, [data] "
+        "and training.seed, and the default corpus depends on the Python release. Restore the "
+        f"data, or set data.revision = {recorded.revision + 1} to continue with the new data."
+    )
+
+
+def _describe_version(version: DataVersion) -> str:
+    return f"{version.token_count:,} tokens with fingerprint {version.fingerprint[:12]}"
