@@ -17,7 +17,7 @@ from torch.nn import functional
 
 from stagewise.model.attention import Attention
 from stagewise.model.layout import LayerTensors, StageLayout, StageTensors
-from stagewise.model.matmul import multiply_matrices
+from stagewise.model.matmul import multiply_any_shape, multiply_matrices
 from stagewise.model.tensor_store import TensorStore
 
 CHUNK_ROWS_PER_CHANNEL = 8
@@ -151,7 +151,7 @@ class StageExecutor:
             elif self.dtype == torch.float32:
                 target.addmm_(next(gradients).t(), next(matrix_inputs))
             else:
-                target.add_(torch.mm(next(gradients).t(), next(matrix_inputs)))
+                target.add_(multiply_any_shape(next(gradients).t(), next(matrix_inputs)))
         if embedding is not None:
             embedding.index_add_(0, next(matrix_inputs), next(gradients))
 

@@ -16,6 +16,9 @@ _has_onednn = (
     and torch.backends.cpu.get_cpu_capability() == "AVX512"
     and hasattr(torch.ops.mkldnn, "_linear_pointwise")
 )
+_has_bfloat16_kernel = (
+    torch.backends.mkldnn.is_available() and torch.ops.mkldnn._is_mkldnn_bf16_supported()
+)
 
 
 def multiply_matrices(left: Tensor, right: Tensor) -> Tensor:
@@ -29,4 +32,12 @@ def multiply_matrices(left: Tensor, right: Tensor) -> Tensor:
         and (right.is_contiguous() or right.t().is_contiguous())
     ):
         return torch.ops.mkldnn._linear_pointwise.default(left, right.t(), None, "none", [], "")
+    return multiply_any_shape(left, right)
+
+
+def multiply_any_shape(left: Tensor, right: Tensor) -> Tensor:
+    """Like `multiply_matrices`, but caches no float32 kernel."""
+    if left.dtype == torch.bfloat16 and left.is_cpu and not _has_bfloat16_kernel:
+        # PyTorch's fallback is a scalar loop, many times slower than this conversion.
+        return torch.mm(left.float(), right.float()).bfloat16()
     return torch.mm(left, right)

@@ -1,0 +1,95 @@
+"""Measure the step time and the CPU time of each role in a local cluster with no attackers.
+
+    taskset -c 0-15 python benchmarks/step_cost.py --set local.workers_per_stage=1
+    python benchmarks/step_cost.py --preset home --unchecked
+
+`--unchecked` replaces the detector in each verifier process with one that passes everything. The
+difference in goodput is the cost of verification. Prints one JSON line.
+"""
+
+import argparse
+import json
+import statistics
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+import psutil
+
+from stagewise.codecs.hand_off import HandOffCodec
+from stagewise.deployment.run_file import load_config
+from stagewise.launcher.cluster import LocalCluster
+from stagewise.protocol.records import Commit
+from stagewise.storage.files import read_records
+from stagewise.testing.harness.unchecked import PlainObservation, UncheckedDetector
+from stagewise.verifier import hosting
+from stagewise.verifier.tasks import StageTasks, Work
+
+
+class UncheckedCluster(LocalCluster):
+    node_hook = "step_cost:disable_checks"
+
+
+def skip_inspection(_: StageTasks, works: list[Work]) -> list[PlainObservation]:
+    for work in works:
+        work.forward = work.backward = PlainObservation(work.link.worker_id, work.microbatch)
+    return [work.forward for work in works]
+
+
+def disable_checks(*_: object) -> None:
+    """Runs in each node process. A verifier then decodes only uploads and losses."""
+    hosting.StageDetector = UncheckedDetector
+    HandOffCodec.is_finite = lambda *_: True
+    StageTasks.inspect_forward = StageTasks.inspect_backward = skip_inspection
+    StageTasks.inspect_upload = lambda tasks, _, encoded: (None, tasks.decode_gradient(encoded))
+
+
+def read_cpu_seconds(cluster: LocalCluster) -> Counter[str]:
+    seconds = Counter()
+    for name, spec in cluster.nodes.items():
+        times = psutil.Process(cluster.get_pid(name)).cpu_times()
+        seconds[spec.role] += times.user + times.system
+    return seconds
+
+
+def measure_cluster(cluster: LocalCluster, warmup_step_count: int, step_count: int) -> dict:
+    with cluster:
+        cluster.wait_for_steps(warmup_step_count)
+        start_seconds, start_time = read_cpu_seconds(cluster), time.monotonic()
+        cluster.wait_for_steps(warmup_step_count + step_count)
+        cpu_seconds = read_cpu_seconds(cluster) - start_seconds
+        wall_seconds = time.monotonic() - start_time
+    records = read_records(cluster.run_directory.get_node_directory("coordinator-0"), 0)
+    commits = [record for record in records if isinstance(record, Commit)]
+    previous, *measured = commits[warmup_step_count - 1 : warmup_step_count + step_count]
+    step_seconds = (measured[-1].unix_time - previous.unix_time) / step_count
+    result = {
+        "goodput": statistics.mean(commit.admitted_count for commit in measured) / step_seconds,
+        "mean_step_seconds": step_seconds,
+        "loss": measured[-1].loss,
+    }
+    for phase in previous.phase_seconds:
+        result[f"{phase}_seconds"] = statistics.median(c.phase_seconds[phase] for c in measured)
+    for role, seconds in cpu_seconds.items():
+        result[f"{role}_cpu_seconds"] = seconds / wall_seconds * step_seconds
+    return {key: round(value, 3) for key, value in result.items()}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--preset", default="tiny")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--warmup-steps", type=int, default=5)
+    parser.add_argument("--steps", type=int, default=20, help="the number of measured steps")
+    parser.add_argument("--unchecked", action="store_true")
+    options = parser.parse_args()
+    config = load_config(preset=options.preset, overrides=options.set)
+    cluster_type = UncheckedCluster if options.unchecked else LocalCluster
+    with tempfile.TemporaryDirectory() as directory:
+        cluster = cluster_type(Path(directory, "run"), config)
+        print(json.dumps(measure_cluster(cluster, options.warmup_steps, options.steps)))
+
+
+if __name__ == "__main__":
+    main()
