@@ -21,7 +21,7 @@ from collections.abc import Coroutine
 from pathlib import Path
 from typing import Any
 
-import psutil
+from wire import read_peak_gigabytes
 
 from stagewise.deployment import trusted_nodes
 from stagewise.deployment.run_directory import RunDirectory
@@ -86,11 +86,6 @@ class InstrumentedCluster(LocalCluster):
     node_hook = "wire_stalls:instrument_node"
 
 
-def read_peak_gigabytes(pid: int | None) -> float:
-    status = Path(f"/proc/{pid}/status").read_text()
-    return round(int(status.partition("VmHWM:")[2].split()[0]) * 1024 / 1e9, 2)
-
-
 def count_records(cluster: LocalCluster, record_type: type) -> int:
     records = read_records(cluster.run_directory.get_node_directory("coordinator-0"), 0)
     return sum(isinstance(record, record_type) for record in records)
@@ -126,7 +121,7 @@ def measure_stalls(directory: Path, options: argparse.Namespace) -> dict:
             result["restart_seconds"] = round(time.monotonic() - start_time, 1)
     for role in ("coordinator", "verifier", "worker"):
         result[f"{role}_stall_seconds"] = read_longest_stall(cluster, role)
-    return {**result, "load": round(os.getloadavg()[0]), "core_count": psutil.cpu_count()}
+    return {**result, "load": round(os.getloadavg()[0])}
 
 
 def main() -> None:

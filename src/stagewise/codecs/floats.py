@@ -29,7 +29,11 @@ def concatenate_buffers(buffers: Iterable[Buffer]) -> memoryview:
 
 
 def allocate_floats(count: int, dtype: torch.dtype = torch.float32) -> Tensor:
-    """Return an uninitialized tensor. NumPy requests huge pages for large arrays."""
+    """Return an uninitialized tensor, from NumPy's allocator.
+
+    That requests huge pages for large arrays. It also reuses a freed array of the same size, which
+    glibc cannot do for torch's aligned allocations once small objects surround them.
+    """
     return torch.from_numpy(np.empty(count * dtype.itemsize, np.uint8)).view(dtype)
 
 

@@ -13,6 +13,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 import numpy as np
+import torch
 from torch import Tensor
 
 from stagewise.codecs.floats import (
@@ -27,7 +28,7 @@ from stagewise.config import RunConfig
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.parts import Buffer, encode_parts
-from stagewise.training.optimizer import AdamScalars, compute_scalars, run_adam_step
+from stagewise.training.optimizer import CHUNK_SIZE, AdamScalars, compute_scalars, run_adam_step
 
 Record = TypeVar("Record")
 
@@ -107,6 +108,14 @@ def _run_optimizer(
     return run_adam_step(scalars, values, (state.weights, state.first_moment, state.second_moment))
 
 
+def _encode_mean(gradient_sum: Tensor, microbatch_count: int, gradient_type: str) -> memoryview:
+    mean = allocate_floats(len(gradient_sum), FLOAT_TYPES[gradient_type])
+    chunk_size = CHUNK_SIZE * torch.get_num_threads()
+    for total, output in zip(gradient_sum.split(chunk_size), mean.split(chunk_size), strict=True):
+        output.copy_(total / microbatch_count)
+    return view_bytes(mean)
+
+
 def create_initial_state(layout: StageLayout, config: RunConfig) -> StageState:
     """Return the state of version 0."""
     weights = create_initial_weights(layout, config.training.seed)
@@ -119,8 +128,9 @@ def apply_gradient(
     state: StageState,
     layout: StageLayout,
     config: RunConfig,
-    mean_gradient: Tensor,
+    gradient_sum: Tensor,
     global_norm: float,
+    microbatch_count: int = 1,
 ) -> StateUpdate:
     """Run one optimizer step. `global_norm` is the norm of the mean gradients of all stages.
 
@@ -132,9 +142,7 @@ def apply_gradient(
     gradient_type: Literal["float32", "bfloat16"] = (
         "float32" if config.compression.weight_gradient == "float32" else "bfloat16"
     )
-    gradient = view_bytes(
-        allocate_floats(len(mean_gradient), FLOAT_TYPES[gradient_type]).copy_(mean_gradient)
-    )
+    gradient = _encode_mean(gradient_sum, microbatch_count, gradient_type)
     scalars = compute_scalars(config.optimizer, state.version, float(global_norm))
     weights, first_moment, second_moment = _run_optimizer(state, scalars, gradient, gradient_type)
     codec = ReplicaCodec(layout, config.compression.weights)

@@ -2,11 +2,13 @@
 
 import asyncio
 import ctypes
+import os
 import platform
 import random
 import sys
 import time
 from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +18,8 @@ from stagewise.transport.identity import Credentials
 from stagewise.transport.link import Link, LinkProfile
 from stagewise.transport.tls import TlsNetwork
 
+# Long calls, such as the encoding of a snapshot, must leave threads for the others.
+_MIN_THREAD_COUNT = 4
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
 
@@ -29,6 +33,8 @@ class SystemHost:
         self.network = TlsNetwork(identity, link)
         self.disk = SystemDisk(directory)
         self.random = random.SystemRandom()
+        # Threads beyond the cores add no speed, and each one retains its own heap.
+        self._executor = ThreadPoolExecutor(max(_count_cores(), _MIN_THREAD_COUNT), "compute")
 
     def get_unix_time(self) -> float:
         return time.time()
@@ -36,7 +42,7 @@ class SystemHost:
     async def run_blocking(
         self, function: Callable[[*Arguments], Result], *args: *Arguments
     ) -> Result:
-        return await asyncio.get_running_loop().run_in_executor(None, function, *args)
+        return await asyncio.get_running_loop().run_in_executor(self._executor, function, *args)
 
 
 def create_host(
@@ -55,6 +61,10 @@ def run_event_loop(coroutine: Coroutine[Any, Any, Result]) -> Result:
     import uvloop
 
     return uvloop.run(coroutine)
+
+
+def _count_cores() -> int:
+    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 
 
 def _retain_freed_memory() -> None:

@@ -180,7 +180,8 @@ class Probes:
         return rows.numpy().reshape(len(hand_offs), -1, self.count)
 
     def _project_results(self, hand_offs: Tensor) -> _Projection:
-        peaks = hand_offs.abs().unflatten(2, (-1, self._block_size)).amax(3).numpy()
+        blocks = hand_offs.unflatten(2, (-1, self._block_size))
+        peaks = np.maximum(blocks.amax(3).numpy(), -blocks.amin(3).numpy())
         peak_squares = np.vecdot(peaks, peaks) / (peaks.shape[2] * GAUSSIAN_PEAK_TO_RMS**2)
         return _Projection(self._project_rows(hand_offs), peak_squares)
 

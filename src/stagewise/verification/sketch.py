@@ -6,11 +6,15 @@ a table lookup: the token's embedding at the first stage, and the label's row of
 last. No layer is evaluated.
 """
 
+import math
+
 import blake3
 import numpy as np
+import torch
 from torch import Tensor
 
 from stagewise.model.layout import StageLayout
+from stagewise.model.matmul import multiply_matrices
 
 MAX_SKETCH_SIZE = 64
 
@@ -42,10 +46,18 @@ class Sketcher:
                 self._head = tensors.head.numpy()
                 self._mean_head_row = tensors.head.mean(0).numpy()
                 self._final_gain = tensors.final_norm.numpy()
+                # The final norm bounds the hidden state, and so every logit.
+                row_norm = tensors.head.norm(dim=1).max() * tensors.final_norm.abs().max()
+                max_logit = row_norm.item() * math.sqrt(self._model.hidden_size)
+                self.max_loss = 2 * max_logit + math.log(self._model.vocabulary_size)
 
     def project_rows(self, rows: np.ndarray) -> np.ndarray:
         """Map [batch, tokens, hidden] to [batch, tokens, sketch]. Non-finite rows stay so."""
-        return rows if self._projection is None else rows @ self._projection
+        if self._projection is None:
+            return rows
+        matrix = torch.from_numpy(rows.reshape(-1, rows.shape[2]))
+        sketches = multiply_matrices(matrix, torch.from_numpy(self._projection))
+        return sketches.numpy().reshape(*rows.shape[:2], -1)
 
     def get_embeddings(self, token_ids: np.ndarray) -> np.ndarray:
         return self._embedding[token_ids]

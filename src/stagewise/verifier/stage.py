@@ -4,9 +4,6 @@ import asyncio
 from collections import deque
 from dataclasses import dataclass
 
-import torch
-
-from stagewise.codecs.floats import allocate_floats
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
@@ -131,15 +128,8 @@ class Stage:
         admitted, gradient_sum = attempt.reduction.admitted, attempt.reduction.gradient_sum
         if gradient_sum is None:
             raise RequestError("out_of_order", "Prepare needs a Reduce that rejected nothing")
-
-        def compute_update() -> StateUpdate:
-            output = allocate_floats(len(gradient_sum))
-            gradient = torch.div(gradient_sum, len(admitted), out=output)
-            return apply_gradient(
-                self.state, self._layout, self._config, gradient, request.gradient_norm
-            )
-
-        update = await self._host.run_blocking(compute_update)
+        arguments = (self.state, self._layout, self._config, gradient_sum, request.gradient_norm)
+        update = await self._host.run_blocking(apply_gradient, *arguments, len(admitted))
         self.roster.announce_step(update)
         await asyncio.sleep(0)  # The deltas leave before the detector occupies the event loop.
         detector_state = self._update_detector(admitted)
