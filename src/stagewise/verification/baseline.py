@@ -3,10 +3,18 @@
 from dataclasses import dataclass
 from functools import partial
 
+import msgspec
 import numpy as np
 
 DECAY = 0.6
 RELATIVE_RIDGE = 0.02
+
+
+class Moments(msgspec.Struct, array_like=True):
+    """Of the normalized tokens `[reference, output - reference]`."""
+
+    means: np.ndarray
+    covariance: np.ndarray
 
 
 @dataclass(frozen=True)
@@ -47,29 +55,33 @@ def _compute_whitener(covariance: np.ndarray, noise_energy: float) -> np.ndarray
     return np.linalg.inv(np.linalg.cholesky(_add_ridge(covariance, noise_energy))).T
 
 
-def update_moments(moments: np.ndarray | None, rows: np.ndarray) -> np.ndarray:
-    """Return the running mean of the outer product of `[reference, update, 1]`."""
+def update_moments(moments: Moments | None, rows: np.ndarray) -> Moments:
+    """Return the running moments after `rows` [tokens, 2 * sketch] of `[reference, output]`."""
     size = rows.shape[1] // 2
-    extended = np.ones((len(rows), 2 * size + 1), np.float32)
-    extended[:, :-1] = rows
-    extended[:, size:-1] -= rows[:, :size]
-    current = extended.T @ extended / np.float32(len(rows))
+    means = rows.mean(0)
+    centered = rows - means
+    centered[:, size:] -= centered[:, :size]
+    means[size:] -= means[:size]
+    covariance = centered.T @ centered / len(rows)
     if moments is None:
-        return current
+        return Moments(means, covariance)
     # Few rows give a noisy estimate, and get less weight.
     weight = (1 - DECAY) * len(rows) / (len(rows) + 2 * size)
-    return moments + np.float32(weight) * (current - moments)
+    shifts = means - moments.means
+    covariance += (1 - weight) * np.outer(shifts, shifts)
+    return Moments(
+        moments.means + weight * shifts, (1 - weight) * moments.covariance + weight * covariance
+    )
 
 
 def fit_predictor(
-    moments: np.ndarray | None, size: int, token_floor: float, rounding_energy: float
+    moments: Moments | None, size: int, token_floor: float, rounding_energy: float
 ) -> Predictor:
     """Fit the update to the reference by ridge regression. Without moments, predict no update."""
     if moments is None:
-        moments = np.diag([1 / size] * 2 * size + [1.0])
-    moments = moments.astype(np.float64)
-    means = moments[-1, :-1]
-    covariance = moments[:-1, :-1] - np.outer(means, means)
+        moments = Moments(np.zeros(2 * size), np.eye(2 * size) / size)
+    means, covariance = moments.means.astype(np.float64), moments.covariance.astype(np.float64)
+    reference_moments = covariance[:size, :size] + np.outer(means[:size], means[:size])
     whiten = partial(_compute_whitener, noise_energy=rounding_energy)
     coefficients = solve_ridge(covariance[:size, :size], rounding_energy, covariance[:size, size:])
     identity = np.eye(size)
@@ -78,7 +90,7 @@ def fit_predictor(
     residual_matrix = np.concatenate((-coefficients - identity, identity))
     return Predictor(
         update_whitener=whiten(covariance[size:, size:]).astype(np.float32),
-        reference_whitener=whiten(moments[:size, :size]).astype(np.float32),
+        reference_whitener=whiten(reference_moments).astype(np.float32),
         residual_matrix=residual_matrix.astype(np.float32),
         error_matrix=(residual_matrix @ error_whitener).astype(np.float32),
         error_offset=(means @ update_to_residual @ error_whitener).astype(np.float32),

@@ -86,31 +86,14 @@ class StageDetector:
         self._state = _DetectorState(FORMAT_VERSION) if state is None else _decode_state(state)
         codec = HandOffCodec(config.compression.hand_off, 1, layout.model.hidden_size)
         self._rounding_energy = max(MIN_ROUNDING_ENERGY, 2 * codec.relative_error**2)
-        forward_limits = END_STAGE_LIMITS if layout.is_first else ACTIVATION_LIMITS
-        self._forward = DirectionJudge(
-            "loss" if layout.is_last else "activation",
-            LossFences(layout.model)
-            if layout.is_last
-            else HandOffFences(forward_limits, self._rounding_energy),
-            is_randomized=True,
-            secret=secret,
-            state=self._state.forward,
-        )
-        self._backward = DirectionJudge(
-            "input gradient",
-            HandOffFences(
-                END_STAGE_LIMITS if layout.is_last else GRADIENT_LIMITS, self._rounding_energy
-            ),
-            is_randomized=layout.is_last,
-            secret=secret,
-            state=self._state.backward,
-        )
+        self._forward, self._backward = self._create_judges(secret)
         self._uploads = UploadJudge(layout, config, secret, self._state.uploads)
-        self._logs: tuple[EvidenceLog, ...] = (
+        self._logs: tuple[EvidenceLog | UploadJudge, ...] = (
             self._forward.strikes,
             self._backward.strikes,
             self._forward.drift,
             self._backward.drift,
+            self._uploads,
         )
         self._context: AttemptContext | None = None
 
@@ -159,7 +142,7 @@ class StageDetector:
         return all(verdicts)
 
     def add_malformed_strike(self, worker_id: int, detail: str) -> None:
-        """Count a reply that could not be decoded as a violation."""
+        """Give a strike for a reply that could not be decoded. Three in short succession convict."""
         step = 0 if self._context is None else self._context.step
         self._forward.strikes.add_tallies({worker_id: Tally(1, 1, 1, 1, detail)}, step)
 
@@ -173,7 +156,7 @@ class StageDetector:
     def get_convictions(self) -> list[Conviction]:
         """Return one conviction for each convicted worker, until `forget_worker` is called."""
         convictions: dict[int, Conviction] = {}
-        for source in (*self._logs, self._uploads):
+        for source in self._logs:
             for conviction in source.get_convictions():
                 convictions.setdefault(conviction.worker_id, conviction)
         return list(convictions.values())
@@ -181,7 +164,7 @@ class StageDetector:
     def get_peak_evidence(self) -> dict[int, tuple[str, float]]:
         """Return each worker's highest check, and its score as a fraction of the threshold."""
         peaks: dict[int, tuple[str, float]] = {}
-        for source in (*self._logs, self._uploads):
+        for source in self._logs:
             for worker_id, peak in source.get_peak_evidence().items():
                 if worker_id not in peaks or peak[1] > peaks[worker_id][1]:
                     peaks[worker_id] = peak
@@ -189,13 +172,31 @@ class StageDetector:
 
     def forget_worker(self, worker_id: int) -> None:
         """Delete the evidence on a worker whose eviction is durable."""
-        for source in (*self._logs, self._uploads):
+        for source in self._logs:
             source.forget_worker(worker_id)
 
     def encode_state(self) -> bytes:
         """Return the baselines, the evidence and the pending convictions."""
         self._state.uploads = self._uploads.encode_state()
         return msgspec.msgpack.encode(self._state, enc_hook=_encode_array)
+
+    def _create_judges(self, secret: bytes) -> tuple[DirectionJudge, DirectionJudge]:
+        layout, state = self._layout, self._state
+        if layout.is_last:
+            # The last stage's backward task depends only on its forward task, which is randomized.
+            loss_fences = LossFences(layout.model)
+            gradient_fences = HandOffFences(END_STAGE_LIMITS, self._rounding_energy)
+            return (
+                DirectionJudge("loss", loss_fences, True, secret, state.forward),
+                DirectionJudge("input gradient", gradient_fences, True, secret, state.backward),
+            )
+        limits = END_STAGE_LIMITS if layout.is_first else ACTIVATION_LIMITS
+        activation_fences = HandOffFences(limits, self._rounding_energy)
+        gradient_fences = HandOffFences(GRADIENT_LIMITS, self._rounding_energy)
+        return (
+            DirectionJudge("activation", activation_fences, True, secret, state.forward),
+            DirectionJudge("input gradient", gradient_fences, False, secret, state.backward),
+        )
 
     def _is_untrained(self) -> bool:
         return self._layout.model.checkpoint is None and self._get_context().step == 0

@@ -12,7 +12,6 @@ import numpy as np
 from stagewise.verification.baseline import solve_ridge
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.evidence import EvidenceLog, EvidenceState
-from stagewise.verification.features import TINY
 from stagewise.verification.fences import Tolerances
 from stagewise.verification.ranks import (
     Bet,
@@ -51,17 +50,19 @@ def _is_uniform(errors: np.ndarray, tolerance: float) -> bool:
     return bool(distances[len(distances) // 2] < (MIN_VARIATION * tolerance) ** 2)
 
 
-def _remove_principal_components(directions: np.ndarray, errors: np.ndarray) -> np.ndarray:
-    """Whiten by the cohort's own covariance, which is too large to store at this width.
+def _project_whitened(
+    directions: np.ndarray, errors: np.ndarray, tolerance: float
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return scores [workers, rows] and their probes, whitened by the cohort's own covariance.
 
-    The result is a symmetric function of the rows of `errors`, so they stay exchangeable.
+    A running covariance is too large to store at full width. Each row is left out of the covariance
+    that whitens it. The other rows enter symmetrically, so the scores stay exchangeable.
     """
     deviations = errors - errors.mean(0)
     gram = deviations @ deviations.T
-    return (
-        directions
-        - solve_ridge(gram, gram.trace() + TINY, deviations @ directions.T).T @ deviations
-    )
+    inverse = solve_ridge(gram, len(gram) * tolerance**2, np.eye(len(gram)))
+    coefficients = directions @ deviations.T @ inverse
+    return coefficients / inverse.diagonal(), directions - coefficients @ deviations
 
 
 class DriftLog(EvidenceLog):
@@ -130,11 +131,13 @@ class DriftLog(EvidenceLog):
         updated = DIRECTION_DECAY * directions + deviations.sum(1)
         state.directions.update(zip(cohort.worker_ids, updated, strict=True))
         if size > MAX_SKETCH_SIZE:
-            probes = _remove_principal_components(directions, errors[cohort.rows[cohort.is_valid]])
+            rows = cohort.rows[cohort.is_valid]
+            scores = np.zeros((len(directions), len(errors)), np.float32)
+            scores[:, rows], probes = _project_whitened(directions, errors[rows], tolerance)
         else:
             probes = self._whiten_directions(directions, deviations[cohort.is_valid], tolerance)
-        tolerances = tolerance * np.linalg.norm(probes, axis=1)
-        return count_higher_projections(cohort, probes @ errors.T, tolerances)
+            scores = probes @ errors.T
+        return count_higher_projections(cohort, scores, tolerance * np.linalg.norm(probes, axis=1))
 
     def _whiten_directions(
         self, directions: np.ndarray, deviations: np.ndarray, tolerance: float

@@ -61,12 +61,13 @@ def compute_statistics(
     features: np.ndarray, cohort: Cohort, tie_breakers: Statistics | None
 ) -> Statistics:
     centers = _select_medians(
-        compute_votes(features, cohort), tie_breakers and tie_breakers.centers
+        compute_votes(features, cohort), None if tie_breakers is None else tie_breakers.centers
     )
     deviations = np.abs(features[cohort.rows] - centers) * cohort.is_valid[..., None]
     mean_deviations = deviations.sum(1) / cohort.counts[:, None].astype(np.float32)
     return Statistics(
-        centers, _select_medians(mean_deviations, tie_breakers and tie_breakers.spreads)
+        centers,
+        _select_medians(mean_deviations, None if tie_breakers is None else tie_breakers.spreads),
     )
 
 
@@ -78,6 +79,19 @@ def expand_share_flags(share_flags: dict[int, Flag], cohort: Cohort) -> dict[int
         if cohort.counts[worker] >= MIN_SHARE_SIZE
         for row in cohort.groups[worker]
     }
+
+
+def extend_violations(flags: dict[int, Flag], cohort: Cohort) -> dict[int, Flag]:
+    """Flag the rest of each share that is at least half violations.
+
+    Some inputs vary too little to expose an attack, and passing those would also hide its rate.
+    """
+    extended: dict[int, Flag] = {}
+    for rows in cohort.groups if flags else ():
+        violations = [flags[row] for row in rows if row in flags and flags[row].is_violation]
+        if len(violations) >= max(MIN_SHARE_SIZE, len(rows) / 2):
+            extended |= dict.fromkeys(rows, violations[0])
+    return extended
 
 
 class Fences(ABC):

@@ -18,6 +18,9 @@ from stagewise.verification.ranks import Cohort
 
 FEATURE_NAMES = tuple(item.name.lower().replace("_", " ") for item in Feature)[:SCORED_COUNT]
 SPREAD_MULTIPLE = 5.0
+ABSOLUTE_SLOPE, ABSOLUTE_SHARE_SLOPE, ABSOLUTE_GAIN = 1.1, 0.8, 5.0
+"""The limits around the baseline alone, in slope units and as a logarithm."""
+END_STAGE_VIOLATION_SLOPE = 1.7
 MIN_SHARE_SLOPE, MIN_SHARE_FRACTION = 0.4, 0.8
 """The narrowest slope limit for a share, and the fraction of the share that must be outside it."""
 MAX_SKIPPED_UPDATE, MIN_VISIBLE_UPDATE = 0.16, 0.55
@@ -40,16 +43,15 @@ class Limits(NamedTuple):
     is_residual: bool
     """False at the end stages, where the reference is only a table lookup."""
     outlier_slope: float
-    violation_slope: float
     min_skipped_update: float
     """A skip is a violation if the baseline's log update size is this far above rounding."""
     min_fences: tuple[float, ...]
     """For `Feature.GAIN` to `Feature.TOTAL_GAIN`, in natural logarithms."""
 
 
-ACTIVATION_LIMITS = Limits(True, 0.8, 1.1, 1.2, (1.0, 2.0, 1.8, 2.6, 2.0))
-GRADIENT_LIMITS = Limits(True, 0.8, 1.1, math.inf, (1.2, 2.6, 2.6, 3.2, 3.0))
-END_STAGE_LIMITS = Limits(False, 1.35, 1.7, math.inf, (2.2, 2.2, 1.8, 2.6, 2.6))
+ACTIVATION_LIMITS = Limits(True, 0.8, 1.2, (1.0, 2.0, 1.8, 2.6, 2.0))
+GRADIENT_LIMITS = Limits(True, 0.8, math.inf, (1.2, 2.6, 2.6, 3.2, 3.0))
+END_STAGE_LIMITS = Limits(False, 1.35, math.inf, (2.2, 2.2, 1.8, 2.6, 2.6))
 
 
 class _SlopeBand(NamedTuple):
@@ -105,6 +107,22 @@ def _find_slope_flags(
     }
 
 
+def _find_share_flags(
+    slopes: np.ndarray, band: _SlopeBand, limits: np.ndarray, is_violation: bool, cohort: Cohort
+) -> dict[int, Flag]:
+    """Flag each share in which nearly all slopes are outside the worker's entry of `limits`."""
+    workers, rows = np.nonzero(cohort.is_valid)[0], cohort.rows[cohort.is_valid]
+    band = band._replace(units=band.units[rows])
+    flags = _find_slope_flags(slopes[rows], band, limits[workers], is_violation)
+    flag_counts = Counter(workers[sample] for sample in flags)
+    share_flags = {
+        workers[sample]: flag
+        for sample, flag in flags.items()
+        if flag_counts[workers[sample]] >= MIN_SHARE_FRACTION * cohort.counts[workers[sample]]
+    }
+    return expand_share_flags(share_flags, cohort)
+
+
 class HandOffFences(Fences):
     """The rules for activations and input gradients."""
 
@@ -138,7 +156,10 @@ class HandOffFences(Fences):
         spread = max(reference.spreads[Feature.SLOPE], current.spreads[Feature.SLOPE])
         units = _compute_slope_units(features, reference, spread)
         band = _SlopeBand(reference.centers[Feature.SLOPE], current.centers[Feature.SLOPE], units)
-        flags = self._find_share_flags(slopes, band, cohort)
+        share_limits = np.maximum(
+            limits.outlier_slope / np.sqrt(cohort.counts + 1), MIN_SHARE_SLOPE
+        )
+        flags = _find_share_flags(slopes, band, share_limits, False, cohort)
         flags |= _find_slope_flags(slopes, band, limits.outlier_slope, False)
         flags |= self._find_outliers(features, current, reference)
         if limits.is_residual:
@@ -147,14 +168,17 @@ class HandOffFences(Fences):
         if is_untrained:
             # Random weights are uncorrelated with the identity, so the expected slope is 1.
             centers = current.centers.copy()
-            centers[Feature.SLOPE] = 1
+            centers[[Feature.SLOPE, Feature.GAIN]] = 1, 0
             untrained = Statistics(centers, current.spreads)
-            band = _SlopeBand(1, 1, _compute_slope_units(features, untrained, 0))
-        elif baseline is None:
+            return flags | self._find_absolute_violations(features, untrained, 0)
+        if baseline is None:
             return flags
-        elif limits.is_residual:
+        if limits.is_residual:
+            band = band._replace(current=band.baseline)
+            share_limits = np.full(len(cohort.counts), ABSOLUTE_SHARE_SLOPE)
+            flags |= _find_share_flags(slopes, band, share_limits, True, cohort)
             return flags | self._find_absolute_violations(features, baseline, spread)
-        return flags | _find_slope_flags(slopes, band, limits.violation_slope, True)
+        return flags | _find_slope_flags(slopes, band, END_STAGE_VIOLATION_SLOPE, True)
 
     def find_shadow_flags(self, features: np.ndarray, baseline: Statistics) -> dict[int, Flag]:
         if not self._limits.is_residual:
@@ -165,11 +189,17 @@ class HandOffFences(Fences):
         self, features: np.ndarray, baseline: Statistics, spread: float
     ) -> dict[int, Flag]:
         """Apply the rules that ignore the cohort's center, and so hold if all workers agree."""
-        limits, slope = self._limits, baseline.centers[Feature.SLOPE]
+        slope, gain = baseline.centers[[Feature.SLOPE, Feature.GAIN]]
         band = _SlopeBand(slope, slope, _compute_slope_units(features, baseline, spread))
-        flags = self._find_skips(features, baseline, limits.min_skipped_update, True)
-        slopes = features[:, Feature.SLOPE]
-        return flags | _find_slope_flags(slopes, band, limits.violation_slope, True)
+        flags = self._find_skips(features, baseline, self._limits.min_skipped_update, True)
+        flags |= _find_slope_flags(features[:, Feature.SLOPE], band, ABSOLUTE_SLOPE, True)
+        if self._limits.is_residual:
+            # An output this large leaves too little of its input for a slope to be measured.
+            fences = ABSOLUTE_GAIN + np.abs(_compute_input_shifts(features, baseline))
+            for row in np.flatnonzero(features[:, Feature.GAIN] > gain + fences).tolist():
+                values = features[row, Feature.GAIN], gain, fences[row]
+                flags[row] = Flag(True, _describe_feature(Feature.GAIN, *values))
+        return flags
 
     def _find_skips(
         self, features: np.ndarray, typical: Statistics, min_update: float, is_violation: bool
@@ -184,23 +214,6 @@ class HandOffFences(Fences):
         is_skipped &= _compute_novelties(features, typical) < 0.5
         detail = f"the result equals its input, expected a difference of {math.exp(update):.1%}"
         return dict.fromkeys(np.flatnonzero(is_skipped).tolist(), Flag(is_violation, detail))
-
-    def _find_share_flags(
-        self, slopes: np.ndarray, band: _SlopeBand, cohort: Cohort
-    ) -> dict[int, Flag]:
-        """Flag a whole share if nearly all of its slopes are outside a narrower fence."""
-        counts = cohort.counts
-        limits = np.maximum(self._limits.outlier_slope / np.sqrt(counts + 1), MIN_SHARE_SLOPE)
-        workers, rows = np.nonzero(cohort.is_valid)[0], cohort.rows[cohort.is_valid]
-        band = band._replace(units=band.units[rows])
-        flags = _find_slope_flags(slopes[rows], band, limits[workers], False)
-        flag_counts = Counter(workers[sample] for sample in flags)
-        share_flags = {
-            workers[sample]: flag
-            for sample, flag in flags.items()
-            if flag_counts[workers[sample]] >= MIN_SHARE_FRACTION * counts[workers[sample]]
-        }
-        return expand_share_flags(share_flags, cohort)
 
     def _compute_fences(
         self, features: np.ndarray, current: Statistics, reference: Statistics

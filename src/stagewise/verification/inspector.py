@@ -156,11 +156,13 @@ class Inspector:
         )
         gradients *= (LOSS_RESOLUTION - np.expm1(-losses))[..., None]
         _attach_features(observations, measure_losses(input_sketches, alignments, losses, labels))
-        is_impossible = find_impossible_losses(alignments, losses)
+        is_impossible = find_impossible_losses(alignments, losses, self._sketcher.max_loss)
         for row, observation in enumerate(observations):
             observation.gradient_reference = gradients[row]
             if is_impossible[row]:
-                observation.violation = "the token losses are negative, or all equal"
+                observation.violation = (
+                    "the token losses are all equal, or outside the head's range"
+                )
 
 
 def _attach_features(observations: list[Observation], features: np.ndarray) -> None:

@@ -6,10 +6,16 @@ import blake3
 import msgspec
 import numpy as np
 
-from stagewise.verification.baseline import update_moments
+from stagewise.verification.baseline import Moments, update_moments
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.drift import DriftLog, DriftState
-from stagewise.verification.fences import Fences, Flag, Statistics, compute_statistics
+from stagewise.verification.fences import (
+    Fences,
+    Flag,
+    Statistics,
+    compute_statistics,
+    extend_violations,
+)
 from stagewise.verification.observation import Observation
 from stagewise.verification.ranks import Cohort, create_cohort
 from stagewise.verification.strikes import StrikeLog, StrikeState, Tally
@@ -20,7 +26,7 @@ MAX_BASELINE_MICROBATCHES = 24
 class JudgeState(msgspec.Struct, array_like=True):
     """The durable part of a `DirectionJudge`."""
 
-    moments: np.ndarray | None = None
+    moments: Moments | None = None
     statistics: Statistics | None = None
     strikes: StrikeState = msgspec.field(default_factory=StrikeState)
     drift: DriftState = msgspec.field(default_factory=DriftState)
@@ -68,17 +74,19 @@ class DirectionJudge:
         self._state = state
         self._passed: list[Observation] = []
 
+    @np.errstate(over="ignore")
     def seal_cohort(
         self, observations: list[Observation], context: AttemptContext, is_untrained: bool
     ) -> set[int]:
         """Return the flagged microbatches, and add the cohort's evidence."""
-        measured = self._shuffle_observations(_select_measured(observations), context)
+        measured = _select_measured(self._shuffle_observations(observations, context))
         flags = self._judge_measured(measured, context, is_untrained) if measured else {}
         if observations:
             self.strikes.add_cohort(_count_results(observations, flags), context.step)
         self._passed = [item for item in measured if item not in flags]
         return {item.microbatch for item in observations if item.violation or item in flags}
 
+    @np.errstate(over="ignore")
     def judge_shadow(self, observations: list[Observation], step: int) -> bool:
         """Return whether one worker's shadow results pass, and add their strikes."""
         measured = _select_measured(observations)
@@ -150,4 +158,5 @@ class DirectionJudge:
         cohort = create_cohort([item.worker_id for item in measured])
         current = compute_statistics(scalars, cohort, self._fences.get_tie_breakers(baseline))
         flags = self._fences.find_flags(scalars, cohort, current, baseline, is_untrained)
+        flags |= extend_violations(flags, cohort)
         return cohort, current, {measured[row]: flag for row, flag in flags.items()}

@@ -14,6 +14,7 @@ import numpy as np
 from stagewise.config import ModelConfig
 from stagewise.verification.features import TINY
 from stagewise.verification.fences import (
+    MIN_SHARE_SIZE,
     Fences,
     Flag,
     Statistics,
@@ -28,6 +29,8 @@ LOSS_OFFSET = 0.1
 """Added to a mean loss before its logarithm is taken."""
 MIN_TYPICAL_CORRELATION = 0.6
 """Below this the alignments say too little about the losses, as on memorized data."""
+ORDINARY_SPREAD = 0.3
+"""A larger spread of the log mean loss indicates a mixture of easy and difficult data."""
 MIN_LABEL_COUNT = 7
 RELIABLE_LABEL_COUNT = 12
 RANK_TOLERANCES = np.array([0.02, 0.08, 0.05, 0.05], np.float32)
@@ -95,12 +98,15 @@ def measure_losses(
     return np.array(columns, np.float32).T
 
 
-def find_impossible_losses(alignments: np.ndarray, losses: np.ndarray) -> np.ndarray:
-    """Return whether each row is negative, or a positive constant although its inputs vary."""
-    minima = losses.min(1)
-    is_constant = (minima == losses.max(1)) & (minima > LOSS_OFFSET)
+def find_impossible_losses(
+    alignments: np.ndarray, losses: np.ndarray, max_loss: float
+) -> np.ndarray:
+    """Return whether each row is out of range, or a positive constant although its inputs vary."""
+    minima, maxima = losses.min(1), losses.max(1)
+    is_out_of_range = (minima < -LOSS_OFFSET) | (maxima > 1.1 * max_loss + LOSS_OFFSET)
+    is_constant = (minima == maxima) & (minima > LOSS_OFFSET)
     is_constant &= losses.shape[1] >= MIN_LABEL_COUNT
-    return (minima < -LOSS_OFFSET) | (is_constant & (np.ptp(alignments, axis=1) > 0.1))
+    return is_out_of_range | (is_constant & (np.ptp(alignments, axis=1) > 0.1))
 
 
 def _compute_inflations(features: np.ndarray, centers: np.ndarray) -> np.ndarray:
@@ -119,16 +125,21 @@ def _compute_inflations(features: np.ndarray, centers: np.ndarray) -> np.ndarray
 
 
 def _find_row_flags(features: np.ndarray, typical: Statistics, limits: _Limits) -> dict[int, Flag]:
-    """Compare the rows whose inputs are about as varied as the typical one with `typical`."""
+    """Compare the rows whose inputs resemble the typical one with `typical`."""
     centers = typical.centers
     correlation = centers[LossFeature.CORRELATION]
     if correlation < MIN_TYPICAL_CORRELATION:
         return {}
     shifts = features - centers
-    is_comparable = np.abs(shifts[:, LossFeature.ALIGNMENT_DEVIATION]) < 0.5
-    is_comparable &= np.abs(shifts[:, LossFeature.INPUT_SIZE]) < 0.5
-    is_comparable &= features[:, LossFeature.LABEL_COUNT] >= limits.label_count
+    deviation = math.exp(centers[LossFeature.ALIGNMENT_DEVIATION])
+    is_comparable = (
+        (np.abs(shifts[:, LossFeature.MEAN_ALIGNMENT]) < deviation)
+        & (np.abs(shifts[:, LossFeature.ALIGNMENT_DEVIATION]) < 0.5)
+        & (np.abs(shifts[:, LossFeature.INPUT_SIZE]) < 0.5)
+        & (features[:, LossFeature.LABEL_COUNT] >= limits.label_count)
+    )
     inflations = _compute_inflations(features, centers)
+    max_inflation = limits.inflation + max(typical.spreads[LossFeature.MEAN] - ORDINARY_SPREAD, 0)
     # The losses of a memorized sample are nearly zero, and correlate with nothing.
     is_memorized = (features[:, LossFeature.MEAN] < math.log(3 * LOSS_OFFSET)) & (
         shifts[:, LossFeature.MEAN_ALIGNMENT] > 0.5 * math.exp(centers[LossFeature.MEAN])
@@ -142,7 +153,7 @@ def _find_row_flags(features: np.ndarray, typical: Statistics, limits: _Limits) 
         value = features[row, LossFeature.CORRELATION]
         detail = f"their correlation with the input was {value:.2f}, expected {correlation:.2f}"
         flags[row] = Flag(False, detail)
-    for row in np.flatnonzero(is_comparable & (inflations > limits.inflation)).tolist():
+    for row in np.flatnonzero(is_comparable & (inflations > max_inflation)).tolist():
         factor = math.exp(inflations[row])
         flags[row] = Flag(False, f"their mean and deviation were {factor:.2f} times the expected")
     return flags
@@ -188,27 +199,46 @@ class LossFences(Fences):
         is_untrained: bool,
     ) -> dict[int, Flag]:
         votes = compute_votes(features, cohort)
-        expected = self._predict_untrained(current.centers) if is_untrained else baseline
+        is_uniform = is_untrained or self._has_uniform_logits(current.centers, baseline)
+        expected = self._predict_uniform(current.centers, baseline) if is_uniform else baseline
         typical = current
         if expected and _find_row_flags(current.centers[None], expected, STAGE_LIMITS):
             # The cohort's center is rejected only if something shows that the stage is unchanged:
             # the inputs, or the other one of two workers.
             is_split = len(votes) == 2 and len(_find_row_flags(votes, expected, STRICT_LIMITS)) == 1
-            if is_untrained or is_split or _is_continuous(current.centers, expected):
+            if is_uniform or is_split or _is_continuous(current.centers, expected):
                 typical = expected
+        # A single result may be rare data, so it is judged only if its share has no median.
         flags = _find_row_flags(features, typical, SAMPLE_LIMITS)
+        small_shares = [rows for rows in cohort.groups if len(rows) < MIN_SHARE_SIZE]
+        flags = {row: flags[row] for rows in small_shares for row in rows if row in flags}
         return flags | expand_share_flags(_find_row_flags(votes, typical, SHARE_LIMITS), cohort)
 
     def find_shadow_flags(self, features: np.ndarray, baseline: Statistics) -> dict[int, Flag]:
-        return _find_row_flags(features, baseline, STAGE_LIMITS)
+        return _find_row_flags(features, baseline, SAMPLE_LIMITS)
 
-    def _predict_untrained(self, current: np.ndarray) -> Statistics:
-        """Random logits have the variance of the alignments, which determines the loss."""
+    def _has_uniform_logits(self, current: np.ndarray, baseline: Statistics | None) -> bool:
+        """Return whether the run is in its first steps, where the inputs change quickly."""
+        if baseline is None:
+            return False
+        centers, deviation = baseline.centers, current[LossFeature.ALIGNMENT_DEVIATION]
+        return bool(
+            centers[LossFeature.CORRELATION] > 0.9
+            and abs(centers[LossFeature.NORMALIZER] - math.log(self._model.vocabulary_size)) < 0.5
+            and centers[LossFeature.ALIGNMENT_DEVIATION] - 0.2 < deviation < 0.5
+            and abs(current[LossFeature.INPUT_SIZE] - centers[LossFeature.INPUT_SIZE]) < 1
+        )
+
+    def _predict_uniform(self, current: np.ndarray, baseline: Statistics | None) -> Statistics:
+        """Nearly uniform logits have the variance of the alignments, which determines the loss."""
         centers = current.copy()
         variance = math.exp(2 * current[LossFeature.ALIGNMENT_DEVIATION])
         loss = math.log(self._model.vocabulary_size) + variance / 2
+        loss -= min(current[LossFeature.MEAN_ALIGNMENT], loss / 2)
         centers[LossFeature.MEAN] = math.log(loss + LOSS_OFFSET)
         centers[LossFeature.DEVIATION] = 0
         # The input is this fraction of the final residual stream, if all stages add as much.
         centers[LossFeature.CORRELATION] = 1 - 1 / self._model.stage_count
+        if baseline is not None:
+            centers[LossFeature.CORRELATION] = baseline.centers[LossFeature.CORRELATION]
         return Statistics(centers, np.zeros_like(centers))

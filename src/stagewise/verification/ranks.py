@@ -62,7 +62,7 @@ def count_honest_peer_samples(counts: np.ndarray, enrolled_count: int) -> np.nda
     `counts` holds each worker's samples. The largest contributors are assumed hostile: half of the
     contributing workers, but at most one more than a third of the `enrolled_count` workers.
     """
-    hostile_count = min(np.count_nonzero(counts) // 2, enrolled_count // 3 + 1)
+    hostile_count = min(len(counts) // 2, enrolled_count // 3 + 1)
     descending = np.sort(counts)[::-1]
     return descending[hostile_count:].sum() - np.minimum(counts, descending[hostile_count])
 
