@@ -142,7 +142,7 @@ class StageDetector:
         return all(verdicts)
 
     def add_malformed_strike(self, worker_id: int, detail: str) -> None:
-        """Give a strike for a reply that could not be decoded. Three in short succession convict."""
+        """Give a strike for a reply that could not be decoded. Three in a row convict."""
         step = 0 if self._context is None else self._context.step
         self._forward.strikes.add_tallies({worker_id: Tally(1, 1, 1, 1, detail)}, step)
 
