@@ -5,9 +5,11 @@ from pathlib import Path
 
 import msgspec
 
+from stagewise.transport.disk import create_directory, sync_directory
+
 
 def replace_file(path: Path, content: bytes, is_durable: bool = True) -> None:
-    path.parent.mkdir(parents=True, exist_ok=True)
+    create_directory(path.parent)
     temporary_path = path.with_name(f".{path.name}.{os.getpid()}")
     with temporary_path.open("wb") as file:
         file.write(content)
@@ -15,6 +17,8 @@ def replace_file(path: Path, content: bytes, is_durable: bool = True) -> None:
             file.flush()
             os.fsync(file.fileno())
     temporary_path.replace(path)
+    if is_durable:
+        sync_directory(path.parent)
 
 
 def write_json(path: Path, value: object, is_durable: bool = True) -> None:

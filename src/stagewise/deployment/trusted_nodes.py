@@ -21,6 +21,7 @@ from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Genesis
 from stagewise.storage.etcd_log import open_shared_log
 from stagewise.storage.files import create_ledger, open_local_log, read_state
+from stagewise.transport.disk import sync_directory
 from stagewise.transport.identity import Credentials
 from stagewise.transport.link import LinkProfile
 from stagewise.transport.peers import get_node_addresses
@@ -55,6 +56,7 @@ async def serve_coordinator(
         if read_state(directory).length == 0:
             create_ledger(directory, Genesis(credentials.run_id, config.model))
         run_directory.new_run_marker.unlink()
+        sync_directory(run_directory.path)
     host = create_host(directory, credentials, link)
     async with contextlib.AsyncExitStack() as stack:
         local_log = open_local_log(directory)

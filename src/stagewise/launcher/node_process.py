@@ -18,6 +18,7 @@ from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.attack_executor import AttackingExecutor
+from stagewise.transport.disk import create_directory
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.system import create_host, run_event_loop
 from stagewise.worker.errors import EvictedError
@@ -30,7 +31,7 @@ WORKER_NICENESS = 5
 def run_node_process(run_directory: RunDirectory, spec: NodeSpec) -> int:
     """Run the node until it stops, and return its exit status."""
     configure_logging()
-    run_directory.get_node_directory(spec.name).mkdir(parents=True, exist_ok=True)
+    create_directory(run_directory.get_node_directory(spec.name))
     if spec.hook is not None:
         pkgutil.resolve_name(spec.hook)(run_directory, spec)
     if spec.worker is not None:

@@ -1,6 +1,7 @@
 """The local log: one SQLite file in WAL mode, synced on every durable write."""
 
 import asyncio
+import os
 import sqlite3
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from stagewise.storage.errors import LogDamagedError
+from stagewise.transport.disk import create_directory
 
 LEDGER_FILE_NAME = "ledger.sqlite"
 
@@ -78,7 +80,7 @@ class LedgerFile:
             " ORDER BY entry_index LIMIT 1"
         )
         with self._connect() as connection:
-            connection.execute("ATTACH ? AS reference", (f"{reference_path.as_uri()}?mode=ro",))
+            connection.execute("ATTACH ? AS reference", (_create_read_only_uri(reference_path),))
             rows = connection.execute(query, (length,)).fetchall()
             connection.execute("DETACH reference")
         return rows[0][0] if rows else None
@@ -111,8 +113,8 @@ class LedgerFile:
 
     def _open_connection(self) -> sqlite3.Connection:
         if self._is_read_only:
-            return sqlite3.connect(f"{self.path.as_uri()}?mode=ro", uri=True)
-        self.path.parent.mkdir(parents=True, exist_ok=True)
+            return sqlite3.connect(_create_read_only_uri(self.path), uri=True)
+        create_directory(self.path.parent)  # SQLite syncs only the directory of its own files.
         connection = sqlite3.connect(self.path)
         try:
             connection.executescript(_SCHEMA)
@@ -132,6 +134,12 @@ class LedgerFile:
             with connection:
                 connection.execute("BEGIN IMMEDIATE")
                 yield connection
+
+
+def _create_read_only_uri(path: Path) -> str:
+    """Even a reader must create the WAL files, unless it declares that no writer exists."""
+    is_immutable = not os.access(path.parent, os.W_OK) and not Path(f"{path}-wal").exists()
+    return f"{path.as_uri()}?mode=ro&immutable={is_immutable:d}"
 
 
 def _query_length(connection: sqlite3.Connection) -> int:

@@ -27,14 +27,15 @@ def sync_directory(directory: Path) -> None:
 
 def write_private_file(path: Path, data: bytes) -> None:
     """Replace `path` atomically and durably with a file that only its owner can read."""
-    _create_directory(path.parent)
+    create_directory(path.parent)
     _replace_file(path, data, path.parent)
     sync_directory(path.parent)
 
 
-def _create_directory(directory: Path) -> None:
+def create_directory(directory: Path) -> None:
+    """Create `directory` and its missing parents durably."""
     if not directory.is_dir():
-        _create_directory(directory.parent)
+        create_directory(directory.parent)
         directory.mkdir(exist_ok=True)
         sync_directory(directory.parent)
 
@@ -89,7 +90,7 @@ class SystemDisk:
     def _write_files(self, files: dict[Path, Buffer]) -> None:
         directories = {path.parent for path in files}
         for directory in (self._temporary_directory, *directories):
-            _create_directory(directory)
+            create_directory(directory)
         for path, data in files.items():
             _replace_file(path, data, self._temporary_directory)
         for directory in directories:
