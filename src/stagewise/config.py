@@ -30,6 +30,11 @@ class ModelConfig(Section, frozen=True, kw_only=True):
     """Tokens in one microbatch. A microbatch is one sequence."""
     norm_epsilon: PositiveFloat = 1e-6
     rotary_base: PositiveFloat = 10_000.0
+    rotary_scaling_factor: PositiveFloat = 1.0
+    """Llama 3.1's divisor of the low rotary frequencies. 1 disables it and the next three keys."""
+    rotary_original_length: PositiveInt = 8192
+    rotary_low_frequency_factor: PositiveFloat = 1.0
+    rotary_high_frequency_factor: PositiveFloat = 4.0
     checkpoint: str | None = None
     """A Hugging Face model directory or name with the initial weights. Default: random."""
 

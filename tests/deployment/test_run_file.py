@@ -138,3 +138,22 @@ def test_existing_run_accepts_other_verifier_addresses_but_not_another_count():
 def test_existing_run_accepts_a_longer_schedule():
     training = msgspec.structs.replace(RunConfig().training, step_count=5000)
     check_continuation(RunConfig(), RunConfig(training=training))
+
+
+def test_etcd_files_are_relative_to_the_run_file(tmp_path):
+    config = load_content(tmp_path, '[cluster]\netcd_authority_file = "ca.pem"')
+    assert config.cluster.etcd_authority_file == str(tmp_path / "ca.pem")
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected_key"),
+    [
+        (["model.stage_count=4"], "model.stage_count"),
+        (["model.stage_count=8", "compression.weights=float32"], "compression.weights"),
+        (["model.stage_count=8", "compression.weight_gradient=float32"], "weight_gradient"),
+    ],
+)
+def test_stage_that_exceeds_the_snapshot_or_frame_limit_is_refused(overrides, expected_key):
+    load_config(preset="7b", overrides=["model.stage_count=8"])
+    with pytest.raises(DeploymentError, match=f"{expected_key} = .* parameters"):
+        load_config(preset="7b", overrides=overrides)

@@ -17,6 +17,14 @@ from stagewise.model.layout import create_layout
 from stagewise.model.reference import compute_token_losses
 
 SAMPLES = torch.randint(50, (2, 17), generator=torch.Generator().manual_seed(0))
+# Of the 4 frequencies, one is unscaled, one is interpolated and two are scaled.
+LLAMA_3_SCALING = {
+    "rope_type": "llama3",
+    "factor": 8.0,
+    "low_freq_factor": 1.0,
+    "high_freq_factor": 4.0,
+    "original_max_position_embeddings": 64,
+}
 
 
 def save_checkpoint(directory, model_type="llama", max_shard_size="1GB", **settings):
@@ -72,6 +80,7 @@ def checkpoint(tmp_path, saved_directory):
         {"tie_word_embeddings": True},
         {"tie_word_embeddings": True, "max_shard_size": "20KB"},
         {"model_type": "mistral", "sliding_window": 16},
+        {"rope_scaling": LLAMA_3_SCALING},
     ],
     ids=str,
 )
@@ -119,7 +128,8 @@ def test_export_never_overwrites_and_a_failure_leaves_nothing(tmp_path, checkpoi
         ({"mlp_bias": True}, "mlp_bias = True"),
         ({"hidden_act": "gelu"}, "hidden_act = 'gelu'"),
         ({"rope_scaling": {"type": "linear", "factor": 2.0}}, "rope_type = 'linear'"),
-        ({"rope_parameters": {"rope_type": "llama3"}}, "rope_type = 'llama3'"),
+        ({"rope_parameters": {"rope_type": "yarn"}}, "rope_type = 'yarn'"),
+        ({"rope_parameters": {"rope_type": "llama3"}}, "missing or invalid"),
         ({"head_dim": 16}, "head_dim = 16"),
         ({"quantization_config": {"bits": 4}}, "quantization_config"),
         ({"sliding_window": 8}, "sliding_window = 8"),

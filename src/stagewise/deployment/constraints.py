@@ -2,15 +2,23 @@
 
 from stagewise.config import ClusterConfig, ModelConfig, RunConfig
 from stagewise.deployment.settings import SettingError, flatten_config, format_value
+from stagewise.model.layout import create_layout
+from stagewise.protocol.framing import MAX_FRAME_BYTES
 
 IMMUTABLE_KEY_PREFIXES = ("model.", "training.seed", "compression.weights")
 """The stored weights, their replicas and the sample IDs in the ledger depend on these keys.
 
 `[data]` is checked against the fingerprint in the ledger instead: see `data.version`."""
+MAX_STAGE_PARAMETER_COUNT = (2**32 - 1) // 4
+"""A snapshot stores each float32 tensor as one MessagePack value, whose length has 32 bits."""
+FLOAT_BYTES = {"float32": 4, "bfloat16": 2}
+"""Every other codec needs under 2 bytes a parameter, so it fits a frame at any valid stage size."""
+FRAME_RESERVE_BYTES = 1 << 20
 
 
 def check_relations(config: RunConfig) -> None:
     _check_model(config.model)
+    _check_stage_size(config)
     _check_cluster(config.cluster)
     for name in ("beta1", "beta2"):
         if getattr(config.optimizer, name) == 1:
@@ -69,12 +77,40 @@ def _check_model(model: ModelConfig) -> None:
             f"each of model.head_count = {model.head_count} heads needs an even size. "
             f"Use a multiple of {2 * model.head_count}.",
         )
+    if model.rotary_high_frequency_factor <= model.rotary_low_frequency_factor:
+        raise SettingError(
+            "model.rotary_high_frequency_factor",
+            model.rotary_high_frequency_factor,
+            "use a number greater than model.rotary_low_frequency_factor = "
+            f"{model.rotary_low_frequency_factor}.",
+        )
     if model.head_count % (model.key_value_head_count or 1):
         raise SettingError(
             "model.key_value_head_count",
             model.key_value_head_count,
             f"use a divisor of model.head_count = {model.head_count}.",
         )
+
+
+def _check_stage_size(config: RunConfig) -> None:
+    model = config.model
+    count = max(create_layout(model, index).parameter_count for index in range(model.stage_count))
+    if count > MAX_STAGE_PARAMETER_COUNT:
+        raise SettingError(
+            "model.stage_count",
+            model.stage_count,
+            f"the largest stage has {count:,} parameters, and the limit is "
+            f"{MAX_STAGE_PARAMETER_COUNT:,}. Use more stages or a smaller model.",
+        )
+    for key in ("weight_gradient", "weights"):
+        codec_name = getattr(config.compression, key)
+        if count * FLOAT_BYTES.get(codec_name, 0) > MAX_FRAME_BYTES - FRAME_RESERVE_BYTES:
+            raise SettingError(
+                f"compression.{key}",
+                codec_name,
+                f"the largest stage has {count:,} parameters, and a message is limited to "
+                f"{MAX_FRAME_BYTES:,} bytes. Use an integer code or more stages.",
+            )
 
 
 def _check_cluster(cluster: ClusterConfig) -> None:

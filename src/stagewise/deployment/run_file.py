@@ -106,6 +106,11 @@ def _resolve_paths(settings: Settings, base_directory: Path) -> Settings:
     match settings:
         case {"model": {"checkpoint": str(checkpoint)}} if resolve_path(checkpoint).is_dir():
             settings["model"]["checkpoint"] = str(resolve_path(checkpoint))
+    match settings:
+        case {"cluster": dict(cluster)}:
+            for key, value in cluster.items():
+                if key.endswith("_file") and isinstance(value, str):
+                    cluster[key] = str(resolve_path(value))
     return settings
 
 

@@ -17,7 +17,12 @@ from torch import Tensor
 
 from stagewise.config import ModelConfig
 from stagewise.model.errors import CheckpointError
-from stagewise.model.huggingface import CONFIG_KEYS, INDEX_FILE_NAME, get_checkpoint_fields
+from stagewise.model.huggingface import (
+    CONFIG_KEYS,
+    INDEX_FILE_NAME,
+    ROTARY_SCALING_KEYS,
+    get_checkpoint_fields,
+)
 from stagewise.model.layout import create_layout
 from stagewise.model.repository import read_model_json
 
@@ -68,6 +73,10 @@ def _create_config(
     model: ModelConfig, dtype: torch.dtype, overrides: Mapping[str, Any]
 ) -> dict[str, Any]:
     """Uses the key names of transformers 4, which version 5 and other loaders also accept."""
+    shape = {CONFIG_KEYS[field]: value for field, value in get_checkpoint_fields(model).items()}
+    scaling = {key: shape.pop(key) for key in ROTARY_SCALING_KEYS.values()}
+    if model.rotary_scaling_factor != 1:
+        shape["rope_scaling"] = {"rope_type": "llama3", **scaling}
     return {
         "architectures": ["LlamaForCausalLM"],
         "model_type": "llama",
@@ -77,7 +86,7 @@ def _create_config(
         "max_position_embeddings": model.sequence_length,
         "bos_token_id": None,
         "eos_token_id": None,
-        **{CONFIG_KEYS[field]: value for field, value in get_checkpoint_fields(model).items()},
+        **shape,
         **overrides,
     }
 

@@ -23,6 +23,14 @@ from stagewise.model.repository import find_model_file, read_model_json
 if TYPE_CHECKING:
     from torch import Tensor
 
+ROTARY_SCALING_KEYS = {
+    "rotary_scaling_factor": "factor",
+    "rotary_original_length": "original_max_position_embeddings",
+    "rotary_low_frequency_factor": "low_freq_factor",
+    "rotary_high_frequency_factor": "high_freq_factor",
+}
+"""The keys of the table `rope_scaling`, if its `rope_type` is `llama3`."""
+
 CONFIG_KEYS = {
     "layer_count": "num_hidden_layers",
     "hidden_size": "hidden_size",
@@ -32,6 +40,7 @@ CONFIG_KEYS = {
     "vocabulary_size": "vocab_size",
     "norm_epsilon": "rms_norm_eps",
     "rotary_base": "rope_theta",
+    **ROTARY_SCALING_KEYS,
 }
 """The key in `config.json` for each field of `ModelConfig` that a checkpoint determines."""
 
@@ -40,7 +49,7 @@ SUPPORTED_VALUES: dict[str, tuple[Any, ...]] = {
     "hidden_act": (None, "silu", "swish"),
     "attention_bias": (None, False),
     "mlp_bias": (None, False),
-    "rope_type": (None, "default"),
+    "rope_type": (None, "default", "llama3"),
     "rope_interleaved": (None, False),
     "partial_rotary_factor": (None, 1.0),
     "quantization_config": (None,),
@@ -120,6 +129,9 @@ def _read_settings(checkpoint: str) -> dict[str, Any]:
                 f"{checkpoint} has {key} = {settings.get(key)!r}, which stagewise cannot "
                 f"represent. Choose a checkpoint in which it is {expected or 'absent'}."
             )
+    if settings["rope_type"] != "llama3":
+        unscaled = ModelConfig()
+        settings |= {key: getattr(unscaled, field) for field, key in ROTARY_SCALING_KEYS.items()}
     if settings.get("num_key_value_heads") is None:
         settings["num_key_value_heads"] = settings.get("num_attention_heads")
     try:

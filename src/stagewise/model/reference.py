@@ -4,6 +4,7 @@ It also serves single-process training and validation. Every function takes the 
 mapping from Hugging Face names to tensors, and runs on their device and in their dtype.
 """
 
+import math
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -27,7 +28,16 @@ def compute_rotary_angles(layout: StageLayout, token_count: int) -> Tensor:
     """Return the rotation angle of each position and channel pair: [tokens, head_size / 2]."""
     exponents = torch.arange(0, layout.head_size, 2, dtype=torch.float32) / layout.head_size
     positions = torch.arange(token_count, dtype=torch.float32)
-    return torch.outer(positions, 1.0 / layout.model.rotary_base**exponents)
+    frequencies = 1.0 / layout.model.rotary_base**exponents
+    return torch.outer(positions, _scale_frequencies(frequencies, layout.model))
+
+
+def _scale_frequencies(frequencies: Tensor, model: ModelConfig) -> Tensor:
+    """Apply Llama 3.1's scaling, which is exactly the identity at `rotary_scaling_factor` 1."""
+    period_counts = frequencies * (model.rotary_original_length / math.tau)
+    low, high = model.rotary_low_frequency_factor, model.rotary_high_frequency_factor
+    unscaled_fractions = ((period_counts - low) / (high - low)).clamp(0, 1)
+    return torch.lerp(frequencies / model.rotary_scaling_factor, frequencies, unscaled_fractions)
 
 
 def run_stage(
