@@ -26,9 +26,10 @@ from stagewise.deployment.provisioning import provision_run
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.deployment.run_file import load_config
 from stagewise.deployment.stored_status import read_longest_ledger
+from stagewise.file_limit import raise_open_file_limit
 from stagewise.launcher.attackers import AttackPlan, extend_attack_plan, write_attack_plan
 from stagewise.launcher.messages import NodeSpec
-from stagewise.launcher.resources import lock_run_directory, raise_open_file_limit
+from stagewise.launcher.resources import lock_run_directory
 from stagewise.launcher.summary import create_summary
 from stagewise.launcher.supervisor import Supervisor
 from stagewise.launcher.topology import create_node_specs, get_verifier_count

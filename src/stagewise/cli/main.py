@@ -4,7 +4,11 @@ Each subcommand is the attribute `command` of the module `stagewise.cli.NAME`. O
 the invoked subcommand is imported, so `--help` loads none of the numerical libraries.
 """
 
+import codecs
 import importlib
+import os
+import sys
+from collections.abc import Sequence
 from typing import Any
 
 import click
@@ -14,6 +18,7 @@ from stagewise.deployment.errors import DeploymentError
 from stagewise.model.errors import CheckpointError
 from stagewise.storage.errors import StorageError
 
+UTF8_MODE = {"PYTHONUTF8": "1"}
 COMMAND_SUMMARIES = {
     "local": "Train on this machine, with one process for each node.",
     "prepare-data": "Tokenize a corpus into a token file.",
@@ -36,6 +41,11 @@ COMMAND_SUMMARIES = {
 class LazyGroup(click.Group):
     """Imports a subcommand when it is invoked."""
 
+    def main(self, args: Sequence[str] | None = None, *others: Any, **options: Any) -> Any:
+        if args is None:
+            _restart_in_utf8_mode_if_ascii()
+        return super().main(args, *others, **options)
+
     def list_commands(self, ctx: click.Context) -> list[str]:
         return list(COMMAND_SUMMARIES)
 
@@ -55,6 +65,19 @@ class LazyGroup(click.Group):
             raise
         except (CheckpointError, DataError, DeploymentError, OSError, StorageError) as error:
             raise click.ClickException(str(error)) from error
+        except UnicodeEncodeError as error:
+            context = error.object[max(0, error.start - 40) : error.end + 20]
+            raise click.ClickException(
+                f"{context!a} cannot be encoded as {error.encoding}. Use a UTF-8 locale, and "
+                "rename any file whose name is not UTF-8."
+            ) from error
+
+
+def _restart_in_utf8_mode_if_ascii() -> None:
+    """Paths in a run file are UTF-8, and Python fixes its file system encoding at start-up."""
+    is_ascii = codecs.lookup(sys.getfilesystemencoding()).name == "ascii"
+    if is_ascii and os.environ.get("PYTHONUTF8") != "1":
+        os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], os.environ | UTF8_MODE)
 
 
 @click.group(cls=LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})

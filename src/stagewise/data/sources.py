@@ -26,6 +26,7 @@ from stagewise.data.tokenizer import (
     Tokenizer,
     load_checkpoint_tokenizer,
 )
+from stagewise.file_limit import raise_open_file_limit
 
 MAX_IN_MEMORY_CHARACTER_COUNT = 1 << 26
 EXCLUDED_LIBRARY_DIRECTORIES = frozenset(
@@ -104,6 +105,7 @@ def find_token_files(path: str) -> list[Path]:
 
 def _open_shards(path: str, checkpoint: str | None) -> list[Shard]:
     if token_files := find_token_files(path):
+        raise_open_file_limit()  # Each memory map holds a file descriptor.
         return [
             Shard(str(file), open_token_file(file), read_metadata(file), file.stat())
             for file in token_files

@@ -32,13 +32,10 @@ from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.provisioning import provision_run
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.stored_status import read_longest_ledger
+from stagewise.file_limit import raise_open_file_limit
 from stagewise.launcher.attackers import extend_attack_plan, read_attack_plan, write_attack_plan
 from stagewise.launcher.messages import NodeExited, NodeSpec, Role
-from stagewise.launcher.resources import (
-    lock_run_directory,
-    raise_open_file_limit,
-    reserve_addresses,
-)
+from stagewise.launcher.resources import lock_run_directory, reserve_addresses
 from stagewise.launcher.supervisor import Supervisor
 from stagewise.launcher.topology import create_node_specs, get_verifier_count
 from stagewise.protocol.status import GetStatus, RunStatus

@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import resource
 import socket
 import sys
 from collections.abc import Iterator, Sequence
@@ -12,7 +11,6 @@ from stagewise.deployment.run_directory import RunDirectory
 from stagewise.transport.peers import parse_address
 
 LOOPBACK_HOST = "127.0.0.1"
-MAX_OPEN_FILE_COUNT = 10_240
 
 
 @contextlib.contextmanager
@@ -59,10 +57,3 @@ def reserve_addresses(
         for reservation in reservations:
             reservation.close()
     return addresses
-
-
-def raise_open_file_limit() -> None:
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if 0 <= soft_limit < MAX_OPEN_FILE_COUNT:
-        limit = min(MAX_OPEN_FILE_COUNT, hard_limit) if hard_limit >= 0 else MAX_OPEN_FILE_COUNT
-        resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))

@@ -10,7 +10,6 @@ import functools
 import logging
 import socket
 import ssl
-import sys
 import tempfile
 import time
 from collections import Counter, deque
@@ -18,6 +17,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import cast
 
+from stagewise.file_limit import raise_open_file_limit
 from stagewise.transport.connection import Connection
 from stagewise.transport.identity import Credentials
 from stagewise.transport.link import ClosedTransport, Link, ShapedStream
@@ -198,7 +198,7 @@ class TlsListener:
         self._socket = socket.create_server((host, port), family=family, backlog=4096)
         self._socket.setblocking(False)
         self.address = f"{address.rpartition(':')[0]}:{self._socket.getsockname()[1]}"
-        self.max_anonymous_count = min(MAX_ANONYMOUS_CONNECTIONS, _raise_open_file_limit() // 2)
+        self.max_anonymous_count = min(MAX_ANONYMOUS_CONNECTIONS, raise_open_file_limit() // 2)
         self._context = context
         self._link = link
         self._accept = accept
@@ -303,17 +303,3 @@ class TlsNetwork:
             raise ConnectionError(f"cannot connect to {peer_name} at {address}: {cause}") from None
         assert channel.connection is not None
         return channel.connection
-
-
-def _raise_open_file_limit() -> int:
-    """Raise the soft limit to what a listener can use, and return it."""
-    limit = 4 * MAX_ANONYMOUS_CONNECTIONS
-    if sys.platform != "win32":
-        import resource
-
-        soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-        if hard_limit != resource.RLIM_INFINITY:
-            limit = min(limit, hard_limit)
-        if 0 <= soft_limit < limit:
-            resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
-    return limit
