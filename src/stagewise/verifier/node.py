@@ -7,6 +7,7 @@ from collections.abc import Awaitable
 from stagewise.config import RunConfig
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.export import ExportWeights
+from stagewise.protocol.records import Placement
 from stagewise.protocol.storage import BLOB_REQUESTS, MIRROR_REQUESTS
 from stagewise.protocol.trusted import HandOff, Plan, Poll, Seal, StageMessage, VerifierReport
 from stagewise.storage.blobs import BlobStore
@@ -64,6 +65,7 @@ class Verifier:
         self._exporter = WeightExporter(host, config, self._blobs, self._stages)
         self._group = asyncio.TaskGroup()
         self._disk_error: str | None = None
+        self._holders: list[str] = []
 
     async def run(self, address: str) -> None:
         await self._mirror.open()
@@ -105,6 +107,7 @@ class Verifier:
 
     def _follow_ledger(self) -> None:
         placements = self._mirror.state.placements
+        self._disconnect_returned_holders(placements)
         for stage_index, placement in enumerate(placements):
             is_owner, is_hosted = placement.owner == self._name, stage_index in self._stages
             if is_owner and is_hosted:
@@ -124,6 +127,15 @@ class Verifier:
                 logger.info("stage %d moved to %s", stage_index, placement.owner)
                 del self._stages[stage_index]
                 self._stage_tasks.pop(stage_index).cancel()
+
+    def _disconnect_returned_holders(self, placements: tuple[Placement, ...]) -> None:
+        """After a partition, an old connection stays silent until TCP's backoff has passed."""
+        holders = [name for item in placements for name in (item.owner, item.backup) if name]
+        is_returning = self._name in holders and self._name not in self._holders
+        for name in dict.fromkeys(holders):
+            if is_returning or name not in self._holders:
+                self._peers.disconnect(name)
+        self._holders = holders
 
     def _report(self, poll: Poll) -> VerifierReport:
         return VerifierReport(
