@@ -4,6 +4,7 @@ import re
 
 from blake3 import blake3
 
+from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import BlobId
 
 BLOB_DIRECTORY = "blobs"
@@ -15,7 +16,7 @@ def is_blob_id(name: str) -> bool:
     return _BLOB_ID_PATTERN.fullmatch(name) is not None
 
 
-def is_blob_intact(blob_id: BlobId, data: bytes) -> bool:
+def is_blob_intact(blob_id: BlobId, data: Buffer) -> bool:
     """Return whether `data` has the hash in `blob_id`."""
     return blob_id.partition("-")[2] == blake3(data).hexdigest()
 

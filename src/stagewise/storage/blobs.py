@@ -6,7 +6,6 @@ anything else that it lacks, in chunks and on a separate connection.
 """
 
 import asyncio
-import io
 import logging
 from collections import deque
 from collections.abc import Awaitable, Iterable, Mapping, Sequence
@@ -19,6 +18,7 @@ from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import BlobId
 from stagewise.protocol.storage import BlobChunk, ReadBlobChunk, StoreBlobs
+from stagewise.storage.blob_buffer import BlobBuffer
 from stagewise.storage.blob_id import (
     BLOB_DIRECTORY,
     get_blob_expiry,
@@ -59,7 +59,7 @@ class BlobStore:
         self._intact: set[BlobId] = set()
         self._outgoing: dict[BlobId, Buffer] = {}
         """New blobs that a backup may pull before they are on this disk."""
-        self._loads: dict[BlobId, asyncio.Task[bytes]] = {}
+        self._loads: dict[BlobId, asyncio.Task[Buffer]] = {}
 
     async def handle(self, message: Message) -> Message:
         """Return the reply to `message`, or raise `RequestError`."""
@@ -76,7 +76,7 @@ class BlobStore:
             raise RequestError("disk_error", f"{self._name}: {error}") from None
         raise RequestError("unexpected_message", f"no handler for {type(message).__name__}")
 
-    async def fetch(self, blob_id: BlobId, source: str | None = None) -> bytes:
+    async def fetch(self, blob_id: BlobId, source: str | None = None) -> Buffer:
         """Return a checked blob, from this disk or else from a verifier, preferably `source`.
 
         A blob from a verifier is stored first. Raises `BlobUnavailableError`, or `OSError`.
@@ -142,7 +142,15 @@ class BlobStore:
                 break
         return await self._record_check(blob_id, blob_id.endswith(hasher.hexdigest()))
 
-    async def _read_file(self, blob_id: BlobId, offset: int, size: int | None) -> bytes | None:
+    async def _read_blob(self, blob_id: BlobId) -> Buffer | None:
+        buffer, offsets = BlobBuffer(), count(0, CHUNK_BYTES)
+        while (chunk := await self._read_file(blob_id, next(offsets), CHUNK_BYTES)) is not None:
+            buffer.append_chunk(chunk)
+            if len(chunk) < CHUNK_BYTES:
+                return buffer.get_content()
+        return None
+
+    async def _read_file(self, blob_id: BlobId, offset: int, size: int) -> bytes | None:
         try:
             data = await self._host.disk.read_file(get_blob_path(blob_id), offset, size)
         except OSError as error:
@@ -212,8 +220,8 @@ class BlobStore:
             raise BlobUnavailableError(f"{self._name} does not have blob {request.blob_id}")
         return BlobChunk(data)
 
-    async def _load_blob(self, blob_id: BlobId, source: str | None) -> bytes:
-        data = await self._read_file(blob_id, 0, None)
+    async def _load_blob(self, blob_id: BlobId, source: str | None) -> Buffer:
+        data = await self._read_blob(blob_id)
         if data is not None:
             is_intact = await self._host.run_blocking(is_blob_intact, blob_id, data)
             if await self._record_check(blob_id, is_intact):
@@ -222,7 +230,7 @@ class BlobStore:
         await self._write_blobs({blob_id: data})
         return data
 
-    async def _download_from_any(self, blob_id: BlobId, source: str | None) -> bytes:
+    async def _download_from_any(self, blob_id: BlobId, source: str | None) -> Buffer:
         """Request the first chunk from all verifiers at once, so that no silent one delays it."""
         groups = [[source], self._peer_names] if source else [self._peer_names]
         for names in groups:
@@ -246,14 +254,12 @@ class BlobStore:
 
     async def _download_blob(
         self, name: str, blob_id: BlobId, first_request: asyncio.Task[bytes]
-    ) -> bytes | None:
-        buffer, window, offsets = (
-            io.BytesIO(),
-            deque([first_request]),
-            count(CHUNK_BYTES, CHUNK_BYTES),
-        )
+    ) -> Buffer | None:
+        buffer, window = BlobBuffer(), deque([first_request])
+        offsets = count(CHUNK_BYTES, CHUNK_BYTES)
         try:
-            while buffer.write(await window.popleft()) == CHUNK_BYTES:
+            while len(chunk := await window.popleft()) == CHUNK_BYTES:
+                buffer.append_chunk(chunk)
                 while len(window) < CHUNK_WINDOW:
                     request = self._request_chunk(name, blob_id, next(offsets))
                     window.append(asyncio.create_task(request))
@@ -261,7 +267,8 @@ class BlobStore:
             return None
         finally:
             _cancel_tasks(window)
-        data = buffer.getvalue()
+        buffer.append_chunk(chunk)
+        data = buffer.get_content()
         return data if await self._host.run_blocking(is_blob_intact, blob_id, data) else None
 
 

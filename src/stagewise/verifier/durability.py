@@ -67,7 +67,7 @@ class StageStorage:
         return state
 
     async def load_detector(self, blob_id: BlobId | None) -> bytes | None:
-        return None if blob_id is None else await self._blobs.fetch(blob_id)
+        return None if blob_id is None else bytes(await self._blobs.fetch(blob_id))
 
     async def store_detector(
         self, attempt: AttemptId, detector: bytes, backup: str | None
