@@ -5,6 +5,7 @@ from functools import partial
 
 import msgspec
 import numpy as np
+import torch
 
 DECAY = 0.6
 RELATIVE_RIDGE = 0.02
@@ -45,9 +46,10 @@ def _add_ridge(covariance: np.ndarray, noise_energy: float) -> np.ndarray:
     return covariance + ridge * np.eye(size)
 
 
-def solve_ridge(covariance: np.ndarray, noise_energy: float, columns: np.ndarray) -> np.ndarray:
-    """Multiply `columns` by the inverse of `covariance` plus isotropic noise."""
-    return np.linalg.solve(_add_ridge(covariance, noise_energy), columns).astype(np.float32)
+def invert_ridge(covariance: np.ndarray, noise_energy: float) -> np.ndarray:
+    """Return the inverse of `covariance` plus isotropic noise."""
+    factor = torch.linalg.cholesky(torch.from_numpy(_add_ridge(covariance, noise_energy)))
+    return torch.cholesky_inverse(factor).float().numpy()
 
 
 def _compute_whitener(covariance: np.ndarray, noise_energy: float) -> np.ndarray:
@@ -83,7 +85,9 @@ def fit_predictor(
     means, covariance = moments.means.astype(np.float64), moments.covariance.astype(np.float64)
     reference_moments = covariance[:size, :size] + np.outer(means[:size], means[:size])
     whiten = partial(_compute_whitener, noise_energy=rounding_energy)
-    coefficients = solve_ridge(covariance[:size, :size], rounding_energy, covariance[:size, size:])
+    coefficients = (
+        invert_ridge(covariance[:size, :size], rounding_energy) @ covariance[:size, size:]
+    )
     identity = np.eye(size)
     update_to_residual = np.concatenate((-coefficients, identity))
     error_whitener = whiten(update_to_residual.T @ covariance @ update_to_residual)

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from stagewise.verification.baseline import solve_ridge
+from stagewise.verification.baseline import invert_ridge
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.evidence import EvidenceLog, EvidenceState
 from stagewise.verification.fences import Tolerances
@@ -60,7 +60,7 @@ def _project_whitened(
     """
     deviations = errors - errors.mean(0)
     gram = deviations @ deviations.T
-    inverse = solve_ridge(gram, len(gram) * tolerance**2, np.eye(len(gram)))
+    inverse = invert_ridge(gram, len(gram) * tolerance**2)
     coefficients = directions @ deviations.T @ inverse
     return coefficients / inverse.diagonal(), directions - coefficients @ deviations
 
@@ -149,4 +149,4 @@ class DriftLog(EvidenceLog):
             self._drift_state.covariance = covariance
             return directions
         self._drift_state.covariance = covariance + COVARIANCE_DECAY * (previous - covariance)
-        return solve_ridge(previous, len(previous) * tolerance**2, directions.T).T
+        return directions @ invert_ridge(previous, len(previous) * tolerance**2)

@@ -73,6 +73,14 @@ def _compute_novelties(features: np.ndarray, typical: Statistics) -> np.ndarray:
     return novelties + 0.5 * np.log(np.maximum(rank_ratios, 1))
 
 
+def _compute_gain_allowance(typical: Statistics) -> float:
+    """Return the extra log gain to allow in a stage that gives a few tokens massive activations.
+
+    In a padded or constant sample, every token can be one of those.
+    """
+    return 2 * max(typical.centers[Feature.TOTAL_GAIN] - typical.centers[Feature.GAIN], 0)
+
+
 def _compute_slope_units(features: np.ndarray, typical: Statistics, spread: float) -> np.ndarray:
     """Return, for each row, about the largest honest deviation from the typical slope."""
     slope = typical.centers[Feature.SLOPE]
@@ -195,7 +203,8 @@ class HandOffFences(Fences):
         flags |= _find_slope_flags(features[:, Feature.SLOPE], band, ABSOLUTE_SLOPE, True)
         if self._limits.is_residual:
             # An output this large leaves too little of its input for a slope to be measured.
-            fences = ABSOLUTE_GAIN + np.abs(_compute_input_shifts(features, baseline))
+            fences = np.abs(_compute_input_shifts(features, baseline))
+            fences += ABSOLUTE_GAIN + _compute_gain_allowance(baseline)
             for row in np.flatnonzero(features[:, Feature.GAIN] > gain + fences).tolist():
                 values = features[row, Feature.GAIN], gain, fences[row]
                 flags[row] = Flag(True, _describe_feature(Feature.GAIN, *values))
@@ -225,6 +234,7 @@ class HandOffFences(Fences):
         fences = self._min_fences + SPREAD_MULTIPLE * spreads + widenings[:, None]
         # A large output shrinks the normalized reference, which must not excuse its own gain.
         fences[:, Feature.GAIN] -= np.maximum(novelties - 1, 0)
+        fences[:, Feature.GAIN] += max(map(_compute_gain_allowance, (current, reference)))
         if self._limits.is_residual:
             update_sizes = np.exp(features[:, Feature.UPDATE_SIZE] + widenings)
             radial_fence = MIN_RADIAL_FENCE + 8 * spreads[Feature.RADIAL]
