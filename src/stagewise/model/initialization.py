@@ -21,7 +21,7 @@ def create_initial_weights(layout: StageLayout, seed: int) -> Tensor:
         from stagewise.model.huggingface import load_checkpoint_weights
 
         return load_checkpoint_weights(layout)
-    weights = torch.ones(layout.parameter_count, dtype=torch.float32)
+    weights = torch.from_numpy(np.ones(layout.parameter_count, np.float32))
     for name, tensor in layout.split(weights).items():
         if tensor.ndim == 1:
             continue

@@ -6,19 +6,16 @@ property. Powers and cosines depend on the C library, so they are computed once,
 `AdamScalars`, and stored in the update log.
 """
 
-from concurrent.futures import ThreadPoolExecutor
-
 import msgspec
 import numpy as np
-import torch
 from torch import Tensor
 
 from stagewise.codecs.floats import allocate_floats
 from stagewise.config import OptimizerConfig
+from stagewise.model.parallel import map_row_ranges
 from stagewise.training.schedule import compute_learning_rate
 
 CHUNK_SIZE = 1 << 16
-PARALLEL_MIN_ELEMENTS = 1 << 24
 CLIPPING_EPSILON = 1e-6
 """The value that `torch.nn.utils.clip_grad_norm_` adds to the norm."""
 
@@ -83,19 +80,13 @@ def run_adam_step(
     `gradient` holds float32 values, or bfloat16 bit patterns as uint16. No input is modified.
     """
     results = [allocate_floats(len(gradient)) for _ in tensors]
-    old, new = ([tensor.numpy() for tensor in group] for group in (tensors, results))
 
-    def update_chunks(starts: range) -> None:
-        for start in starts:
-            chunk = slice(start, start + starts.step)
-            old_chunks, new_chunks = ([array[chunk] for array in group] for group in (old, new))
-            _update_chunk(scalars, _copy_to_float32(gradient[chunk]), old_chunks, new_chunks)
+    def update_range(*arrays: np.ndarray) -> None:
+        # With several threads, larger chunks reduce the contention for the interpreter lock.
+        size = CHUNK_SIZE if len(arrays[0]) == len(gradient) else 4 * CHUNK_SIZE
+        for start in range(0, len(arrays[0]), size):
+            values, *chunks = (array[start : start + size] for array in arrays)
+            _update_chunk(scalars, _copy_to_float32(values), chunks[:3], chunks[3:])
 
-    if len(gradient) < PARALLEL_MIN_ELEMENTS:
-        update_chunks(range(0, len(gradient), CHUNK_SIZE))
-        return results
-    # Larger chunks reduce the contention for the interpreter lock.
-    starts = range(0, len(gradient), 4 * CHUNK_SIZE)
-    with ThreadPoolExecutor(torch.get_num_threads()) as pool:
-        list(pool.map(update_chunks, [starts[i : i + 8] for i in range(0, len(starts), 8)]))
+    map_row_ranges(update_range, gradient, *(tensor.numpy() for tensor in (*tensors, *results)))
     return results

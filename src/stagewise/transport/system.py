@@ -68,8 +68,11 @@ def _count_cores() -> int:
 
 
 def _retain_freed_memory() -> None:
-    """Make glibc reuse the buffers of large frames, whose page faults cost as much as TLS."""
+    """Make glibc reuse the buffers of large frames, whose page faults cost as much as TLS.
+
+    A verifier frees all hand-offs at a commit, and needs as much memory for the next step.
+    """
     if platform.libc_ver()[0] == "glibc":
         set_option = ctypes.CDLL(None).mallopt
         set_option(_M_MMAP_THRESHOLD, 32 * 2**20)
-        set_option(_M_TRIM_THRESHOLD, 128 * 2**20)
+        set_option(_M_TRIM_THRESHOLD, -1)

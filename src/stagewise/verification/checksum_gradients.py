@@ -17,6 +17,7 @@ from stagewise.codecs.blocks import select_block_size
 from stagewise.codecs.gradient import MAX_BLOCK_SIZE
 from stagewise.model.layout import StageLayout, StageTensors
 from stagewise.model.matmul import multiply_matrices
+from stagewise.model.parallel import compute_row_products
 from stagewise.verification.checksum_hand_offs import Probes
 
 MIN_ENERGY = 1e-30
@@ -83,7 +84,7 @@ class GradientSketcher:
             product = multiply_matrices(factor, matrix.t() if is_transposed else matrix)
             total.addcmul_(product, channel_scales)
         blocks = self.grid.view_blocks(gradient)
-        block_energies = np.vecdot(blocks, blocks)
+        block_energies = compute_row_products(blocks, blocks)
         return GradientSketch(
             torch.mm(total, self._probes.basis).numpy(),
             float(block_energies @ self._rotation_weights),

@@ -14,6 +14,7 @@ import numpy as np
 from torch import Tensor
 
 from stagewise.model.layout import FINAL_NORM_NAME, HEAD_NAME, StageLayout
+from stagewise.model.parallel import compute_column_products, compute_row_products
 from stagewise.verification.checksum_gradients import MIN_ENERGY, BlockGrid
 
 MAX_SCORE = 3.0
@@ -45,7 +46,7 @@ class ScaleIdentities:
     def __init__(self, layout: StageLayout, replica: Tensor, grid: BlockGrid) -> None:
         self._layout, self._grid, self._weights = layout, grid, replica.numpy()
         blocks = grid.view_blocks(replica)
-        self._weight_mean_squares = np.vecdot(blocks, blocks) / grid.block_size
+        self._weight_mean_squares = compute_row_products(blocks, blocks) / grid.block_size
         offsets = itertools.accumulate(layout.sizes, initial=0)
         self._offsets = dict(zip(layout.shapes, offsets, strict=False))
         self._identities: list[_Identity] = []
@@ -76,9 +77,9 @@ class ScaleIdentities:
             rows = values[producer.values].reshape(producer.weights.shape)
             columns = values[consumer.values].reshape(consumer.weights.shape)
             column_sums = _sum_groups(
-                np.einsum("rc,rc->c", columns, consumer.weights), column_groups
+                compute_column_products(columns, consumer.weights), column_groups
             )
-            residuals = np.vecdot(rows, producer.weights) - column_sums
+            residuals = compute_row_products(rows, producer.weights) - column_sums
             # A norm's gain has many channels in a block. A matrix has whole blocks in a channel.
             if rows.size == len(rows):
                 row_variances = block_noise[producer.blocks].repeat(self._grid.block_size)
@@ -100,14 +101,14 @@ class ScaleIdentities:
         head = self._identities[-1].consumer
         rows = gradient.numpy()[head.values].reshape(head.weights.shape)
         variance = block_noise[head.blocks] @ self._weight_mean_squares[head.blocks]
-        return float(np.vecdot(rows, head.weights).sum()), math.sqrt(variance)
+        return float(compute_row_products(rows, head.weights).sum()), math.sqrt(variance)
 
     def _add_identity(
         self, producer: str, consumers: list[str], column_groups: tuple[int, ...] | None = None
     ) -> None:
         shapes = self._layout.shapes
         consumer = self._create_side(consumers, (-1, shapes[consumers[0]][1]))
-        energies = np.einsum("rc,rc->c", consumer.weights, consumer.weights)
+        energies = compute_column_products(consumer.weights, consumer.weights)
         # The noise may be concentrated in a row that is unlike the others, hence the floor.
         fractions = np.maximum(energies / (energies.sum() + MIN_ENERGY), 1 / len(energies))
         self._identities.append(
