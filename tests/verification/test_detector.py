@@ -206,6 +206,20 @@ def test_abrupt_change_of_data_flags_nothing(stage_index, pattern):
     stage.run_honest_attempts()
 
 
+def test_sample_of_only_massive_activations_passes_a_stage_that_creates_them():
+    def create_massive_tokens(results, _, is_padded):
+        results = results.clone()
+        results[:, 0, 0] = 300 * results.norm(dim=2).mean()
+        if is_padded:
+            results[0, :, 0] = results[0, 0, 0]
+        return results
+
+    stage = Stage(MIDDLE)
+    for is_padded in (False, False, False, True):
+        create = functools.partial(create_massive_tokens, is_padded=is_padded)
+        assert stage.run_attempt(create, attackers=range(4)) == set()
+
+
 @pytest.mark.parametrize(("stage_index", "hidden_size"), [(FIRST, 64), (MIDDLE, 96), (LAST, 64)])
 def test_restart_after_every_attempt_changes_no_state(stage_index, hidden_size):
     continuous, restarted = (Stage(stage_index, hidden_size=hidden_size) for _ in range(2))

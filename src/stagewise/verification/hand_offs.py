@@ -50,7 +50,7 @@ class Limits(NamedTuple):
 
 
 ACTIVATION_LIMITS = Limits(True, 0.8, 1.2, (1.0, 2.0, 1.8, 2.6, 2.0))
-GRADIENT_LIMITS = Limits(True, 0.8, math.inf, (1.2, 2.6, 2.6, 3.2, 3.0))
+GRADIENT_LIMITS = Limits(True, 0.8, math.inf, (2.0, 2.6, 2.6, 3.2, 3.0))
 END_STAGE_LIMITS = Limits(False, 1.35, math.inf, (2.2, 2.2, 1.8, 2.6, 2.6))
 
 
@@ -176,7 +176,7 @@ class HandOffFences(Fences):
         if is_untrained:
             # Random weights are uncorrelated with the identity, so the expected slope is 1.
             centers = current.centers.copy()
-            centers[[Feature.SLOPE, Feature.GAIN]] = 1, 0
+            centers[[Feature.SLOPE, Feature.GAIN, Feature.TOTAL_GAIN]] = 1, 0, 0
             untrained = Statistics(centers, current.spreads)
             return flags | self._find_absolute_violations(features, untrained, 0)
         if baseline is None:
