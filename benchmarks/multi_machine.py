@@ -6,8 +6,8 @@ Start it on every machine with the same options, apart from `--index`:
         --run-dir DIR --preset home --steps 50 --attack mixed,count=48
 
 Trusted node `i` runs on machine `i` modulo the machine count. A stage's workers run on its
-verifier's machine, or with `--spread-workers` on all machines. Without `--new`, a machine rejoins
-the run. Machine 0 prints the JSON line of `goodput.py`.
+verifier's machine, or with `--spread-workers N` on the last N machines. Without `--new`, a machine
+rejoins the run. Machine 0 prints the JSON line of `goodput.py`.
 """
 
 import argparse
@@ -56,11 +56,14 @@ def create_config(options: argparse.Namespace, machines: list[str]) -> RunConfig
     return replace(config, cluster=cluster, scheduling=scheduling)
 
 
-def get_machine_index(spec: NodeSpec, machine_count: int, spreads_workers: bool) -> int:
+def get_machine_index(spec: NodeSpec, config: RunConfig, machine_count: int, spread: int) -> int:
     number = int(spec.name.rpartition("-")[2])
-    if spec.role == "worker":
-        number = spec.stage_index + spreads_workers * number
-    return number % machine_count
+    if spec.role != "worker":
+        return number % machine_count
+    if spread == 0:
+        return spec.stage_index % machine_count
+    position = spec.stage_index * config.local.workers_per_stage + number
+    return machine_count - spread + position % spread
 
 
 def parse_options() -> argparse.Namespace:
@@ -76,7 +79,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--set", action="append", default=[])
     parser.add_argument("--attack", action="append", default=[])
     parser.add_argument("--port", type=int, default=9000)
-    parser.add_argument("--spread-workers", action="store_true")
+    parser.add_argument("--spread-workers", type=int, default=0, metavar="N")
     parser.add_argument(
         "--linger-seconds",
         type=float,
@@ -102,7 +105,8 @@ def main() -> None:
         specs = [
             spec
             for spec in create_node_specs(config, credentials, plan.attacks)
-            if get_machine_index(spec, len(machines), options.spread_workers) == options.index
+            if get_machine_index(spec, config, len(machines), options.spread_workers)
+            == options.index
         ]
         raise_open_file_limit()
         supervisor = Supervisor(run_directory, specs, lock_descriptor)

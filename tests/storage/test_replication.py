@@ -8,7 +8,13 @@ import pytest
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import Enrolment, Epoch, Pause
 from stagewise.protocol.storage import ReadEntries, RequestPromise
-from stagewise.storage.chain import CHECKPOINT_INTERVAL, SCRUB_PASS_SECONDS, Chain
+from stagewise.storage.chain import (
+    CHECKPOINT_INTERVAL,
+    CONFIRMED_LENGTH_KEY,
+    SCRUB_PASS_SECONDS,
+    Chain,
+)
+from stagewise.storage.entry import decode_checked
 from stagewise.storage.errors import LeadershipLostError, RecordError
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from tests.storage.records import GENESIS, create_eviction, create_worker, encode_records
@@ -406,3 +412,13 @@ async def test_random_faults_never_lose_or_change_a_confirmed_record(seed):
         await inject_random_fault(cluster, [*cluster.coordinators, "verifier-0"])
     heal_cluster(cluster)
     await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_stopped_leader_knows_every_reported_record_after_a_power_loss():
+    cluster = await start_cluster(3)
+    await cluster.wait_for_appends()
+    reported_length = cluster.nodes["coordinator-0"].state.length
+    cluster.crash()
+    stored = await cluster.copy_disk("coordinator-0").read_metadata(CONFIRMED_LENGTH_KEY)
+    assert decode_checked(stored, int, "the confirmed length") >= reported_length

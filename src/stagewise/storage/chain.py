@@ -146,6 +146,13 @@ class Chain:
             self._unconfirmed.popleft()
             self._on_record(record)
 
+    async def confirm_durably(self, length: int) -> None:
+        """Like `confirm`, but first store `length`, so that the tools that read a stopped run
+        see every record that was reported, also after a power loss."""
+        await self.log.write_metadata(CONFIRMED_LENGTH_KEY, encode_checked(length), True)
+        self._saved_length = length
+        self.confirm(length)
+
     async def save_confirmation(self) -> None:
         """Save the confirmed length, and the state if due. No fsync: peers restore both."""
         length = self.confirmed_length

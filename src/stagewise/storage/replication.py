@@ -190,7 +190,7 @@ class Replicator:
             await shared_append
         while self._count_copies(entry.index) < self._quorum.majority:
             await self._reply_received.wait()
-        self._chain.confirm(entry.index + 1)
+        await self._chain.confirm_durably(entry.index + 1)
         _notify_waiters(self._work_available)
         await self._chain.save_confirmation()
 

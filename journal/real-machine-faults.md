@@ -1,0 +1,43 @@
+# Faults on real machines
+
+## Question
+
+Do the promises hold when unsynced writes are really lost, and TCP really backs off? Neither happens
+on loopback, and the simulator only models what we thought of.
+
+## Method
+
+`benchmarks/multi_machine.py` on six virtual machines with 2 cores each: 6 stages, 10 workers a stage
+spread over all machines, 64 microbatches, and six attackers that start at different steps. Two runs
+shared the machines: one with SQLite and one coordinator, and one with three coordinators and etcd on
+three more machines. A tenth machine polled the status every 30 ms, and logged each reported step with
+its hashes and evictions. A power loss killed the processes and dropped their unsynced writes. The
+first machine's disk was capped at 400 operations a second during its three power losses, to lengthen
+the commits; we did not control the instant, so we cannot say which of them hit one.
+
+| Fault | Seconds without a commit: SQLite | etcd |
+|---|---|---|
+| Power loss on one verifier's machine | 4 | 4 |
+| Power loss on the first coordinator's machine, three times | 19 to 23, until its restart | 3 to 5; it led only the first time |
+| Power loss on all nine machines | 27, with the restart | 24 |
+| Clocks moved by +3 years, −10 years and −1 hour | None over 2.5 | None over 2.5 |
+| One etcd member cut off for 20 s | | None over 2.5 |
+| A majority of etcd cut off for 20 s | | 22; the status named etcd |
+| One-way partition of a verifier for 20 s | 4, and 7 after healing | 5, and 8 after healing |
+| A verifier's machine destroyed | 4 | 4 |
+| Its stage's new owner destroyed, 35 s later | 5 | 5 |
+| Power loss on the four survivors | 31, with the restart | 26 |
+
+All six attackers were evicted in both runs, and no honest worker. `stagewise audit` passed on the
+surviving disks.
+
+## What it found
+
+1. **The stopped run looked one step short.** After a last power loss, the poller had seen steps 463
+   and 506, and `audit` counted 462 and 505. The records were on every disk, and a restart would have
+   adopted them. But the marker that says "confirmed" was written without fsync, so `export`, `status`
+   and `audit` of a stopped run silently used the step before. The leader now syncs the marker before
+   it reports, which costs one fsync a record. All other reported hashes matched the ledger.
+2. **A healed partition stalled the run again.** When the stage moved back, its neighbour reused a
+   connection that was still in TCP's retransmission backoff, and waited for the 30 s idle timeout. A
+   verifier now dials anew when a node returns to the placements.
