@@ -8,6 +8,8 @@ from contextlib import aclosing, closing
 from datetime import UTC, datetime, timedelta
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -199,5 +201,17 @@ def test_write_to_a_deleted_sqlite_file_is_not_acknowledged(tmp_path):
         await log.set_aside()
         assert await log.get_length() == 0
         await log.close()
+
+    asyncio.run(run_test())
+
+
+def test_etcd_without_its_gateway_is_reported_with_the_remedy():
+    async def run_test():
+        async with TestServer(web.Application()) as server:
+            cluster = ClusterConfig(etcd_endpoints=(str(server.make_url("")),), failover_seconds=60)
+            log = EtcdLog(cluster, "run")
+            with pytest.raises(ConnectionError, match="enable-grpc-gateway"):
+                await log.get_length()
+            await log.close()
 
     asyncio.run(run_test())

@@ -137,6 +137,9 @@ class EtcdLog:
             url, data=body, ssl=self._ssl_context, timeout=timeout, allow_redirects=False
         ) as response:
             data = await response.read()
+        if response.status == 404:
+            # etcd 3.4 disables the gateway by default if it is started with `--config-file`.
+            raise ConnectionError("HTTP 404; set enable-grpc-gateway: true in etcd's configuration")
         if response.status != 200:
             raise ConnectionError(f"HTTP {response.status} {data[:200]!r}")
         return data
