@@ -4,6 +4,7 @@ import signal
 import sys
 import time
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 
@@ -14,8 +15,10 @@ from stagewise.deployment.files import write_json
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_file import load_config
 from stagewise.deployment.stored_status import read_stored_status
-from stagewise.launcher.cluster import POLL_INTERVAL_SECONDS, LocalCluster, read_existing_config
 from stagewise.launcher.summary import Summary, create_summary
+
+if TYPE_CHECKING:
+    from stagewise.launcher.cluster import LocalCluster
 
 SHORTHAND_KEYS = {
     "steps": "training.step_count",
@@ -61,6 +64,8 @@ def command(
     **shorthands: int | None,
 ) -> None:
     """Train on this machine, with every node in its own process."""
+    from stagewise.launcher.cluster import LocalCluster, read_existing_config
+
     run_directory = RunDirectory(directory)
     existing = read_existing_config(run_directory)
     if not (run_file or preset or existing):
@@ -77,6 +82,7 @@ def command(
             signal.signal(signal_number, signal.default_int_handler)
     with LocalCluster(directory, config, attacks) as cluster:
         is_finished = _follow_progress(cluster)
+    click.echo("The nodes have stopped. Computing the summary.")
     summary = create_summary(cluster.run_directory)
     write_json(run_directory.summary_file, summary)
     click.echo(f"{_format_summary(summary)}\nWrote {run_directory.summary_file}")
@@ -85,8 +91,10 @@ def command(
         raise SystemExit(128 + signal.SIGINT)
 
 
-def _follow_progress(cluster: LocalCluster) -> bool:
+def _follow_progress(cluster: "LocalCluster") -> bool:
     """Show progress until the last step commits. Return False after an interruption."""
+    from stagewise.launcher.cluster import POLL_INTERVAL_SECONDS
+
     config, status = cluster.config, read_stored_status(cluster.run_directory)
     with ProgressDisplay(create_console(), status) as display:
         display.print_line(
@@ -114,7 +122,7 @@ def _follow_progress(cluster: LocalCluster) -> bool:
             return False
 
 
-def _describe_exit(cluster: LocalCluster, name: str, exit_code: int) -> str:
+def _describe_exit(cluster: "LocalCluster", name: str, exit_code: int) -> str:
     if exit_code < 0:
         return f"ended by signal {-exit_code} ({signal.strsignal(-exit_code)})"
     return f"exit status {exit_code}: {cluster.read_log_tail(name, 1)}"
