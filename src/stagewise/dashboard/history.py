@@ -7,6 +7,7 @@ grows. The curve is derived data: it is saved without fsync, and a damaged file 
 import contextlib
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
@@ -27,7 +28,7 @@ class LossPoint(msgspec.Struct, frozen=True, array_like=True):
 class LossCurve(msgspec.Struct, frozen=True):
     """Immutable, so that the server reads it while the sink's thread builds the next one."""
 
-    format_version: int = 1
+    format_version: Literal[1] = 1
     steps_per_point: int = 1
     points: tuple[LossPoint, ...] = ()
 

@@ -14,7 +14,7 @@ from stagewise.data.sources import Shard, Source
 from stagewise.protocol.records import DataVersion
 
 BLOCK_TOKEN_COUNT = 4096
-SOURCE_BLOCK_COUNT = 1024
+SOURCE_BLOCK_COUNT = 256
 MIN_SHARD_BLOCK_COUNT = 4
 
 

@@ -13,13 +13,14 @@ import msgspec
 import tomlkit
 
 from stagewise.config import RunConfig, Section
+from stagewise.deployment.run_file import RUN_FILE_FORMAT_VERSION
 from stagewise.deployment.settings import flatten_config
 
 FORMAT_HEADER = "# A stagewise run file. docs/configuration.md describes every key."
 
 
 def render_run_file(config: RunConfig) -> str:
-    lines = [FORMAT_HEADER]
+    lines = [FORMAT_HEADER, f"format_version = {RUN_FILE_FORMAT_VERSION}"]
     for section_name, section in msgspec.structs.asdict(config).items():
         descriptions = get_field_descriptions(type(section))
         lines += ["", *_format_comment(section.__doc__), f"[{section_name}]"]

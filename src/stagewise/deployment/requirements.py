@@ -74,7 +74,8 @@ def _estimate_stage(
     replication = update + state / storage.snapshot_interval_steps
     # The current and the prepared state, and one snapshot each as owner and as backup.
     memory = 4 * state + 2 * hand_offs + worker_count * upload
-    memory += (1 + MAX_DECODED_GRADIENT_COUNT) * 4 * layout.parameter_count
+    # The sum, one shadow upload, and the uploads that are being checked.
+    memory += (2 + MAX_DECODED_GRADIENT_COUNT) * 4 * layout.parameter_count
     # Each retained step is a snapshot and the updates after it, held as owner and as backup.
     retained_step = state + storage.snapshot_interval_steps * update
     verifier = Requirements(

@@ -21,6 +21,7 @@ from stagewise.model.errors import CheckpointError
 
 PRESET_DIRECTORY = Path(__file__).with_name("presets")
 MAX_RUN_FILE_BYTES = 1 << 20
+RUN_FILE_FORMAT_VERSION = 1
 
 
 def load_config(
@@ -49,7 +50,7 @@ def read_settings(path: Path) -> Settings:
         raise DeploymentError(f"{path} exceeds {MAX_RUN_FILE_BYTES} bytes, so it is no run file.")
     try:
         text = path.read_text(encoding="utf-8-sig")
-        return _resolve_paths(tomllib.loads(text), path.parent)
+        settings = tomllib.loads(text)
     except UnicodeDecodeError as error:
         raise DeploymentError(f"{path} is not UTF-8 ({error}). Save it as UTF-8.") from None
     except RecursionError:
@@ -61,6 +62,13 @@ def read_settings(path: Path) -> Settings:
             f"{path} is not valid TOML: {error}: {line.strip()!r}. Write each key once, as "
             "`key = value`, with a value such as 1000, 0.5, true, \"text\" or 'C:\\data'."
         ) from None
+    version = settings.pop("format_version", RUN_FILE_FORMAT_VERSION)
+    if version != RUN_FILE_FORMAT_VERSION:
+        raise DeploymentError(
+            f"{path} has format_version = {version!r}; this release reads "
+            f"{RUN_FILE_FORMAT_VERSION}. Install the release that wrote it."
+        )
+    return _resolve_paths(settings, path.parent)
 
 
 def parse_override(text: str) -> Settings:

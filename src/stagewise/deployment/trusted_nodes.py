@@ -33,6 +33,10 @@ logger = logging.getLogger(__name__)
 ORIGIN_FILE_NAME = "origin.json"
 
 
+class _OriginHeader(msgspec.Struct, frozen=True):
+    format_version: int
+
+
 class _Origin(msgspec.Struct, frozen=True):
     """The run and the configuration with which a data directory was first used."""
 
@@ -123,7 +127,14 @@ def _check_origin(run_directory: RunDirectory, name: str, current: _Origin) -> N
     """Refuse the data of another run, and a change to a setting that the data depends on."""
     path = run_directory.get_node_directory(name) / ORIGIN_FILE_NAME
     try:
-        origin = msgspec.json.decode(path.read_bytes(), type=_Origin)
+        content = path.read_bytes()
+        version = msgspec.json.decode(content, type=_OriginHeader).format_version
+        if version != current.format_version:
+            raise DeploymentError(
+                f"{path} has format version {version}; this release reads "
+                f"{current.format_version}. Install the release that wrote it."
+            )
+        origin = msgspec.json.decode(content, type=_Origin)
     except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
         write_json(path, current)
         return

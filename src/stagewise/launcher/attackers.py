@@ -5,6 +5,7 @@ It is in `DIR/launcher/`, which no trusted node reads, and it persists across a 
 
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
@@ -19,7 +20,7 @@ from stagewise.testing.attack import AttackSpecError, parse_attack_spec, place_a
 class AttackPlan(msgspec.Struct, frozen=True):
     """The `--attack` arguments of all launches so far, and the attack of each worker by name."""
 
-    format_version: int = 1
+    format_version: Literal[1] = 1
     arguments: tuple[str, ...] = ()
     attacks: dict[str, str] = {}
 
@@ -29,6 +30,7 @@ class FirstAttack(msgspec.Struct, frozen=True):
 
     step: int
     attempt_number: int
+    format_version: Literal[1] = 1
 
 
 def extend_attack_plan(plan: AttackPlan, arguments: Sequence[str], config: RunConfig) -> AttackPlan:

@@ -202,6 +202,7 @@ class Supervisor:
             return
         entries = [
             {
+                "format_version": 1,
                 "name": name,
                 "role": node.spec.role,
                 "stage_index": node.spec.stage_index,

@@ -1,0 +1,82 @@
+"""The stored run of every release opens with this code. `create_run.py` adds a release."""
+
+import json
+import shutil
+from importlib.metadata import version
+
+import pytest
+from msgspec.structs import replace
+
+from stagewise.codecs.replica import hash_weights
+from stagewise.data.sampler import Sampler
+from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.deployment.volunteer import KEY_FILE_NAME, read_invitation
+from stagewise.model.huggingface import load_checkpoint_weights
+from stagewise.model.layout import create_layout
+from stagewise.transport.identity import WorkerKey
+from stagewise.transport.invitation import open_ticket
+from tests.cluster import run_command
+from tests.compatibility.create_run import RELEASES_DIRECTORY
+
+RELEASES = sorted(directory.name for directory in RELEASES_DIRECTORY.iterdir())
+
+
+@pytest.fixture(params=RELEASES)
+def run_directory(request, tmp_path):
+    return RunDirectory(shutil.copytree(RELEASES_DIRECTORY / request.param, tmp_path / "run"))
+
+
+def read_json(path):
+    return json.loads(path.read_bytes())
+
+
+def test_this_release_has_a_stored_run():
+    assert version("stagewise") in RELEASES
+
+
+def test_stored_run_is_audited_resumed_and_audited_again(run_directory):
+    stored = read_json(run_directory.summary_file)
+    step_count = stored["committed_step_count"]
+    assert any(worker["evicted_step"] is not None for worker in stored["workers"])
+    run_command("audit", run_directory.path)
+    run_command("local", "--run-dir", run_directory.path, "--steps", step_count + 2)
+    resumed = read_json(run_directory.summary_file)
+    assert resumed["committed_step_count"] == step_count + 2
+    assert resumed["losses"][:step_count] == stored["losses"]
+    assert resumed["workers"] == stored["workers"]
+    run_command("audit", run_directory.path)
+
+
+def test_stored_run_exports_its_committed_weights(run_directory, tmp_path):
+    run_command("export", run_directory.path, "-o", tmp_path / "last")
+    model = replace(run_directory.read_config().model, checkpoint=str(tmp_path / "last"))
+    layouts = [create_layout(model, index) for index in range(model.stage_count)]
+    hashes = [hash_weights(load_checkpoint_weights(layout)) for layout in layouts]
+    assert hashes == read_json(run_directory.summary_file)["stage_hashes"]
+    run_command("export", run_directory.path, "--step=2", "-o", tmp_path / "earlier")
+    assert read_json(tmp_path / "earlier" / "stagewise.json")["step"] == 2
+
+
+def test_sample_ids_select_the_same_tokens(run_directory):
+    samples = Sampler(run_directory.read_config()).get_samples([0, 1, 1000])
+    assert samples.tolist() == read_json(run_directory.path / "samples.json")
+
+
+def test_invitation_and_worker_key_are_still_valid(run_directory):
+    credentials = run_directory.load_credentials(OPERATOR_NAME)
+    invitation = read_invitation(str(run_directory.path / "invitation.txt"))
+    assert invitation.authority_certificate == credentials.authority_certificate
+    assert open_ticket(credentials.run_secret, invitation.ticket) is not None
+    WorkerKey.load(run_directory.path / KEY_FILE_NAME)
+
+
+@pytest.mark.parametrize(
+    ("file_name", "version_text"),
+    [("run.toml", "format_version = "), ("nodes/verifier-0/origin.json", '"format_version": ')],
+)
+def test_later_format_version_is_refused_and_left_unchanged(run_directory, file_name, version_text):
+    path = run_directory.path / file_name
+    content = path.read_text().replace(f"{version_text}1", f"{version_text}99")
+    path.write_text(content)
+    result = run_command("verifier", run_directory.path, "--index=0", expected_status=1)
+    assert "this release reads" in result.stderr and path.read_text() == content
