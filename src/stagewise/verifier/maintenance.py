@@ -31,6 +31,8 @@ class WorkerMaintenance:
         self._tasks: StageTasks | None = None
         self._sources: list[Work] = []
         self._wakeups: dict[WorkerLink, asyncio.Event] = {}
+        self._decoding = asyncio.Lock()
+        """Admits one shadow upload at a time, since each decodes to the size of the stage."""
 
     def begin_attempt(self, tasks: StageTasks) -> None:
         self._tasks = tasks
@@ -93,6 +95,7 @@ class WorkerMaintenance:
         if encoded is not None:
             forward = await tasks.host.run_blocking(tasks.inspect_forward, works)
             backward = await tasks.host.run_blocking(tasks.inspect_backward, works)
-            upload, _ = await tasks.host.run_blocking(tasks.inspect_upload, works, encoded)
+            async with self._decoding:
+                upload, _ = await tasks.host.run_blocking(tasks.inspect_upload, works, encoded)
             has_passed = tasks.detector.judge_shadow(forward, backward, upload)
         link.standing.record_shadow(tasks.attempt.number, has_passed)
