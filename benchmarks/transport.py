@@ -99,7 +99,7 @@ async def measure_link(address: str) -> None:
                 if index >= 8:
                     await calls[index - 8]
             await calls[-1]
-            results.append(2 / (time.perf_counter() - start_time))
+            results.append(connection.sent_byte_count / rate / (time.perf_counter() - start_time))
             connection.close("finished")
         for size, count in [(8192, 1 if rate < 1e5 else 16), (32768, 1)]:
             connection = await connect(address, LinkProfile(8 * rate, round_trip_seconds=0.008))

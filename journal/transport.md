@@ -29,7 +29,7 @@ read callback, so a message costs no task unless its handler is a coroutine.
   and the copies of the `ssl` module. Receiving straight into a buffer of the declared size would
   save two copies, but lets a header alone allocate that size, and was not built.
 
-2,048 simultaneous handshakes from one process take 7.6 to 9.3 s.
+2,048 simultaneous handshakes from one process take 7.6 to 12 s.
 
 ## Link emulation
 
@@ -41,7 +41,8 @@ with a timer every millisecond would wake 480 processes 1,000 times a second. He
 - uvloop's clock and timers have a resolution of 1 ms. The queue therefore uses `perf_counter` and
   its own timeline, on which a late timer does not lower the rate.
 - Waking a process added 0.6 to 0.9 ms to each delay. An integrator that arms timers early cut that
-  to 0.3 ms for delays of 2 to 8 ms, the loopback's own latency included.
+  to 0.3 ms for delays of 2 to 8 ms in one run, the loopback's own latency included. At a load
+  average of 150 the excess is still 0.5 to 0.8 ms, and a delay of 1 ms has measured 1.2 to 2.1 ms.
 - Rates from 14 KB/s to 50 MB/s are within 2%. The first benchmark showed 0.6 of the rate at
   50 MB/s, because it timed the unshaped return trip of one 50 MB message.
 - The receiver's estimate is within 2% up to 250 KB/s and within 12% at 2 MB/s, from 8 KB frames.
