@@ -18,7 +18,9 @@ import time
 from collections import Counter
 from pathlib import Path
 
+from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.launcher.summary import create_summary
+from stagewise.storage.blob_id import get_blob_path
 from tests.cluster import run_command
 from tests.etcd import EtcdCluster
 from tests.promises.recorded_cluster import RecordedCluster, check_history
@@ -44,6 +46,17 @@ def draw_victims(cluster: RecordedCluster, generator: random.Random) -> list[str
     )
 
 
+def has_two_copies(cluster: RecordedCluster) -> bool:
+    """The guarantees cover the loss of a second disk only after the first is repaired."""
+    _, state = read_longest_ledger(cluster.run_directory)
+    return all(
+        (cluster.run_directory.get_node_directory(name) / get_blob_path(blob_id)).exists()
+        for stage_index, holders in enumerate(state.holders)
+        for blob_id in state.get_stage_blobs(stage_index)
+        for name in holders
+    )
+
+
 def run_episode(cluster: RecordedCluster, generator: random.Random, kinds: list[str]) -> list[str]:
     """Return the kinds of the faults that were injected."""
     injected, blocked_routes = [], set()
@@ -59,6 +72,7 @@ def run_episode(cluster: RecordedCluster, generator: random.Random, kinds: list[
                 blocked_routes.update((victim, other) for victim in victims for other in others)
                 cluster.network.is_blocked = lambda *route: route in blocked_routes
             elif kind == "erase" and not injected:
+                cluster.wait_until(lambda status: has_two_copies(cluster))
                 cluster.erase_node(victims[0])
             else:
                 continue

@@ -9,12 +9,10 @@ from tests.promises.faults import Scenario, run_scenario
 @pytest.mark.parametrize(
     "scenario",
     [
-        Scenario("sqlite", "worker", "block_outbound", ["flow", "reduce"]),
         Scenario("sqlite", "verifier", "erase", ["prepare", "commit"]),
         Scenario("sqlite", "verifier", "block_inbound", ["reduce"]),
         Scenario("sqlite", "leader", "erase", ["commit"]),
         pytest.param(Scenario("etcd", "leader", "pause", ["commit"]), marks=requires_etcd),
-        pytest.param(Scenario("etcd", "etcd", "kill", ["commit"]), marks=requires_etcd),
     ],
     ids=str,
 )

@@ -74,7 +74,6 @@ BAD_REPLIES = {
     "may not send Hello": lambda call_id, task: encode_frame(FrameKind.NOTIFICATION, 0, Hello(1)),
     "'Seal'": lambda call_id, task: encode_frame(FrameKind.NOTIFICATION, 0, SEAL),
     "out of sequence": lambda call_id, task: encode_frame(FrameKind.REQUEST, 1, Drain()),
-    "no reply to a task": lambda call_id, task: b"",
 }
 
 

@@ -4,14 +4,19 @@ import asyncio
 import random
 import signal
 import time
+from unittest import mock
 
 import pytest
 
 from stagewise.codecs.replica import hash_weights
 from stagewise.deployment.committed_model import open_committed_model
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.attackers import read_attack_plan
+from stagewise.launcher.messages import NodeSpec
 from stagewise.protocol.worker import Ready
+from stagewise.storage.files import read_blob, read_state
 from stagewise.transport.identity import WorkerKey
+from tests.promises.instrumentation import instrument_node
 from tests.promises.recorded_cluster import RecordedCluster, check_history, find_worker
 from tests.promises.worker_client import connect_client, invite_worker
 
@@ -62,3 +67,24 @@ def test_run_resumes_after_sigkill_of_every_process(tmp_path, seed):
             asyncio.run(check_refusals(cluster, attacker))
     steps = check_history(cluster).timeline.steps
     assert steps[stored[0] - 1].commit.stages[1].weights_hash == stored[1]
+
+
+class UnscheduledRepairCluster(RecordedCluster):
+    node_hook = f"{__name__}:disable_periodic_repair"
+
+
+def disable_periodic_repair(run_directory: RunDirectory, spec: NodeSpec) -> None:
+    instrument_node(run_directory, spec)
+    mock.patch("stagewise.verifier.hosting.REPAIR_SECONDS", 10**6).start()
+
+
+def test_erased_backup_regains_old_blobs_without_the_periodic_repair(tmp_path):
+    """A commit restores only the current state, and not the checkpoints or the routes."""
+    with UnscheduledRepairCluster(tmp_path, overrides=["cluster.failover_seconds=60"]) as cluster:
+        backup = cluster.wait_for_steps(2).stages[-1].backup
+        directory = cluster.run_directory.get_node_directory(backup)
+        with cluster.hold_in_phase(backup, "flow"):
+            routes_id = max(read_state(directory).routes.items())[1]
+            cluster.erase_node(backup)
+        cluster.wait_until(lambda status: read_blob(directory, routes_id))
+    check_history(cluster)

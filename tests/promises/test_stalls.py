@@ -104,6 +104,7 @@ def test_status_comes_from_the_successor_of_a_leader_that_is_cut_off(tmp_path):
         ("zeros", 0),
         ("scale,factor=2", 1),
         ("noise,target=weight_gradient", 2),
+        ("stale,target=loss", 2),
         ("withhold", 1),
         ("tests.promises.adversaries:Decline", 1),
     ],

@@ -175,14 +175,17 @@ class HostedStage:
     async def _maintain_copies(self, stage: Stage, storage: StageStorage) -> None:
         """Write snapshots, and restore the second copy after a loss, also while no step runs."""
         loop = asyncio.get_running_loop()
-        repaired_placement, next_repair_time = None, 0.0
+        repaired_trigger, next_repair_time = None, 0.0
         while True:
             self._has_changed.clear()
-            placement = self._ledger.placements[self._layout.stage_index]
+            ledger = self._ledger
+            # A backup that restarts, perhaps with an empty disk, causes a refusal and no move.
+            refusal_count = ledger.attempt_count - ledger.committed_step_count
+            trigger = (ledger.placements[self._layout.stage_index], ledger.epoch, refusal_count)
             try:
-                if placement != repaired_placement or loop.time() >= next_repair_time:
+                if trigger != repaired_trigger or loop.time() >= next_repair_time:
                     await storage.repair_copies(self._ledger)
-                    repaired_placement, next_repair_time = placement, loop.time() + REPAIR_SECONDS
+                    repaired_trigger, next_repair_time = trigger, loop.time() + REPAIR_SECONDS
                 if storage.is_snapshot_due(self._ledger):
                     await storage.store_background_snapshot(self._ledger, stage.state)
             except STORAGE_ERRORS as error:

@@ -1,0 +1,31 @@
+# History checker and fault tests
+
+The audit reads what the trusted nodes wrote, and the simulator replaces sockets, SQLite and the
+file system with models. A third check had to judge real processes from the clients' side.
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where are messages recorded? | A second frame parser on each connection's bytes, installed by a launcher hook | Calls in the worker's code. They would record what it meant to send, and product code would know of tests. |
+| How is P1 judged? | Digests are followed from the sample's tokens through the workers' own inputs and outputs, forward and back | The routes in the ledger. The verifiers write them, and the audit already checks them. |
+| How does a fault hit a phase? | The node blocks at that phase's first message until the test has injected the fault | A random delay. The prepare phase and the commit each take about 10 ms, and less than a status poll. |
+| How is a partition made? | A loopback proxy for each pair of nodes, which holds back one direction | Network namespaces, which need root and Linux. A packet filter also drops the acknowledgements of the healthy direction, so it is less one-way. |
+| How are attackers present during each fault? | Enrolled attackers stay down, and three start just before each fault | Attackers from step 0. They are evicted in about 3 attempts, a second before the first fault. |
+
+## Faults found
+
+No history broke P1, P2, P3, P5 or P8 in the weights or the ledger. The faults were in stall reports,
+deadlines, memory and the reported loss.
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A refusal for declined results named stage 0, with "0 failed at this stage" | A stage whose workers all decline | `FlowReport` counts microbatches that end without a flag |
+| A one-way partition between two verifiers showed as `training` for about 55 s | A proxy test | An unconfirmed `Seal` or an overdue `Prepare` is a stall after 3 s |
+| `status` took the first reply, which could come from a replaced leader | Reading | A stalled reply waits 0.25 s for a later epoch |
+| A worker could extend its deadlines: trickled replies lowered its measured uplink, and a reply out of order restarted the timer of the oldest request | Reading | The deadline uses at least half the uplink at the attempt's start; a reply out of order closes the connection |
+| One abandoned task entered a worker's smoothed overhead with its whole wait, and shrank its share for many steps | Reading | Abandoned tasks count only toward the backoff |
+| A verifier whose disk hung answered polls, and was never replaced | Reading | The disk probe has a timeout |
+| Three verifiers grew from 682 to 761 MiB over 10,000 steps and 464 reconnections | The soak | A closed connection kept its TLS buffers in a reference cycle until a full garbage collection. It now drops its transport. |
+| After a verifier's death a worker slept twice in each retry cycle, and then followed a stale redirect | Recovery took 3.1 to 4.1 s after a kill, and 2.8 to 2.9 s after a pause | A redirect is followed at once |
+| With all three workers of the last stage attacking the loss from step 5, stale losses were committed for all 55 steps observed, noise for 31 and a constant for 6. The other 28 combinations of a gross attack, a tensor and a stage committed nothing corrupt. | Stages with only attackers | The loss check covers the first steps too. All three attacks now commit nothing. |
