@@ -8,8 +8,8 @@ The nodes are those of `stagewise local`, with three changes that exist only in 
 - Each stage has about 4M parameters, because its attention is cut to one head.
 - Every check is computed, but the verdicts are ignored, since the workers' results are not real.
 
-The rate covers whole steps, with uploads, the optimizer and durable commits, after one warm-up
-step. The verifiers need 270 MB for each microbatch of a step. Prints one JSON line.
+The rate covers whole steps, with uploads, the optimizer and durable commits, after the heaps have
+grown. The 16 verifiers need about 25 GB, plus 300 MB for each microbatch. Prints one JSON line.
 """
 
 import argparse
@@ -48,6 +48,7 @@ SETTINGS = (
     "local.workers_per_stage=1",
     "cluster.failover_seconds=10",
 )
+WARMUP_STEP_COUNT = 3
 ROLES = ("verifier", "worker")
 
 
@@ -130,16 +131,16 @@ def measure_chain(directory: Path, options: argparse.Namespace) -> dict:
     overrides = (
         f"compression.hand_off={options.hand_off}",
         f"training.microbatch_count={options.microbatches}",
-        f"training.step_count={1 + options.steps}",
+        f"training.step_count={WARMUP_STEP_COUNT + options.steps}",
     )
     config = load_config(preset="tiny", overrides=[*SETTINGS, *overrides, *options.set])
     with ChainCluster(directory, config) as cluster:
-        cluster.wait_for_steps(1)
+        cluster.wait_for_steps(WARMUP_STEP_COUNT)
         start_seconds = cluster.read_cpu_seconds()
         status = cluster.wait_until_finished(timeout_seconds=900)
         end_seconds = cluster.read_cpu_seconds()
         peak = max(read_peak_gigabytes(cluster.get_pid(n)) for n in cluster.list_nodes("verifier"))
-    first, *steps = status.recent_steps
+    first, *steps = status.recent_steps[WARMUP_STEP_COUNT - 1 :]
     count = sum(step.admitted_count for step in steps)
     milliseconds_per_second = 1e3 / (count * config.model.stage_count)
     return {
