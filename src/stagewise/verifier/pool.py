@@ -22,7 +22,8 @@ logger = logging.getLogger(__name__)
 
 TIMER_SECONDS = 0.05
 MIN_GRACE_SECONDS = 0.25
-STALL_SECONDS = 1.0
+# The wait before a stall is reported. It grows with the time of a pass.
+MIN_STALL_SECONDS, MAX_STALL_SECONDS = 1.0, 3.0
 # A worker that is this many times over its deadline, and at least this long, is unresponsive.
 UNRESPONSIVE_DEADLINE_RATIO = 8
 MIN_UNRESPONSIVE_SECONDS = 10.0
@@ -158,11 +159,12 @@ class WorkerPool:
 
     def find_stall_cause(self) -> str | None:
         """Return a cause if the attempt waits for late workers that nobody can replace."""
+        stall_seconds = min(MIN_STALL_SECONDS + self._max_pass_seconds, MAX_STALL_SECONDS)
         waits = [
             link.waited_seconds
             for link in self.active.values()
             if link.pending
-            and link.waited_seconds > max(STALL_SECONDS, self._compute_deadline(link))
+            and link.waited_seconds > max(stall_seconds, self._compute_deadline(link))
         ]
         if not waits:
             return None
