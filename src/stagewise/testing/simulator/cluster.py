@@ -14,7 +14,9 @@ from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import Done, RequestError
 from stagewise.protocol.records import Genesis, Record
 from stagewise.protocol.status import EvictWorker, RunStatus
-from stagewise.storage.entry import create_entry
+from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
+from stagewise.storage.entry import create_entry, decode_checked, parse_entries
+from stagewise.storage.errors import LogDamagedError
 from stagewise.testing.attack import AttackSpec
 from stagewise.testing.attack_executor import AttackingExecutor
 from stagewise.testing.simulator.disk import DiskImage, LogImage
@@ -39,11 +41,12 @@ class Cluster:
         self.network = network
         self.config = config = scenario.config
         self.on_record: Callable[[Record], None] = lambda record: None
-        """Called whenever a live coordinator reports a record as confirmed."""
+        """Called whenever a live coordinator reports or stores a record as confirmed."""
         self.etcd = FakeEtcd(network) if config.cluster.etcd_endpoints else None
         self.attacker_names: set[str] = set()
         self._sampler = sampler
         self._credentials = Credentials("operator", network.world.random.randbytes(SECRET_BYTES))
+        self._stored_entries: set[bytes] = set()
         self._nodes: dict[str, Coordinator] = {}
         self.coordinators = [
             Machine(network, f"coordinator-{index}", True, self._run_coordinator)
@@ -83,6 +86,17 @@ class Cluster:
             if host.process.is_alive:
                 self.on_record(record)
 
+        def report_stored_records(label: str, image: LogImage) -> None:
+            """A stored confirmation is visible to `status`, even if the node never reports it."""
+            if label == CONFIRMED_LENGTH_KEY:
+                length = decode_checked(image.metadata[label], int, label)
+                for index, data in enumerate(image.entries[:length]):
+                    if data not in self._stored_entries:
+                        self._stored_entries.add(data)
+                        with contextlib.suppress(LogDamagedError):
+                            self.on_record(parse_entries(index, [data])[0].decode_record())
+
+        host.local_log.on_write = report_stored_records
         name = host.process.name
         shared_log = FakeSharedLog(self.etcd, host.process) if self.etcd else None
         node = Coordinator(host, self.config, name, self._sampler, host.local_log, shared_log)

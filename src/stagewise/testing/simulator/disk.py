@@ -187,6 +187,8 @@ class FakeLocalLog(_DiskClient):
 
     def __init__(self, disk: FakeDisk, process: Process) -> None:
         super().__init__(disk, process)
+        self.on_write: Callable[[str, LogImage], None] = lambda label, image: None
+        """Called when a write lands, with its metadata key or the name of its method."""
         self._end_time = 0.0
 
     async def get_length(self) -> int:
@@ -236,6 +238,7 @@ class FakeLocalLog(_DiskClient):
                 self._disk.log_versions.append(update_image(self._get_image()))
                 if is_durable:
                     self._disk.sync_log()
+                self.on_write(label, self._disk.log_versions[-1])
             self._disk.check_free_space()
             return self._disk.log_versions[-1]
 
