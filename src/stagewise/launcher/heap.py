@@ -33,8 +33,11 @@ def is_memory_scarce(config: RunConfig) -> bool:
 
 
 def create_allocator_environment(config: RunConfig) -> dict[str, str]:
-    threshold = str(MEBIBYTE // 8 if is_memory_scarce(config) else 32 * MEBIBYTE)
+    is_scarce = is_memory_scarce(config)
+    threshold = str(MEBIBYTE // 8 if is_scarce else 32 * MEBIBYTE)
     return {
+        # Transparent huge pages for the heap save page faults and TLB misses, and cost memory.
+        "GLIBC_TUNABLES": f"glibc.malloc.hugetlb={0 if is_scarce else 1}",
         "MALLOC_MMAP_THRESHOLD_": threshold,
         "MALLOC_TRIM_THRESHOLD_": threshold,
         "MALLOC_ARENA_MAX": "1",

@@ -18,6 +18,7 @@ class WorkerSpec(msgspec.Struct, frozen=True):
     uses_bfloat16: bool
     attack: str | None
     seed: int
+    niceness: int = 0
 
 
 class NodeSpec(msgspec.Struct, frozen=True):

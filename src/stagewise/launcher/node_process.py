@@ -24,9 +24,6 @@ from stagewise.transport.system import create_host, run_event_loop
 from stagewise.worker.errors import EvictedError
 from stagewise.worker.node import run_worker
 
-WORKER_NICENESS = 5
-"""Hundreds of workers share the cores with the trusted nodes, whose silence causes a failover."""
-
 
 def run_node_process(run_directory: RunDirectory, spec: NodeSpec) -> int:
     """Run the node until it stops, and return its exit status."""
@@ -42,7 +39,7 @@ def run_node_process(run_directory: RunDirectory, spec: NodeSpec) -> int:
 
 
 def _run_worker_process(run_directory: RunDirectory, spec: NodeSpec, worker: WorkerSpec) -> int:
-    os.nice(WORKER_NICENESS)
+    os.nice(worker.niceness)
     # A fork copies the global generators, which a `module:Class` adversary may use.
     for seed_generator in (random.seed, np.random.seed, torch.default_generator.manual_seed):
         seed_generator(worker.seed)

@@ -1,5 +1,6 @@
 """Derives the nodes of a local cluster from the configuration, with links drawn from the seed."""
 
+import os
 import random
 from collections.abc import Mapping
 
@@ -10,6 +11,8 @@ from stagewise.transport.invitation import create_invitation
 from stagewise.transport.link import LinkProfile
 
 MEGABIT = 1e6
+WORKER_NICENESS = 5
+"""Applies if workers outnumber the cores. They would starve trusted nodes into a failover."""
 
 
 def format_worker_name(stage_index: int, slot: int) -> str:
@@ -54,12 +57,14 @@ def _create_worker_spec(
     local, name = config.local, format_worker_name(stage_index, slot)
     generator = random.Random(f"{config.training.seed}/{name}")
     link = draw_worker_link(local, generator)
+    worker_count = config.model.stage_count * local.workers_per_stage
     worker = WorkerSpec(
         invitation=create_invitation(credentials, config.cluster, stage_index, invitation_id=name),
         private_key=derive_secret(credentials.run_secret, f"local {name}"),
         uses_bfloat16=slot < round(local.bfloat16_worker_fraction * local.workers_per_stage),
         attack=attacks.get(name),
         seed=generator.getrandbits(31),
+        niceness=WORKER_NICENESS if worker_count > (os.cpu_count() or 1) else 0,
     )
     return NodeSpec(name, "worker", stage_index, link if local.emulate_links else None, worker)
 

@@ -37,6 +37,7 @@ class Attention:
         angles[:, : -layout.key_value_head_count, 1] = rotary_angles
         self._cosines = angles.cos().to(device, dtype)
         self._sines = angles.sin().to(device, dtype)
+        self._swapped_order = torch.tensor([1, 0], device=device)
 
     def run_forward(self, projected: Tensor, saved: list[Tensor]) -> Tensor:
         """Return [batch * tokens, hidden]. Overwrites `projected` and appends to `saved`."""
@@ -71,7 +72,8 @@ class Attention:
     def _rotate_in_place(self, heads: Tensor, direction: int) -> Tensor:
         """Return the rotated `heads` as [batch, tokens, heads, 2, head_size / 2]."""
         halves = heads.view(-1, *self._cosines.shape)
-        swapped = halves.flip(3)
+        # `flip` is four times slower on the CPU.
+        swapped = halves.flatten(0, 2).index_select(1, self._swapped_order).view_as(halves)
         return halves.mul_(self._cosines).addcmul_(swapped, self._sines, value=direction)
 
     def _split_heads(self, rotated: Tensor) -> tuple[Tensor, ...]:

@@ -20,7 +20,7 @@ from stagewise.model.layout import LayerTensors, StageLayout, StageTensors
 from stagewise.model.matmul import multiply_any_shape, multiply_matrices
 from stagewise.model.tensor_store import TensorStore
 
-CHUNK_ROWS_PER_CHANNEL = 8
+CHUNK_ROWS_PER_CHANNEL = 6
 """The weight gradient is summed over chunks of this many rows for each hidden channel. The rows of
 a narrow model then stay in the cache, and a wide model makes few passes over its gradient."""
 

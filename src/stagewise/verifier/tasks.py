@@ -24,11 +24,11 @@ from stagewise.verification.uploads import UploadObservation
 from stagewise.verifier.link import RequestKind, WorkerLink
 
 # Batching saves per-message overhead, but a result waits for the rest of its batch to transfer.
-MAX_TASK_SIZE = 8
+MAX_TASK_SIZE = 6
 MAX_TASK_TRANSFER_SECONDS = 0.005
 # Results are inspected in batches of about this many values, one thread for each. A smaller batch
 # costs more interpreter time for each result, and a larger one does not fit in the cache.
-INSPECTION_BATCH_ELEMENTS = 2**16
+INSPECTION_BATCH_ELEMENTS = 3 * 2**14
 # The approximate cost of decoding and inspecting one value of a hand-off or an upload.
 MULTIPLICATIONS_PER_VALUE = 256
 DIGEST_SIZE = 8

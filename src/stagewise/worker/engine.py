@@ -28,7 +28,7 @@ from stagewise.protocol.worker import (
 ExecutorFactory = Callable[[StageLayout], StageExecutor]
 
 # Larger batches gain little arithmetic efficiency, and delay the first result of the batch.
-MAX_BATCH_SIZE = 16
+MAX_BATCH_SIZE = 6
 MAX_BATCH_TOKEN_COUNT = 1024
 
 
