@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import socket
 import ssl
 
 import pytest
@@ -206,3 +207,16 @@ def test_closed_connection_frees_its_tls_buffers_without_garbage_collection(
         run_with_server(run_test)
     finally:
         gc.enable()
+
+
+def test_download_cap_bounds_the_kernel_receive_buffer(run_with_server, tmp_path):
+    async def run_test(server):
+        link = LinkProfile(downlink_bits_per_second=1e6, is_cap=True)
+        network = create_host(tmp_path, OPERATOR, link).network
+        connection = await network.connect(server.listener.address, "verifier-0")
+        message = LinkSample(bytes(50_000))
+        assert await connection.call(message, LinkSample) == message
+        client_socket = connection._stream._transport.get_extra_info("socket")
+        assert client_socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) <= 65536
+
+    run_with_server(run_test)
