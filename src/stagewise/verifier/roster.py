@@ -146,10 +146,9 @@ class Roster:
         while True:
             await asyncio.sleep(PROGRESS_SECONDS)
             for link in list(self.pool.links.values()):
-                if link.is_draining and not self.pool.is_active(link):
-                    link.connection.close("drained")
-                    continue
                 count = link.standing.unreported_accepted_count
                 link.standing.unreported_accepted_count = 0
                 activity = self._describe_activity(link) if has_leader() else NO_LEADER_ACTIVITY
                 link.connection.notify(Progress(self._version, count, activity, has_leader()))
+                if link.is_draining and not self.pool.is_active(link):
+                    link.connection.close("drained")
