@@ -54,3 +54,6 @@ Each of these failed seeds, and each was corrected in the simulator.
 - Two slowdowns of one machine multiplied, and a delay of minutes outlasted the fault.
 - A worker that omitted its own `Ready` was expected to recover without a restart.
 - The outage of "one" machine began while another verifier had restarted but not yet rejoined.
+- The checker assumed that every confirmed record is reported. Once the leader stored its
+  confirmation first, a full disk or a crash could come between the two. A stored confirmation now
+  counts as a report, since the offline tools show it.
