@@ -220,3 +220,24 @@ def test_download_cap_bounds_the_kernel_receive_buffer(run_with_server, tmp_path
         assert client_socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) <= 65536
 
     run_with_server(run_test)
+
+
+def test_connect_tries_the_next_address_while_the_first_is_silent(run_with_server):
+    async def run_test(server):
+        loop, (_, port) = asyncio.get_running_loop(), parse_address(server.listener.address)
+        resolve_address = loop.getaddrinfo
+
+        async def resolve_name(host, requested_port, **options):
+            ports = [silent.getsockname()[1], port] if host == "localhost" else [requested_port]
+            return [(await resolve_address("127.0.0.1", each, **options))[0] for each in ports]
+
+        # Linux drops further connection requests while the backlog is full.
+        with (
+            socket.create_server(("127.0.0.1", 0), backlog=0) as silent,
+            socket.create_connection(silent.getsockname()),
+        ):
+            loop.getaddrinfo = resolve_name
+            connection = await TlsNetwork(OPERATOR, None).connect(f"localhost:{port}", "verifier-0")
+        await connection.call(Hello(1), Challenge)
+
+    run_with_server(run_test)

@@ -17,6 +17,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import cast
 
+from aiohappyeyeballs import start_connection
+
 from stagewise.file_limit import raise_open_file_limit
 from stagewise.transport.connection import Connection
 from stagewise.transport.identity import Credentials
@@ -29,6 +31,7 @@ MAX_ANONYMOUS_CONNECTIONS = 4096
 _PROTOCOL_NAME = "stagewise/1"
 _X509_V_FLAG_NO_CHECK_TIME = 0x200000
 _ACCEPT_RETRY_SECONDS = 0.1
+_NEXT_ADDRESS_DELAY_SECONDS = 0.25
 _BURST_GAP_SECONDS = 100e-6
 # OpenSSL keeps a buffer as large as the largest write. This size also stays in the CPU's cache.
 _WRITE_BYTES = 256 * 1024
@@ -294,7 +297,10 @@ class TlsNetwork:
             host, port = parse_address(address)
             async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
                 await asyncio.get_running_loop().create_connection(
-                    lambda: channel, host, port, ssl=self._client_context, server_hostname=peer_name
+                    lambda: channel,
+                    sock=await _connect_socket(host, port),
+                    ssl=self._client_context,
+                    server_hostname=peer_name,
                 )
         except (OSError, ValueError) as error:
             cause = str(error) or type(error).__name__
@@ -303,3 +309,9 @@ class TlsNetwork:
             raise ConnectionError(f"cannot connect to {peer_name} at {address}: {cause}") from None
         assert channel.connection is not None
         return channel.connection
+
+
+async def _connect_socket(host: str, port: int) -> socket.socket:
+    """uvloop tries the addresses of a name in sequence, so a silent one would hide the others."""
+    addresses = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    return await start_connection(addresses, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_SECONDS)
