@@ -49,7 +49,8 @@ gained any evidence.
 SmolLM2 in closed loop showed what the open-loop runs had missed. Stage 6 makes the first token a
 massive activation, and in a padded sample it makes every token one: a gain of e^5.2 against a center
 of e^0.2. That flagged 8 of 480 honest microbatches, and a constant sample reached the violation
-limit. The fence now adds twice the usual gap between the total gain and the mean token gain.
+limit. The fence now adds twice the usual gap between the total gain and the mean token gain, and the
+same run flags none.
 
 ## Losses
 
@@ -64,4 +65,5 @@ The loss rules caused every false eviction that this detector had in closed loop
   continuity, or the logits are still nearly uniform, or one of two workers matches the baseline.
 - Judging single samples flagged up to 0.46% of honest ones, mostly rare or duplicated, again on each
   retry, and took one honest score to 76% of the threshold. A wrong loss does not reach the weights
-  and a dropped sample does, so shares of 3 or more are judged only by their median.
+  and a dropped sample does, so shares of 3 or more are judged only by their median. Five of the
+  affected seeds then flagged 41 of 720,000 microbatches in 1,500 steps each, with a peak score of 35%.
