@@ -1,7 +1,7 @@
 """Time one verifier's work at the size of the 7B run, with no network.
 
     taskset -c 0-3 python benchmarks/wire.py hand-offs [--hand-off int8]
-    taskset -c 0-15 python benchmarks/wire.py weights [--arrival-seconds 8]
+    taskset -c 0-15 python benchmarks/wire.py weights [--arrival-seconds 0 8]
 
 `hand-offs` decodes, inspects, seals and hashes a step's 512 results of 512 x 4,096 values, and
 keeps all payloads as a verifier does. The tensors are synthetic and the verdicts are ignored. The
@@ -14,6 +14,8 @@ be accepted. Prints one JSON line for each step, with wall and CPU seconds by ph
 
 import argparse
 import asyncio
+import functools
+import itertools
 import json
 import os
 import tempfile
@@ -133,23 +135,24 @@ async def measure_weights(options: argparse.Namespace, directory: Path) -> Async
     payload = compute_upload(stage, options.weight_gradient)
     payloads = [memoryview(bytearray(payload)) for _ in stage.works]
 
-    async def request_upload(works: list[Work], _: str) -> EncodedGradient:
+    async def request_upload(last_seconds: float, works: list[Work], _: str) -> EncodedGradient:
         # A worker gets the largest codec that fits the budget, so it needs at least half of it.
         index = works[0].microbatch
-        await asyncio.sleep(options.arrival_seconds * (1 + (index + 1) / WORKER_COUNT) / 2)
+        await asyncio.sleep(last_seconds * (1 + (index + 1) / WORKER_COUNT) / 2)
         return EncodedGradient(options.weight_gradient, 0, payloads[index])
 
     reset_peak_memory()
-    for number in range(options.repeats):
+    cases = itertools.product(options.arrival_seconds, range(options.repeats))
+    for number, (arrival_seconds, _) in enumerate(cases):
         tasks = stage.begin_attempt(number)
-        tasks.request_upload = request_upload
+        tasks.request_upload = functools.partial(request_upload, arrival_seconds)
         await stage.check_hand_offs(tasks)
         with stage.time_phase("tables"):
             await tasks.prepare_uploads()
         await run_update(stage, Reduction(stage.layout, mock.Mock(tasks=tasks, works=stage.works)))
         stage.end_attempt()
         total = sum(stage.seconds[phase] for phase in ("reduce", "optimize", "store"))
-        yield {**stage.seconds, "after_last_upload": round(total - options.arrival_seconds, 2)}
+        yield {**stage.seconds, "after_last_upload": round(total - arrival_seconds, 2)}
 
 
 async def run_update(stage: StageBenchmark, reduction: Reduction) -> None:
@@ -182,7 +185,9 @@ async def main() -> None:
     parser.add_argument("part", choices=["hand-offs", "weights"])
     parser.add_argument("--hand-off", default="bfloat16")
     parser.add_argument("--weight-gradient", default="int2")
-    parser.add_argument("--arrival-seconds", type=float, default=0.0, help="of the last upload")
+    parser.add_argument(
+        "--arrival-seconds", type=float, nargs="+", default=[0.0], help="of the last upload"
+    )
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     measure = measure_hand_offs if options.part == "hand-offs" else measure_weights
