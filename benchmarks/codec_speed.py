@@ -104,8 +104,7 @@ def main() -> None:
     layout = create_layout(SHAPES[arguments.shape], 1)
     print(f"{arguments.shape}: {layout.parameter_count:,} parameters, {arguments.threads} threads")
     gradient = torch.randn(layout.parameter_count).mul_(1e-4)
-    for name in ("int8", "int6"):
-        measure_hand_off(layout.model, name)
+    measure_hand_off(layout.model, "int8")
     measure_update(layout, gradient)
     print(f"peak memory: {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20:.1f} GiB")
     measure_gradients(layout, gradient)

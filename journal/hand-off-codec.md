@@ -40,3 +40,17 @@ by more than a whole stage adds to that token, while the list keeps it in float3
   `argpartition` takes 16 us.
 - Decoding is a conversion, a multiplication and a scatter: 0.4 ms at 512 x 4096 with a warm cache.
   Encoding takes 13 ms there, on the worker.
+
+## Why 6 and 5 bits were removed
+
+Both were selectable up to commit b3c57ad. Six bits shorten a `home` step by about 0.45 s, or 12%.
+
+| Codec | SmolLM2 loss | SmolLM2 gradient error | Loss from random weights, with uploads of 0.5 to 4 bits |
+|---|---|---|---|
+| `int6` | +0.015 | 16% | +0.3% |
+| `int5` | +0.054 | 46% | +9.3% |
+
+Early in training a stage's update is 3 to 7% of its input, and a 6-bit step is 8%, so rounding partly
+undoes the update. The checksum then rejected 5 of 12 stale uploads, against 60 of 60 with 8 bits. A
+setting that breaks a promise is no option for an operator. Coding the output minus the input would
+avoid that, at the cost of a second encoding on the verifier; it was not built.

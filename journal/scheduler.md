@@ -67,8 +67,10 @@ On 16 machines with 8 cores, with emulated links and 48 attackers, one run each:
 
 The second row did not separate its two changes; the queue model attributes 0.48 s to the hand-offs.
 The early delta shares the verifier's link with the update log, so Prepare grew by about what the flow
-gained. 6-bit hand-offs stay off: they give a pretrained model 16% gradient error, and that run
-evicted one honest worker, with a detector whose tolerances assumed 8 bits.
+gained. That run evicted one honest worker, and its evidence was lost with the machines. Two attempts to
+reproduce it failed. A checksum fault that evicted honest workers under correlated rounding errors was
+fixed soon after, and may have been the cause. See [hand-off-codec.md](hand-off-codec.md) for why
+6-bit hand-offs were removed.
 
 ## Wrong guesses
 

@@ -72,9 +72,7 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
 class CompressionConfig(Section, frozen=True, kw_only=True):
     """The encodings on the links between workers and verifiers."""
 
-    hand_off: Literal["float32", "bfloat16", "int8", "int6", "int5"] = "int8"
-    """`int6` sends 24% fewer bytes with 4 times the noise: use it on slow links, with a model that
-    starts from random weights. `int5` cost 9% of validation loss. See journal/replica-delta.md."""
+    hand_off: Literal["float32", "bfloat16", "int8"] = "int8"
     weight_gradient: Literal[
         "auto", "float32", "bfloat16", "int8", "int4", "int2", "int1", "int0.5"
     ] = "auto"

@@ -5,7 +5,7 @@ import torch
 from stagewise.codecs.errors import CodecError
 from stagewise.codecs.hand_off import HandOffCodec
 
-NAMES = ("float32", "bfloat16", "int8", "int6", "int5")
+NAMES = ("float32", "bfloat16", "int8")
 
 
 def create_tensors(token_count=32, hidden_size=256):
@@ -86,7 +86,7 @@ def test_empty_batch_round_trips(name):
     assert round_trip(name, torch.empty(0, 4, 8)).shape == (0, 4, 8)
 
 
-@pytest.mark.parametrize("name", ["float32", "bfloat16", "int8", "int6"])
+@pytest.mark.parametrize("name", ["float32", "bfloat16", "int8"])
 @pytest.mark.parametrize("count", [1, 64])
 @pytest.mark.parametrize("value", [0.0, 1e38, -1e38, float("inf"), -float("inf"), float("nan")])
 def test_is_finite_agrees_with_decode(name, count, value):

@@ -14,9 +14,10 @@ def create_activations():
 
 def test_rounding_agrees():
     activations = create_activations()
-    codec = HandOffCodec("int6", 32, 64)
+    codec = HandOffCodec("int8", 32, 64)
     rounded = codec.decode(codec.encode(activations.bfloat16().float()))
-    assert do_results_agree(activations, rounded).all()
+    noise = torch.randn(activations.shape, generator=torch.Generator().manual_seed(1))
+    assert do_results_agree(activations, rounded + 0.025 * noise).all()
     assert do_results_agree(torch.zeros(1, 32, 64), torch.zeros(1, 32, 64)).all()
 
 

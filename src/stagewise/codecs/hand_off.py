@@ -1,6 +1,6 @@
 """The encoding of activations and activation gradients, one payload for each microbatch.
 
-An integer codec stores the largest 1/256 of a microbatch's values exactly, with their indices, and
+`int8` stores the largest 1/256 of a microbatch's values exactly, with their indices, and
 rounds the others to the nearest level, with a bfloat16 scale for each block of up to 64 channels.
 Pretrained models have a few activations that are thousands of times the median. Inside a block,
 one of them would round all its neighbours to zero. See journal/hand-off-codec.md.
@@ -12,7 +12,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from stagewise.codecs.blocks import GROUP_SIZE, BlockPacking, select_block_size
+from stagewise.codecs.blocks import select_block_size
 from stagewise.codecs.errors import check_payload_size
 from stagewise.codecs.floats import (
     FLOAT_RELATIVE_ERRORS,
@@ -24,10 +24,8 @@ from stagewise.codecs.floats import (
 
 MAX_BLOCK_SIZE = 64
 ELEMENTS_PER_OUTLIER = 256
-MAX_LEVELS = {"int8": 127, "int6": 31, "int5": 15}
-LOW_BIT_COUNTS = {"int6": 2, "int5": 1}
-"""A narrow code is packed as two fields: its 4 high bits, and this many low bits."""
-ERROR_PER_MAX_LEVEL = 0.74
+MAX_LEVEL = 127
+INT8_RELATIVE_ERROR = 0.74 / MAX_LEVEL
 
 
 class HandOffCodec:
@@ -44,30 +42,21 @@ class HandOffCodec:
             self.relative_error = FLOAT_RELATIVE_ERRORS[name]
             self.payload_size = self._element_count * FLOAT_TYPES[name].itemsize
             return
-        if name not in MAX_LEVELS:
+        if name != "int8":
             raise ValueError(f"unknown hand-off codec {name!r}")
         block_size = select_block_size(hidden_size, MAX_BLOCK_SIZE)
         block_count = self._element_count // block_size
         self._block_shape = (block_count, block_size)
         self._outlier_count = max(self._element_count // ELEMENTS_PER_OUTLIER, 1)
-        self._max_level = MAX_LEVELS[name]
-        self._low_bit_count = LOW_BIT_COUNTS.get(name)
-        self._padded_count = -(-self._element_count // GROUP_SIZE) * GROUP_SIZE
-        level_fields: list[tuple[str, str, tuple[int, ...]]] = [("levels", "i1", self._block_shape)]
-        if self._low_bit_count:
-            level_fields = [
-                ("high_bits", "u1", (self._padded_count // 2,)),
-                ("low_bits", "u1", (self._padded_count * self._low_bit_count // 8,)),
-            ]
         self._record_type = np.dtype(
             [
                 ("outlier_indices", "<u4", (self._outlier_count,)),
                 ("outlier_values", "<f4", (self._outlier_count,)),
                 ("scales", "<u2", (block_count,)),
-                *level_fields,
+                ("levels", "i1", self._block_shape),
             ]
         )
-        self.relative_error = ERROR_PER_MAX_LEVEL / self._max_level
+        self.relative_error = INT8_RELATIVE_ERROR
         self.payload_size = self._record_type.itemsize
 
     def encode(self, tensors: Tensor) -> list[bytes]:
@@ -98,7 +87,7 @@ class HandOffCodec:
             return floats.view(-1, *self._shape)
         records = np.frombuffer(data, self._record_type)
         scales = (records["scales"].astype(np.uint32) << 16).view(np.float32)
-        values = self._read_levels(records).astype(np.float32)
+        values = records["levels"].astype(np.float32)
         output = torch.from_numpy(values).mul_(torch.from_numpy(scales[:, :, None]))
         row_indices = np.arange(len(records))[:, None]
         outlier_indices = records["outlier_indices"] % self._element_count
@@ -122,8 +111,8 @@ class HandOffCodec:
         magnitudes[outliers] = 0
         blocks = torch.from_numpy(magnitudes.view(np.float32).reshape(-1, *self._block_shape))
         maxima = blocks.amax(dim=2).numpy()
-        # Rounding a scale up to bfloat16 keeps every level within [-max_level, max_level].
-        scale_codes = ((maxima / self._max_level).view(np.uint32) + 0xFFFF) >> 16
+        # Rounding a scale up to bfloat16 keeps every level within [-MAX_LEVEL, MAX_LEVEL].
+        scale_codes = ((maxima / MAX_LEVEL).view(np.uint32) + 0xFFFF) >> 16
         scales = (np.maximum(scale_codes, 1) << 16).view(np.float32)
         levels = rows.reshape(blocks.shape) / scales[:, :, None]
         levels.reshape(rows.shape)[outliers] = 0
@@ -131,34 +120,5 @@ class HandOffCodec:
         records["outlier_indices"] = indices
         records["outlier_values"] = rows[outliers]
         records["scales"] = scale_codes
-        self._write_levels(records, np.rint(levels, out=levels).astype(np.int8))
+        records["levels"] = np.rint(levels, out=levels)
         return records
-
-    def _write_levels(self, records: np.ndarray, levels: np.ndarray) -> None:
-        if not self._low_bit_count:
-            records["levels"] = levels
-            return
-        codes = np.zeros((len(records), self._padded_count), np.int8)
-        codes[:, : self._element_count] = levels.reshape(len(records), -1) + (self._max_level + 1)
-        for field, bit_count, shift in self._list_bit_fields(self._low_bit_count):
-            field_codes = torch.from_numpy((codes >> shift) & ((1 << bit_count) - 1))
-            packed = BlockPacking(*codes.shape, bit_count).pack_codes(field_codes)
-            records[field] = packed.view(len(records), -1).numpy()
-
-    def _read_levels(self, records: np.ndarray) -> np.ndarray:
-        if not self._low_bit_count:
-            return records["levels"]
-        high, low = (
-            BlockPacking(len(records), self._padded_count, bit_count).unpack_levels(
-                torch.from_numpy(records[field].flatten()), slice(0, len(records))
-            )
-            for field, bit_count, _ in self._list_bit_fields(self._low_bit_count)
-        )
-        # The fields' odd levels combine to 2 * level + 1.
-        levels = low.add_(high, alpha=1 << self._low_bit_count).bitwise_right_shift_(1)
-        return levels.numpy()[:, : self._element_count].reshape(-1, *self._block_shape)
-
-    @staticmethod
-    def _list_bit_fields(low_bit_count: int) -> list[tuple[str, int, int]]:
-        """Return the name, the bit count and the shift of each field of a narrow code."""
-        return [("high_bits", 4, low_bit_count), ("low_bits", low_bit_count, 0)]
