@@ -16,7 +16,7 @@ from torch import Tensor
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from stagewise.codecs.gradient import INTEGER_CODECS, GradientCodec
-from stagewise.codecs.hand_off import MAX_LEVELS, HandOffCodec
+from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.config import ModelConfig
 from stagewise.model.layout import create_layout
 
@@ -65,7 +65,7 @@ def measure_hand_offs(model, samples: Tensor) -> dict[str, Tensor]:
         "int8, scale per 64": lambda tensor: round_blocks(tensor, 64),
         "int8, scale per 32": lambda tensor: round_blocks(tensor, 32),
     }
-    for name in MAX_LEVELS:
+    for name in ("int8",):
         codec = HandOffCodec(name, TOKEN_COUNT, hidden_size)
         variants[name] = lambda tensor, codec=codec: codec.decode(codec.encode(tensor))
     expected = torch.cat([gradient.flatten() for gradient in exact_gradients.values()])

@@ -141,9 +141,7 @@ def compute_share_gradients(
         for layout, flat in zip(layouts, stage_weights, strict=True):
             hidden = run_stage(layout, layout.split(flat), hidden, samples[:, 1:])
             if experiment.hand_off != "float32" and not layout.is_last:
-                hidden = RoundedHandOff.apply(
-                    hidden, hand_off_codec.MAX_LEVELS[experiment.hand_off]
-                )
+                hidden = RoundedHandOff.apply(hidden, hand_off_codec.MAX_LEVEL)
     gradients = torch.autograd.grad(hidden.mean(1).sum(), [use[2] for use in recorder.uses])
     groups = defaultdict(list)
     for (parameter, inputs, _), gradient in zip(recorder.uses, gradients, strict=True):
