@@ -33,6 +33,7 @@ from stagewise.launcher.resources import lock_run_directory
 from stagewise.launcher.summary import create_summary
 from stagewise.launcher.supervisor import Supervisor
 from stagewise.launcher.topology import create_node_specs, get_verifier_count
+from stagewise.storage.errors import LogDamagedError
 from stagewise.transport.identity import Credentials
 
 COORDINATOR_PORT_OFFSET = 100
@@ -64,6 +65,13 @@ def get_machine_index(spec: NodeSpec, config: RunConfig, machine_count: int, spr
         return spec.stage_index % machine_count
     position = spec.stage_index * config.local.workers_per_stage + number
     return machine_count - spread + position % spread
+
+
+def count_committed_steps(run_directory: RunDirectory) -> int:
+    try:
+        return read_longest_ledger(run_directory)[1].committed_step_count
+    except LogDamagedError:  # The node is still creating its file.
+        return 0
 
 
 def parse_options() -> argparse.Namespace:
@@ -111,7 +119,7 @@ def main() -> None:
         raise_open_file_limit()
         supervisor = Supervisor(run_directory, specs, lock_descriptor)
         try:
-            while read_longest_ledger(run_directory)[1].committed_step_count < options.steps:
+            while count_committed_steps(run_directory) < options.steps:
                 time.sleep(1.0)
             if options.index == 0:
                 summary = create_summary(run_directory)
