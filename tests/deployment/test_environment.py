@@ -19,8 +19,9 @@ from tests.cluster import create_overrides, run_command
 ASCII_LOCALE = {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0"}
 # Root ignores permissions, so the reader becomes `nobody` after its imports.
 UNPRIVILEGED_READER = """
-import os, sys
+import os, pathlib, sys
 from stagewise.storage.files import read_state
+pathlib.Path("/").as_uri()  # Imports lazily since Python 3.13.
 if os.getuid() == 0:
     os.setuid(65534)
 print(read_state(sys.argv[1]).run_id)
