@@ -5,9 +5,7 @@ from collections.abc import Mapping
 import msgspec
 
 from stagewise.audit.ledger import CommittedStep
-from stagewise.coordinator.attempt import ROUTES_FORMAT_VERSION
-from stagewise.coordinator.seal import is_chain_intact
-from stagewise.protocol.records import StepRoutes
+from stagewise.protocol.records import ROUTES_FORMAT_VERSION, StepRoutes, is_chain_intact
 from stagewise.storage.ledger_state import EvictedWorker
 
 

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import math
 from collections.abc import Iterable, Sequence
-from typing import Any, TypeVar
 
 import msgspec
 
@@ -12,9 +11,10 @@ from stagewise.codecs.tokens import encode_tokens
 from stagewise.config import RunConfig
 from stagewise.coordinator.health import HealthMonitor
 from stagewise.coordinator.seal import AttemptSeal
+from stagewise.coordinator.stage_caller import AttemptRefusedError, StageCaller
 from stagewise.data.sampler import Sampler
-from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.records import (
+    ROUTES_FORMAT_VERSION,
     AttemptId,
     Commit,
     Conviction,
@@ -32,7 +32,6 @@ from stagewise.protocol.trusted import (
     Prepared,
     Reduce,
     ReduceReport,
-    StageMessage,
 )
 from stagewise.storage.blobs import create_blob_id
 from stagewise.storage.errors import RecordError
@@ -42,22 +41,11 @@ from stagewise.transport.peers import Peers
 
 logger = logging.getLogger(__name__)
 
-Reply = TypeVar("Reply", bound=Message)
-
-ROUTES_FORMAT_VERSION = 1
 # Removing one worker's share changes about a quarter of all uploads, so rounds are expensive.
 MAX_REDUCE_ROUNDS = 3
 # A `Prepare` counts as a stall after this time, or this multiple of the previous step's.
 MIN_PREPARE_STALL_SECONDS = 3.0
 PREPARE_STALL_RATIO = 4
-
-
-class AttemptRefusedError(Exception):
-    """The attempt cannot commit."""
-
-    def __init__(self, stage_index: int | None, cause: str) -> None:
-        super().__init__(cause)
-        self.stall = Stall(stage_index, cause)
 
 
 class Attempt:
@@ -76,16 +64,14 @@ class Attempt:
         self._host = host
         self._config = config
         self._ledger = ledger
-        self._peers = peers
-        self._health = health
+        self._caller = StageCaller(peers, health, state.placements)
         self._sampler = sampler
         self._id = AttemptId(state.epoch, state.attempt_count, state.committed_step_count)
         self._placements = state.placements
-        self._stages = range(config.model.stage_count)
+        self._stage_indices = range(config.model.stage_count)
         self._sample_ids = state.plan_samples(config.training.microbatch_count)
         self._seal: AttemptSeal | None = None
         self._refusal: Stall | None = None
-        self._pending_requests: dict[int, StageMessage] = {}
         self._phase_seconds: dict[str, float] = {}
         self._phase_start_time = asyncio.get_running_loop().time()
 
@@ -96,23 +82,11 @@ class Attempt:
             self._end_phase("flow")
             reports = await self._reduce(seal)
             self._end_phase("reduce")
-            await self._commit(seal, reports)
+            commit = await self._prepare(seal, reports)
+            await self._commit(commit)
         except AttemptRefusedError as refusal:
             self._refusal = refusal.stall
             await self._refuse(refusal.stall)
-        return self._refusal
-
-    def find_stall(self) -> Stall | None:
-        """Return why the open attempt does not commit, as far as no verifier reports it."""
-        seconds = asyncio.get_running_loop().time() - self._phase_start_time
-        recent_steps = self._ledger.state.recent_steps
-        usual_seconds = recent_steps[-1].phase_seconds.get("prepare", 0.0) if recent_steps else 0.0
-        if seconds > max(MIN_PREPARE_STALL_SECONDS, PREPARE_STALL_RATIO * usual_seconds):
-            for stage_index, request in self._pending_requests.items():
-                if isinstance(request, Prepare):
-                    backup = self._placements[stage_index].backup
-                    cause = f"the step is not stored with a copy on {backup} after {seconds:.0f} s"
-                    return Stall(stage_index, cause)
         return self._refusal
 
     async def _run_flow(self) -> AttemptSeal:
@@ -123,13 +97,17 @@ class Attempt:
                 stage_index,
                 ledger_length=self._ledger.state.length,
                 sample_ids=self._sample_ids,
-                tokens=encode_tokens(samples[:, :-1]) if stage_index == self._stages[0] else [],
-                labels=encode_tokens(samples[:, 1:]) if stage_index == self._stages[-1] else [],
+                tokens=encode_tokens(samples[:, :-1])
+                if stage_index == self._stage_indices[0]
+                else [],
+                labels=encode_tokens(samples[:, 1:])
+                if stage_index == self._stage_indices[-1]
+                else [],
             )
-            for stage_index in self._stages
+            for stage_index in self._stage_indices
         ]
-        reports = await self._call_stages(plans, FlowReport)
-        await self._evict(reports)
+        reports = await self._caller.call_stages(plans, FlowReport)
+        await self._record_evictions(reports)
         return AttemptSeal(len(self._sample_ids), reports)
 
     async def _reduce(self, seal: AttemptSeal) -> list[ReduceReport]:
@@ -138,9 +116,11 @@ class Attempt:
         for _ in range(MAX_REDUCE_ROUNDS):
             admitted = seal.admitted
             self._check_admitted_count(seal)
-            requests = [Reduce(self._id, stage_index, admitted) for stage_index in self._stages]
-            reports = await self._call_stages(requests, ReduceReport)
-            await self._evict(reports)
+            requests = [
+                Reduce(self._id, stage_index, admitted) for stage_index in self._stage_indices
+            ]
+            reports = await self._caller.call_stages(requests, ReduceReport)
+            await self._record_evictions(reports)
             seal.apply_round(reports)
             seal.remove_evicted(self._ledger.state.evictions)
             if seal.admitted == admitted:
@@ -148,7 +128,8 @@ class Attempt:
         cause = f"weight gradients were still rejected after {MAX_REDUCE_ROUNDS} rounds"
         raise AttemptRefusedError(seal.find_worst_stage()[0], cause)
 
-    async def _commit(self, seal: AttemptSeal, reports: Sequence[ReduceReport]) -> None:
+    async def _prepare(self, seal: AttemptSeal, reports: Sequence[ReduceReport]) -> Commit:
+        """Have every stage store its next state. Return the record that would commit it."""
         state, admitted_count = self._ledger.state, len(seal.routes)
         gradient_norm = math.sqrt(sum(report.squared_norm for report in reports)) / admitted_count
         loss = reports[-1].loss_sum / admitted_count
@@ -156,9 +137,9 @@ class Attempt:
             raise AttemptRefusedError(None, f"loss {loss}, gradient norm {gradient_norm}")
         routes = self._encode_routes(seal)
         routes_id = create_blob_id(self._id.number, routes)
-        requests = [Prepare(self._id, index, gradient_norm, {}) for index in self._stages]
+        requests = [Prepare(self._id, index, gradient_norm, {}) for index in self._stage_indices]
         requests[-1].attachments[routes_id] = routes
-        prepared = await self._call_stages(requests, Prepared)
+        prepared = await self._caller.call_stages(requests, Prepared)
         self._end_phase("prepare")
         requeued, dropped = seal.dispose_samples(
             self._sample_ids,
@@ -166,7 +147,7 @@ class Attempt:
             state.evictions,
             self._config.training.max_sample_retries,
         )
-        commit = Commit(
+        return Commit(
             attempt=self._id,
             stages=tuple(reply.stage for reply in prepared),
             routes=routes_id,
@@ -178,6 +159,8 @@ class Attempt:
             unix_time=self._host.get_unix_time(),
             phase_seconds=self._phase_seconds,
         )
+
+    async def _commit(self, commit: Commit) -> None:
         try:
             await self._ledger.append(commit)
         except RecordError as error:  # The operator evicted a contributor in the meantime.
@@ -192,20 +175,36 @@ class Attempt:
             clean = self._seal.admitted
 
         async def abort_stage(stage_index: int) -> Aborted:
+            request = Abort(self._id, stage_index, clean)
             try:
-                return (await self._call_stages([Abort(self._id, stage_index, clean)], Aborted))[0]
+                return (await self._caller.call_stages([request], Aborted))[0]
             except AttemptRefusedError:
                 return Aborted(None, [])
 
-        replies = await asyncio.gather(*map(abort_stage, self._stages))
-        await self._evict(replies)
+        replies = await asyncio.gather(*map(abort_stage, self._stage_indices))
+        await self._record_evictions(replies)
         detectors = tuple(reply.detector for reply in replies)
         unix_time = self._host.get_unix_time()
         await self._ledger.append(
             Refusal(self._id, stall.cause, stall.stage_index, detectors, unix_time)
         )
 
-    async def _evict(self, reports: Iterable[FlowReport | ReduceReport | Aborted]) -> None:
+    def find_stall(self) -> Stall | None:
+        """Return why the open attempt does not commit, as far as no verifier reports it."""
+        seconds = asyncio.get_running_loop().time() - self._phase_start_time
+        recent_steps = self._ledger.state.recent_steps
+        usual_seconds = recent_steps[-1].phase_seconds.get("prepare", 0.0) if recent_steps else 0.0
+        if seconds > max(MIN_PREPARE_STALL_SECONDS, PREPARE_STALL_RATIO * usual_seconds):
+            for stage_index, request in self._caller.pending_requests.items():
+                if isinstance(request, Prepare):
+                    backup = self._placements[stage_index].backup
+                    cause = f"the step is not stored with a copy on {backup} after {seconds:.0f} s"
+                    return Stall(stage_index, cause)
+        return self._refusal
+
+    async def _record_evictions(
+        self, reports: Iterable[FlowReport | ReduceReport | Aborted]
+    ) -> None:
         convictions: list[Conviction] = [
             conviction
             for report in reports
@@ -233,49 +232,6 @@ class Attempt:
         return msgspec.msgpack.encode(
             StepRoutes(ROUTES_FORMAT_VERSION, self._id, replica_hashes, hops)
         )
-
-    async def _call_stages(
-        self, requests: Sequence[StageMessage], reply_type: type[Reply]
-    ) -> list[Reply]:
-        """Return all replies. A failed call, or a failed holder of a stage, refuses the attempt."""
-        calls = [asyncio.ensure_future(self._call_stage(item, reply_type)) for item in requests]
-        watching = asyncio.ensure_future(self._watch_holders(requests))
-        replies = asyncio.gather(*calls)
-        try:
-            outcomes: list[asyncio.Future[Any]] = [replies, watching]
-            await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
-            if not replies.done():
-                raise watching.result()
-            return replies.result()
-        finally:
-            replies.add_done_callback(lambda future: future.cancelled() or future.exception())
-            for task in (*calls, watching):
-                task.cancel()
-
-    async def _call_stage(self, request: StageMessage, reply_type: type[Reply]) -> Reply:
-        owner = self._placements[request.stage_index].owner
-        self._pending_requests[request.stage_index] = request
-        try:
-            return await self._peers.call(owner, request, reply_type)
-        except RequestError as error:
-            raise AttemptRefusedError(request.stage_index, error.detail) from error
-        except ConnectionError as error:
-            cause = f"its verifier, {owner}, is unreachable: {error}"
-            raise AttemptRefusedError(request.stage_index, cause) from error
-        finally:
-            self._pending_requests.pop(request.stage_index, None)
-
-    async def _watch_holders(self, requests: Sequence[StageMessage]) -> AttemptRefusedError:
-        def find_refusal() -> AttemptRefusedError | None:
-            placements = {item.stage_index: self._placements[item.stage_index] for item in requests}
-            holders = [(index, placement.owner) for index, placement in placements.items()]
-            holders += [(index, item.backup) for index, item in placements.items() if item.backup]
-            for stage_index, name in holders:
-                if (fault := self._health.find_fault(name)) is not None:
-                    return AttemptRefusedError(stage_index, fault)
-            return None
-
-        return await self._health.wait_until(find_refusal)
 
     def _end_phase(self, name: str) -> None:
         now = asyncio.get_running_loop().time()

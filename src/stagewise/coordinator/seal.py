@@ -6,11 +6,10 @@ form an unbroken chain, and no evicted worker is on its route. The set only ever
 
 from collections import Counter
 from collections.abc import Container, Mapping, Sequence
-from itertools import pairwise
 
 import msgspec
 
-from stagewise.protocol.records import Hop
+from stagewise.protocol.records import Hop, is_chain_intact
 from stagewise.protocol.trusted import FlowReport, ReduceReport
 
 
@@ -84,12 +83,3 @@ class AttemptSeal:
     def _remove(self, index: int, stage_index: int) -> None:
         if self.routes.pop(index, None) is not None:
             self._removed_counts[stage_index] += 1
-
-
-def is_chain_intact(route: Sequence[Hop]) -> bool:
-    """Return whether each stage received exactly the bytes that its neighbours passed."""
-    return all(
-        earlier.output_digest == later.input_digest
-        and earlier.output_gradient_digest == later.input_gradient_digest
-        for earlier, later in pairwise(route)
-    )

@@ -11,7 +11,7 @@ from stagewise.protocol.status import (
     WorkerState,
     WorkerStatus,
 )
-from stagewise.protocol.trusted import StageReport
+from stagewise.protocol.trusted import StageReport, WorkerReport
 from stagewise.storage.ledger_state import LedgerState
 
 GOODPUT_STEP_COUNT = 20
@@ -27,37 +27,14 @@ def create_run_status(
     """`reports` is by stage index, and empty for a run that is stopped."""
     causes = {stall.stage_index: stall.cause for stall in stalls}
     live = {worker.worker_id: worker for report in reports if report for worker in report.workers}
-    workers = []
-    for worker_id, identity in ledger.workers.items():
-        eviction, report = ledger.evictions.get(worker_id), live.get(worker_id)
-        state: WorkerState = "evicted" if eviction else report.state if report else "offline"
-        workers.append(
-            WorkerStatus(
-                worker_id=worker_id,
-                name=identity.name,
-                stage_index=identity.stage_index,
-                state=state,
-                committed_step_count=ledger.committed_step_counts[worker_id],
-                uplink_bits_per_second=report.uplink_bits_per_second if report else None,
-                evicted_step=eviction.step if eviction else None,
-                evidence=eviction.evidence if eviction else None,
-            )
-        )
-    stages = []
-    for index, stored in enumerate(ledger.stages):
-        states = [worker.state for worker in workers if worker.stage_index == index]
-        placement = ledger.placements[index] if ledger.placements else None
-        stages.append(
-            StageStatus(
-                stage_index=index,
-                owner=placement.owner if placement else None,
-                backup=placement.backup if placement else None,
-                weights_hash=stored.weights_hash if stored else None,
-                live_worker_count=sum(state not in ("offline", "evicted") for state in states),
-                active_worker_count=states.count("active"),
-                stall_cause=causes.get(index),
-            )
-        )
+    workers = [
+        _create_worker_status(ledger, worker_id, live.get(worker_id))
+        for worker_id in ledger.workers
+    ]
+    stages = [
+        _create_stage_status(ledger, stage_index, workers, causes.get(stage_index))
+        for stage_index in range(len(ledger.stages))
+    ]
     return RunStatus(
         run_id=ledger.run_id,
         state=run_state,
@@ -80,3 +57,37 @@ def compute_goodput(steps: Sequence[StepSummary]) -> float | None:
         return None
     admitted_count = sum(step.admitted_count for step in steps[1:])
     return admitted_count / (steps[-1].unix_time - steps[0].unix_time)
+
+
+def _create_worker_status(
+    ledger: LedgerState, worker_id: int, report: WorkerReport | None
+) -> WorkerStatus:
+    identity, eviction = ledger.workers[worker_id], ledger.evictions.get(worker_id)
+    state: WorkerState = "evicted" if eviction else report.state if report else "offline"
+    return WorkerStatus(
+        worker_id=worker_id,
+        name=identity.name,
+        stage_index=identity.stage_index,
+        state=state,
+        committed_step_count=ledger.committed_step_counts[worker_id],
+        uplink_bits_per_second=report.uplink_bits_per_second if report else None,
+        evicted_step=eviction.step if eviction else None,
+        evidence=eviction.evidence if eviction else None,
+    )
+
+
+def _create_stage_status(
+    ledger: LedgerState, stage_index: int, workers: Sequence[WorkerStatus], stall_cause: str | None
+) -> StageStatus:
+    states = [worker.state for worker in workers if worker.stage_index == stage_index]
+    placement = ledger.placements[stage_index] if ledger.placements else None
+    stored = ledger.stages[stage_index]
+    return StageStatus(
+        stage_index=stage_index,
+        owner=placement.owner if placement else None,
+        backup=placement.backup if placement else None,
+        weights_hash=stored.weights_hash if stored else None,
+        live_worker_count=sum(state not in ("offline", "evicted") for state in states),
+        active_worker_count=states.count("active"),
+        stall_cause=stall_cause,
+    )

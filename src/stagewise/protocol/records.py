@@ -3,6 +3,9 @@
 Steps are numbered from 0: step `s` turns the weights of version `s` into version `s + 1`.
 """
 
+from collections.abc import Sequence
+from itertools import pairwise
+
 import msgspec
 
 from stagewise.config import ModelConfig, StorageConfig
@@ -179,6 +182,18 @@ class Hop(msgspec.Struct, frozen=True, array_like=True):
     output_digest: bytes
     output_gradient_digest: bytes
     input_gradient_digest: bytes
+
+
+def is_chain_intact(route: Sequence[Hop]) -> bool:
+    """Return whether each stage received exactly the bytes that its neighbours passed."""
+    return all(
+        earlier.output_digest == later.input_digest
+        and earlier.output_gradient_digest == later.input_gradient_digest
+        for earlier, later in pairwise(route)
+    )
+
+
+ROUTES_FORMAT_VERSION = 1
 
 
 class StepRoutes(msgspec.Struct, frozen=True):

@@ -1,0 +1,77 @@
+"""Sends one phase's requests to the stages' owners, and turns any failure into a refusal."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Any
+
+from stagewise.coordinator.health import HealthMonitor
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.records import Placement
+from stagewise.protocol.status import Stall
+from stagewise.protocol.trusted import StageMessage
+from stagewise.transport.connection import Reply
+from stagewise.transport.peers import Peers
+
+
+class AttemptRefusedError(Exception):
+    """The attempt cannot commit."""
+
+    def __init__(self, stage_index: int | None, cause: str) -> None:
+        super().__init__(cause)
+        self.stall = Stall(stage_index, cause)
+
+
+class StageCaller:
+    """Calls the stages of one attempt, whose placements are fixed."""
+
+    def __init__(
+        self, peers: Peers, health: HealthMonitor, placements: Sequence[Placement]
+    ) -> None:
+        self._peers = peers
+        self._health = health
+        self._placements = placements
+        self.pending_requests: dict[int, StageMessage] = {}
+        """By stage index, the request that has no reply yet."""
+
+    async def call_stages(
+        self, requests: Sequence[StageMessage], reply_type: type[Reply]
+    ) -> list[Reply]:
+        """Return all replies. A failed call, or a failed holder of a stage, refuses the attempt."""
+        calls = [asyncio.ensure_future(self._call_stage(item, reply_type)) for item in requests]
+        watching = asyncio.ensure_future(self._watch_holders(requests))
+        replies = asyncio.gather(*calls)
+        try:
+            outcomes: list[asyncio.Future[Any]] = [replies, watching]
+            await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
+            if not replies.done():
+                raise watching.result()
+            return replies.result()
+        finally:
+            replies.add_done_callback(lambda future: future.cancelled() or future.exception())
+            for task in (*calls, watching):
+                task.cancel()
+
+    async def _call_stage(self, request: StageMessage, reply_type: type[Reply]) -> Reply:
+        owner = self._placements[request.stage_index].owner
+        self.pending_requests[request.stage_index] = request
+        try:
+            return await self._peers.call(owner, request, reply_type)
+        except RequestError as error:
+            raise AttemptRefusedError(request.stage_index, error.detail) from error
+        except ConnectionError as error:
+            cause = f"its verifier, {owner}, is unreachable: {error}"
+            raise AttemptRefusedError(request.stage_index, cause) from error
+        finally:
+            self.pending_requests.pop(request.stage_index, None)
+
+    async def _watch_holders(self, requests: Sequence[StageMessage]) -> AttemptRefusedError:
+        def find_refusal() -> AttemptRefusedError | None:
+            placements = {item.stage_index: self._placements[item.stage_index] for item in requests}
+            holders = [(index, placement.owner) for index, placement in placements.items()]
+            holders += [(index, item.backup) for index, item in placements.items() if item.backup]
+            for stage_index, name in holders:
+                if (fault := self._health.find_fault(name)) is not None:
+                    return AttemptRefusedError(stage_index, fault)
+            return None
+
+        return await self._health.wait_until(find_refusal)
