@@ -14,7 +14,7 @@ from stagewise.protocol.status import RunState, Stall
 from stagewise.protocol.trusted import StageReport
 from stagewise.storage.ledger import Ledger
 from stagewise.transport.host import Host
-from stagewise.transport.peers import Peers, get_node_addresses, parse_address
+from stagewise.transport.peers import Peers, get_verifier_addresses, parse_address
 
 logger = logging.getLogger(__name__)
 
@@ -36,8 +36,7 @@ class Leader:
         self._sampler = sampler
         self._machines = {
             name: parse_address(address)[0]
-            for name, address in get_node_addresses(config.cluster).items()
-            if name.startswith("verifier")
+            for name, address in get_verifier_addresses(config.cluster).items()
         }
         self._health = HealthMonitor(peers, list(self._machines), config.cluster.failover_seconds)
         self._refusal: Stall | None = None

@@ -12,7 +12,7 @@ from stagewise.deployment.stored_status import read_stored_status
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.status import GetStatus, RunStatus, Stall
 from stagewise.transport.connection import Reply
-from stagewise.transport.peers import Peers
+from stagewise.transport.peers import Peers, get_coordinator_addresses
 from stagewise.transport.system import create_host
 
 REQUEST_TIMEOUT_SECONDS = 60.0
@@ -40,7 +40,7 @@ def call_leader(
     """Send `request` to all coordinators at once, and return the reply of the one that leads."""
     cluster = (config or run_directory.read_config()).cluster
     host = create_host(run_directory.path, run_directory.load_credentials(OPERATOR_NAME))
-    names = [f"coordinator-{index}" for index in range(len(cluster.coordinators))]
+    names = list(get_coordinator_addresses(cluster))
     return asyncio.run(
         _call_coordinators(Peers(host, cluster), names, request, reply_type, timeout_seconds)
     )

@@ -5,7 +5,7 @@ from stagewise.deployment.files import replace_file
 from stagewise.deployment.rendering import render_run_file, update_run_file
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.transport.identity import Credentials
-from stagewise.transport.peers import get_node_addresses
+from stagewise.transport.peers import get_coordinator_addresses, get_node_addresses
 
 FIRST_COORDINATOR_NAME = "coordinator-0"
 
@@ -26,7 +26,7 @@ def provision_bundles(run_directory: RunDirectory, config: RunConfig) -> Credent
         bundle = run_directory.get_bundle(name)
         _write_run_file(bundle, config)
         operator.issue_credentials(name).save(bundle.get_credentials_directory(name))
-        if name.startswith("coordinator-"):
+        if name in get_coordinator_addresses(config.cluster):
             operator.save(bundle.get_credentials_directory(OPERATOR_NAME))
     return operator
 

@@ -5,6 +5,7 @@ from collections.abc import Collection
 from typing import Protocol
 
 from stagewise.config import ClusterConfig
+from stagewise.transport.peers import get_verifier_addresses
 
 LEDGER_CHANNEL = "ledger"
 
@@ -23,7 +24,7 @@ class Quorum:
     """The quorum rules of one cluster."""
 
     def __init__(self, cluster: ClusterConfig) -> None:
-        self.names = [f"verifier-{index}" for index in range(len(cluster.verifiers))]
+        self.names = list(get_verifier_addresses(cluster))
         self.majority = len(self.names) // 2 + 1
         self.read_count = len(self.names) - self.majority + 1
         """This many mirrors intersect every majority."""

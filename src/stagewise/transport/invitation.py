@@ -15,7 +15,7 @@ import msgspec
 
 from stagewise.config import ClusterConfig
 from stagewise.transport.identity import Credentials, derive_secret
-from stagewise.transport.peers import get_node_addresses, parse_address
+from stagewise.transport.peers import get_verifier_addresses, parse_address
 from stagewise.transport.tls import create_tls_context
 
 INVITATION_PREFIX = "stagewise1-"
@@ -58,7 +58,7 @@ def create_invitation(
     return Invitation(
         run_id=credentials.run_id,
         authority_certificate=credentials.authority_certificate,
-        entry_points=get_node_addresses(ClusterConfig(verifiers=cluster.verifiers)),
+        entry_points=get_verifier_addresses(cluster),
         ticket=_compute_tag(credentials.run_secret, body) + body,
     )
 

@@ -13,12 +13,15 @@ _Waiters = list[asyncio.Future[Connection]]
 
 def get_node_addresses(cluster: ClusterConfig) -> dict[str, str]:
     """Return the `host:port` address of every coordinator and verifier, by name."""
-    roles = {"coordinator": cluster.coordinators, "verifier": cluster.verifiers}
-    return {
-        f"{role}-{index}": address
-        for role, addresses in roles.items()
-        for index, address in enumerate(addresses)
-    }
+    return get_coordinator_addresses(cluster) | get_verifier_addresses(cluster)
+
+
+def get_coordinator_addresses(cluster: ClusterConfig) -> dict[str, str]:
+    return {f"coordinator-{index}": address for index, address in enumerate(cluster.coordinators)}
+
+
+def get_verifier_addresses(cluster: ClusterConfig) -> dict[str, str]:
+    return {f"verifier-{index}": address for index, address in enumerate(cluster.verifiers)}
 
 
 def parse_address(address: str) -> tuple[str, int]:

@@ -23,7 +23,7 @@ from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.identity import is_signature_valid
 from stagewise.transport.invitation import open_ticket
-from stagewise.transport.peers import get_node_addresses
+from stagewise.transport.peers import get_verifier_addresses
 from stagewise.verifier.hosting import HostedStage
 
 NONCE_SIZE = 16
@@ -51,10 +51,7 @@ class Admissions:
         self._run_secret = run_secret
         self._mirror = mirror
         self._stages = stages
-        addresses = get_node_addresses(config.cluster)
-        self._verifiers = {
-            node: addresses[node] for node in addresses if node.startswith("verifier")
-        }
+        self._verifiers = get_verifier_addresses(config.cluster)
         self._admitted: dict[int, Connection] = {}
         self.applications: dict[str, Application] = {}
         """By invitation ID. The coordinator collects these when it polls."""
