@@ -1,31 +1,21 @@
-"""The worker node: join, answer the verifier's requests in order, and rejoin after a failure."""
+"""The worker node: join the run, serve the stage's verifier, and rejoin after a failure."""
 
 import asyncio
-import logging
-from collections import deque
 from collections.abc import Callable
 
 from stagewise.model.layout import create_layout
-from stagewise.protocol.base import Done, Message, RequestError
-from stagewise.protocol.worker import Admission, Drain, Progress, WeightsChunk
+from stagewise.protocol.worker import Admission
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.inline import select_compute_host
 from stagewise.transport.invitation import Invitation
-from stagewise.worker.engine import Engine, ExecutorFactory, can_batch
+from stagewise.worker.engine import Engine, ExecutorFactory
 from stagewise.worker.joining import Joiner
+from stagewise.worker.session import Session
 from stagewise.worker.status import WorkerProgress
 
-logger = logging.getLogger(__name__)
-
-# The verifier sends `Progress` to an idle worker several times within this period.
-MIN_SILENCE_SECONDS = 2.0
-MAX_SILENCE_SECONDS = 30.0
-SILENCE_CHECK_SECONDS = 0.5
-# In `Progress` messages without a leader: when to look for a new owner, and the wait to look again.
-MAX_LEADERLESS_COUNT = 2
-LEADERLESS_BACKOFF_COUNT = 4
+DRAIN_CHECK_SECONDS = 0.5
 
 
 async def run_worker(
@@ -66,7 +56,7 @@ async def run_worker(
                 token_count = layout.model.sequence_length
                 host = select_compute_host(host, layout.parameter_count * token_count)
                 engine = Engine(layout, admission.compression, executor)
-            session = _Session(host, connection, engine, progress)
+            session = Session(host, connection, engine, progress)
             owner = await session.run(joiner, admission.owner, drain)
         finally:
             connection.close("the worker left")
@@ -78,7 +68,7 @@ async def _join_unless_drained(
     joining = asyncio.ensure_future(joiner.join_owner(owner))
     try:
         while not drain.is_set():
-            await asyncio.wait([joining], timeout=SILENCE_CHECK_SECONDS)
+            await asyncio.wait([joining], timeout=DRAIN_CHECK_SECONDS)
             if joining.done():
                 return joining.result()
             if joiner.last_error is not None:
@@ -86,117 +76,3 @@ async def _join_unless_drained(
         return None
     finally:
         joining.cancel()
-
-
-class _Session:
-    """One connection to the verifier that owns the stage."""
-
-    def __init__(
-        self, host: Host, connection: Connection, engine: Engine, progress: WorkerProgress
-    ) -> None:
-        self._host = host
-        self._connection = connection
-        self._engine = engine
-        self._progress = progress
-        self._queue: deque[tuple[Message, asyncio.Future[Message]]] = deque()
-        self._has_requests = asyncio.Event()
-        self._leaderless_count = 0
-        connection.handler = self._accept_request
-
-    async def run(self, joiner: Joiner, owner: str, drain: asyncio.Event) -> str | None:
-        """Serve until the connection ends. Return the verifier to dial next, if it is known."""
-        try:
-            await self._connection.call(self._engine.declare_weights(), Done)
-        except (ConnectionError, RequestError) as error:
-            logger.info("%s did not accept the worker: %s", owner, error)
-            await asyncio.sleep(SILENCE_CHECK_SECONDS)
-            return None
-        async with asyncio.TaskGroup() as tasks:
-            executing = tasks.create_task(self._execute_requests())
-            next_owner = await self._watch_verifier(joiner, owner, drain)
-            self._connection.close("the stage moved to another verifier")
-            self._queue.clear()
-            self._has_requests.set()
-            # The executor is not thread-safe, so its call must end before the next session.
-            await executing
-        return next_owner
-
-    def _accept_request(self, message: Message) -> asyncio.Future[Message] | None:
-        if isinstance(message, Progress):
-            self._progress.step, self._progress.activity = message.step, message.activity
-            self._progress.accepted_count += message.accepted_count
-            self._leaderless_count = 0 if message.has_leader else self._leaderless_count + 1
-            return None
-        if isinstance(message, WeightsChunk):
-            self._progress.downloaded_bytes = message.offset + len(message.content)
-            self._progress.download_total_bytes = self._engine.codecs.replica.full_size
-        reply = asyncio.get_running_loop().create_future()
-        self._queue.append((message, reply))
-        self._has_requests.set()
-        return reply
-
-    async def _execute_requests(self) -> None:
-        while not self._connection.is_closed:
-            if not self._queue:
-                self._has_requests.clear()
-                await self._has_requests.wait()
-                continue
-            batch, futures = self._take_batch()
-            try:
-                replies = await self._host.run_blocking(self._engine.execute, batch)
-            except Exception as error:
-                # Running out of memory ends here too. A task error never gives a strike.
-                logger.warning("%s failed: %r", type(batch[0]).__name__, error)
-                if not isinstance(error, RequestError):
-                    error = RequestError("task_error", repr(error))
-                for future in futures:
-                    if not future.done():
-                        future.set_exception(error)
-            else:
-                for future, reply in zip(futures, replies, strict=True):
-                    if not future.done():
-                        future.set_result(reply)
-            # A small stage computes on the event loop, which must get to send the replies.
-            for _ in range(2 if self._queue else 0):
-                await asyncio.sleep(0)
-
-    def _take_batch(self) -> tuple[list[Message], list[asyncio.Future[Message]]]:
-        batch: list[Message] = []
-        futures, max_size = [], self._engine.max_batch_size
-        while self._queue and (not batch or can_batch(batch, self._queue[0][0], max_size)):
-            request, future = self._queue.popleft()
-            batch.append(request)
-            futures.append(future)
-        return batch, futures
-
-    async def _watch_verifier(self, joiner: Joiner, owner: str, drain: asyncio.Event) -> str | None:
-        """Wait until the connection closes, or until a silent verifier has been replaced."""
-        connection = self._connection
-        silence_limit, silent_seconds, received_bytes = MIN_SILENCE_SECONDS, 0.0, 0
-        is_draining = False
-        while not connection.is_closed:
-            await asyncio.wait([connection.closed], timeout=SILENCE_CHECK_SECONDS)
-            if drain.is_set() and not is_draining:
-                is_draining = True
-                connection.notify(Drain())
-            if self._leaderless_count >= MAX_LEADERLESS_COUNT:
-                # A verifier that is cut off, or has a full disk, never learns of its replacement.
-                self._leaderless_count = -LEADERLESS_BACKOFF_COUNT
-                if (new_owner := await joiner.find_owner(owner)) not in (None, owner):
-                    return new_owner
-            if connection.received_byte_count != received_bytes:
-                if silent_seconds >= silence_limit:
-                    # A false alarm. Without this, an overloaded verifier gets a storm of joins.
-                    silence_limit = min(2 * silence_limit, MAX_SILENCE_SECONDS)
-                silence_limit = max(MIN_SILENCE_SECONDS, 0.99 * silence_limit)
-                silent_seconds, received_bytes = 0.0, connection.received_byte_count
-                continue
-            silent_seconds += SILENCE_CHECK_SECONDS
-            if silent_seconds >= silence_limit and not connection.is_closed:
-                self._progress.activity = f"waiting for {owner}, which does not answer"
-                if is_draining:
-                    return None
-                if (new_owner := await joiner.find_owner(owner)) not in (None, owner):
-                    return new_owner
-        logger.info("the connection to %s closed: %s", owner, connection.close_reason)
-        return None
