@@ -4,7 +4,9 @@ Each subcommand is the attribute `command` of the module `stagewise.cli.NAME`. O
 the invoked subcommand is imported, so `--help` loads none of the numerical libraries.
 """
 
+import atexit
 import codecs
+import gc
 import importlib
 import os
 import sys
@@ -44,6 +46,8 @@ class LazyGroup(click.Group):
     def main(self, args: Sequence[str] | None = None, *others: Any, **options: Any) -> Any:
         if args is None:
             _restart_in_utf8_mode_if_ascii()
+            # Collecting every module at exit would take a fifth of the time of `status`.
+            atexit.register(gc.freeze)
         return super().main(args, *others, **options)
 
     def list_commands(self, ctx: click.Context) -> list[str]:
