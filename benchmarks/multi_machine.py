@@ -21,12 +21,12 @@ from goodput import summarize_run
 from msgspec.structs import replace
 
 from stagewise.config import RunConfig
-from stagewise.deployment.files import replace_file
 from stagewise.deployment.provisioning import provision_run
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.deployment.run_file import load_config
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.file_limit import raise_open_file_limit
+from stagewise.files import replace_file
 from stagewise.launcher.attackers import AttackPlan, extend_attack_plan, write_attack_plan
 from stagewise.launcher.messages import NodeSpec
 from stagewise.launcher.resources import lock_run_directory

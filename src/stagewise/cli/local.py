@@ -11,10 +11,10 @@ import click
 from stagewise.cli.formatting import create_console, format_goodput
 from stagewise.cli.options import EXISTING_FILE, override_option
 from stagewise.cli.progress import ProgressDisplay
-from stagewise.deployment.files import write_json
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_file import load_config
 from stagewise.deployment.stored_status import read_stored_status
+from stagewise.files import write_json
 from stagewise.launcher.summary import Summary, create_summary
 
 if TYPE_CHECKING:

@@ -13,6 +13,7 @@ import msgspec
 
 from stagewise.dashboard.events import Event
 from stagewise.dashboard.sinks import WriteEvent
+from stagewise.files import replace_file
 
 MAX_POINT_COUNT = 512
 
@@ -62,9 +63,7 @@ class LossHistory:
     def _write_event(self, event: Event) -> None:
         if event["event"] == "commit":
             self.curve = self.curve.append_step(event["step"], event["loss"])
-            temporary_path = self._path.with_suffix(".tmp")
-            temporary_path.write_bytes(msgspec.json.encode(self.curve))
-            temporary_path.replace(self._path)
+            replace_file(self._path, msgspec.json.encode(self.curve), is_durable=False)
 
 
 def _merge_points(points: tuple[LossPoint, ...]) -> LossPoint:

@@ -1,9 +1,9 @@
 """Writes the run file, the credentials and the bundles of a run. Each function is idempotent."""
 
 from stagewise.config import RunConfig
-from stagewise.deployment.files import replace_file
 from stagewise.deployment.rendering import render_run_file, update_run_file
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.files import replace_file
 from stagewise.transport.identity import Credentials
 from stagewise.transport.peers import get_coordinator_addresses, get_node_addresses
 

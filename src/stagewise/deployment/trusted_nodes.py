@@ -15,13 +15,12 @@ from stagewise.dashboard.monitor import run_monitor
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.constraints import check_continuation, check_relations
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.files import write_json
 from stagewise.deployment.provisioning import FIRST_COORDINATOR_NAME
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.files import sync_directory, write_json
 from stagewise.protocol.records import Genesis
 from stagewise.storage.etcd_log import open_shared_log
 from stagewise.storage.files import create_ledger, open_local_log, read_state
-from stagewise.transport.disk import sync_directory
 from stagewise.transport.identity import Credentials
 from stagewise.transport.link import LinkProfile
 from stagewise.transport.peers import get_node_addresses

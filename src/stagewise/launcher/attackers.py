@@ -11,8 +11,8 @@ import msgspec
 
 from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.files import write_json
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.files import write_json
 from stagewise.launcher.topology import format_worker_name
 from stagewise.testing.attack import AttackSpecError, parse_attack_spec, place_attacks
 

@@ -12,13 +12,13 @@ from stagewise.deployment.errors import EXIT_EVICTED
 from stagewise.deployment.logs import configure_logging
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.trusted_nodes import run_until_signal, serve_coordinator, serve_verifier
+from stagewise.files import create_directory
 from stagewise.launcher.attackers import FirstAttack, record_first_attack
 from stagewise.launcher.messages import NodeSpec, WorkerSpec
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.attack_executor import AttackingExecutor
-from stagewise.transport.disk import create_directory
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.system import create_host, run_event_loop
 from stagewise.worker.errors import EvictedError

@@ -15,8 +15,8 @@ from multiprocessing import Pipe
 import msgspec
 
 from stagewise.deployment.errors import EXIT_EVICTED
-from stagewise.deployment.files import write_json
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.files import write_json
 from stagewise.launcher.heap import create_allocator_environment
 from stagewise.launcher.messages import NodeEvent, NodeExited, NodeSpec
 

@@ -9,8 +9,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import TypeVar
 
+from stagewise.files import create_directory
 from stagewise.storage.errors import LogDamagedError
-from stagewise.transport.disk import create_directory
 
 LEDGER_FILE_NAME = "ledger.sqlite"
 

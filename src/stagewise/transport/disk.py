@@ -1,56 +1,17 @@
-"""Durable files: write a temporary file, sync it, rename it, and sync its directory."""
+"""The files of a real node."""
 
 import asyncio
 import os
 import shutil
-import sys
-import tempfile
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from stagewise.files import create_directory, sync_directory, write_and_rename
 from stagewise.protocol.parts import Buffer
 
 _TEMPORARY_DIRECTORY_NAME = ".incomplete"
 _THREAD_COUNT = 4
-
-
-def sync_directory(directory: Path) -> None:
-    """Make the entries of `directory` durable. Windows has no such call."""
-    if sys.platform != "win32":
-        descriptor = os.open(directory, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
-
-
-def write_private_file(path: Path, data: bytes) -> None:
-    """Replace `path` atomically and durably with a file that only its owner can read."""
-    create_directory(path.parent)
-    _replace_file(path, data, path.parent)
-    sync_directory(path.parent)
-
-
-def create_directory(directory: Path) -> None:
-    """Create `directory` and its missing parents durably."""
-    if not directory.is_dir():
-        create_directory(directory.parent)
-        directory.mkdir(exist_ok=True)
-        sync_directory(directory.parent)
-
-
-def _replace_file(path: Path, data: Buffer, temporary_directory: Path) -> None:
-    descriptor, temporary_name = tempfile.mkstemp(dir=temporary_directory)
-    try:
-        with open(descriptor, "wb") as file:
-            file.write(data)
-            file.flush()
-            os.fsync(descriptor)
-        os.replace(temporary_name, path)
-    except OSError:
-        Path(temporary_name).unlink(missing_ok=True)
-        raise
 
 
 class SystemDisk:
@@ -92,7 +53,7 @@ class SystemDisk:
         for directory in (self._temporary_directory, *directories):
             create_directory(directory)
         for path, data in files.items():
-            _replace_file(path, data, self._temporary_directory)
+            write_and_rename(path, data, self._temporary_directory)
         for directory in directories:
             sync_directory(directory)
 

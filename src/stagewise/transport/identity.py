@@ -19,7 +19,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from stagewise.transport.disk import write_private_file
+from stagewise.files import write_private_file
 
 CREDENTIALS_FILE_NAME = "credentials.json"
 SECRET_BYTES = 32

@@ -1,0 +1,70 @@
+"""Atomic, durable files: write a temporary file, sync it, rename it, and sync its directory."""
+
+import functools
+import os
+import secrets
+import sys
+from pathlib import Path
+
+import msgspec
+
+DEFAULT_MODE = 0o666
+PRIVATE_MODE = 0o600
+
+
+def replace_file(
+    path: Path, content: bytes, is_durable: bool = True, mode: int = DEFAULT_MODE
+) -> None:
+    """Replace or create `path` and its parents. The umask applies to `mode`."""
+    create_directory(path.parent)
+    write_and_rename(path, content, path.parent, is_durable, mode)
+    if is_durable:
+        sync_directory(path.parent)
+
+
+def write_json(path: Path, value: object, is_durable: bool = True) -> None:
+    replace_file(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n", is_durable)
+
+
+def write_private_file(path: Path, content: bytes) -> None:
+    """Replace `path` with a file that only its owner can read."""
+    replace_file(path, content, mode=PRIVATE_MODE)
+
+
+def write_and_rename(
+    path: Path,
+    content: bytes | bytearray | memoryview,
+    temporary_directory: Path,
+    is_durable: bool = True,
+    mode: int = PRIVATE_MODE,
+) -> None:
+    """Replace `path` atomically. The rename is durable after `sync_directory(path.parent)`."""
+    temporary_path = temporary_directory / f".{secrets.token_hex(8)}.tmp"
+    try:
+        with open(temporary_path, "xb", opener=functools.partial(os.open, mode=mode)) as file:
+            file.write(content)
+            if is_durable:
+                file.flush()
+                os.fsync(file.fileno())
+        temporary_path.replace(path)
+    except OSError:
+        temporary_path.unlink(missing_ok=True)
+        raise
+
+
+def create_directory(directory: Path) -> None:
+    """Create `directory` and its missing parents durably."""
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(exist_ok=True)
+        sync_directory(directory.parent)
+
+
+def sync_directory(directory: Path) -> None:
+    """Make the entries of `directory` durable. Windows has no such call."""
+    if sys.platform != "win32":
+        descriptor = os.open(directory, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
