@@ -36,7 +36,8 @@ async def start_stores(directory: Path, stack: ExitStack) -> list[BlobStore]:
         peers = stack.enter_context(closing(Peers(host, config.cluster)))
         stores.append(store := BlobStore(host, peers, name, config))
         listener = await host.network.listen(
-            address, lambda connection, store=store: setattr(connection, "handler", store.handle)
+            address,
+            lambda connection, store=store: setattr(connection, "handler", store.handle_request),
         )
         stack.callback(listener.close)
     return stores
@@ -45,7 +46,7 @@ async def start_stores(directory: Path, stack: ExitStack) -> list[BlobStore]:
 async def time_replication(store: BlobStore, data: bytes) -> float:
     blob_id = await asyncio.to_thread(create_blob_id, 0, data)
     start_time = time.perf_counter()
-    await store.replicate({blob_id: data}, [], "verifier-1")
+    await store.replicate_blobs({blob_id: data}, [], "verifier-1")
     return time.perf_counter() - start_time
 
 

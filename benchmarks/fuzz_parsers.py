@@ -70,14 +70,14 @@ def mutate_input(data: bytes, corpus: list[bytes], generator: random.Random) -> 
     """Replace up to three short ranges of `data`."""
     for _ in range(generator.randint(1, 3)):
         start = generator.randrange(len(data) + 1)
-        donor = generator.choice(corpus)
+        splice_source = generator.choice(corpus)
         replacement = generator.choice(
             [
                 b"",
                 generator.randbytes(1),
                 generator.randbytes(1),
                 generator.choice(SPECIAL_SEQUENCES),
-                donor[generator.randrange(len(donor)) :][:16],
+                splice_source[generator.randrange(len(splice_source)) :][:16],
             ]
         )
         data = data[:start] + replacement + data[start + generator.choice([0, 1, 1, 8]) :]

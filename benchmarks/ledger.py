@@ -70,7 +70,7 @@ class Nodes:
         await mirror.open()
         listener = await host.network.listen(
             self._config.cluster.verifiers[index],
-            lambda connection: setattr(connection, "handler", mirror.handle),
+            lambda connection: setattr(connection, "handler", mirror.handle_request),
         )
         self._stack.callback(listener.close)
         return mirror

@@ -24,17 +24,17 @@ from stagewise.protocol.records import Commit
 from stagewise.storage.files import read_records
 from stagewise.testing.harness.unchecked import PlainObservation, UncheckedDetector
 from stagewise.verifier import hosting
-from stagewise.verifier.tasks import StageTasks, Work
+from stagewise.verifier.tasks import StageTasks, WorkItem
 
 
 class UncheckedCluster(LocalCluster):
     node_hook = "step_cost:disable_checks"
 
 
-def skip_inspection(_: StageTasks, works: list[Work]) -> list[PlainObservation]:
-    for work in works:
+def skip_inspection(_: StageTasks, work_items: list[WorkItem]) -> list[PlainObservation]:
+    for work in work_items:
         work.forward = work.backward = PlainObservation(work.link.worker_id, work.microbatch)
-    return [work.forward for work in works]
+    return [work.forward for work in work_items]
 
 
 def disable_checks(*_: object) -> None:

@@ -39,7 +39,7 @@ from stagewise.transport.system import create_host
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.detector import StageDetector
 from stagewise.verifier.reduction import Reduction
-from stagewise.verifier.tasks import EncodedGradient, StageTasks, Work, describe_hops
+from stagewise.verifier.tasks import EncodedGradient, StageTasks, WorkItem, describe_hops
 
 WORKER_COUNT = 30
 MICROBATCH_COUNT = 256
@@ -60,7 +60,7 @@ class StageBenchmark:
         self.detector = StageDetector(self.layout, self.config, bytes(32), None)
         self.host = create_host(directory, Credentials.generate())
         self.links = [mock.Mock(worker_id=worker_id) for worker_id in range(WORKER_COUNT)]
-        self.works: list[Work] = []
+        self.work_items: list[WorkItem] = []
         self.seconds: dict[str, float] = {}
 
     @contextmanager
@@ -73,11 +73,13 @@ class StageBenchmark:
     def add_work(self, *tensors: torch.Tensor) -> None:
         """`tensors` are the input, the output and their gradients, in the order of the passes."""
         inputs, *results = (self.codecs.encode_outputs(tensor)[0] for tensor in tensors)
-        index = len(self.works)
-        self.works.append(Work(index, inputs, b"", self.links[index % WORKER_COUNT], *results))
+        index = len(self.work_items)
+        self.work_items.append(
+            WorkItem(index, inputs, b"", self.links[index % WORKER_COUNT], *results)
+        )
 
     def begin_attempt(self, number: int) -> StageTasks:
-        state, sample_ids = self.state, range(len(self.works))
+        state, sample_ids = self.state, range(len(self.work_items))
         workers = range(WORKER_COUNT)
         context = AttemptContext(number, 0, sample_ids, workers, state.replica, state.second_moment)
         with self.time_phase("begin_attempt"):
@@ -90,11 +92,11 @@ class StageBenchmark:
             (tasks.inspect_forward, self.detector.seal_forward),
             (tasks.inspect_backward, self.detector.seal_backward),
         ):
-            seal(await tasks.map_batches(inspect, self.works))
+            seal(await tasks.map_batches(inspect, self.work_items))
 
     def end_attempt(self) -> None:
         with self.time_phase("end_attempt"):
-            self.detector.end_attempt(set(range(len(self.works))))
+            self.detector.end_attempt(set(range(len(self.work_items))))
             self.detector.encode_state()
 
 
@@ -111,7 +113,7 @@ async def measure_hand_offs(options: argparse.Namespace, directory: Path) -> Asy
         with stage.time_phase("check"):
             await stage.check_hand_offs(tasks)
         with stage.time_phase("digests"):
-            await tasks.map_batches(describe_hops, stage.works)
+            await tasks.map_batches(describe_hops, stage.work_items)
         stage.end_attempt()
         yield stage.seconds
 
@@ -133,11 +135,13 @@ def compute_upload(stage: StageBenchmark, codec_name: str) -> bytes:
 async def measure_weights(options: argparse.Namespace, directory: Path) -> AsyncIterator[dict]:
     stage = StageBenchmark(REAL_STAGE, options.hand_off, directory)
     payload = compute_upload(stage, options.weight_gradient)
-    payloads = [memoryview(bytearray(payload)) for _ in stage.works]
+    payloads = [memoryview(bytearray(payload)) for _ in stage.work_items]
 
-    async def request_upload(last_seconds: float, works: list[Work], _: str) -> EncodedGradient:
+    async def request_upload(
+        last_seconds: float, work_items: list[WorkItem], _: str
+    ) -> EncodedGradient:
         # A worker gets the largest codec that fits the budget, so it needs at least half of it.
-        index = works[0].microbatch
+        index = work_items[0].microbatch
         await asyncio.sleep(last_seconds * (1 + (index + 1) / WORKER_COUNT) / 2)
         return EncodedGradient(options.weight_gradient, 0, payloads[index])
 
@@ -149,7 +153,9 @@ async def measure_weights(options: argparse.Namespace, directory: Path) -> Async
         await stage.check_hand_offs(tasks)
         with stage.time_phase("tables"):
             await tasks.prepare_uploads()
-        await run_update(stage, Reduction(stage.layout, mock.Mock(tasks=tasks, works=stage.works)))
+        await run_update(
+            stage, Reduction(stage.layout, mock.Mock(tasks=tasks, work_items=stage.work_items))
+        )
         stage.end_attempt()
         total = sum(stage.seconds[phase] for phase in ("reduce", "optimize", "store"))
         yield {**stage.seconds, "after_last_upload": round(total - arrival_seconds, 2)}

@@ -4,7 +4,7 @@
 
 The nodes are those of `stagewise local`, with three changes that exist only in this benchmark:
 
-- A worker computes `y = x + x * w` in place of a layer, as in the peers' benchmarks.
+- A worker computes `y = x + x * w` in place of a layer.
 - Each stage has about 4M parameters, because its attention is cut to one head.
 - Every check is computed, but the verdicts are ignored, since the workers' results are not real.
 

@@ -3,7 +3,7 @@
 **Problem.** The false-eviction promise needs runs of 10,000 steps on 480 workers, and the attack
 matrix has over 100 cases. A 500-process cluster for each is too slow to iterate on a detector.
 
-**Decision.** `testing/harness` runs the production executor, codecs, optimizer, router, standings
+**Decision.** `testing/harness` runs the production executor, codecs, optimizer, router, reliability records
 and detector without a network or a clock. Only the step loop is its own, because the nodes' loop
 is written around deadlines and messages. Two tests hold it to the product: with verification off
 its weights match single-process training to 2e-5, also when shares are redone, and it gives a
@@ -33,7 +33,7 @@ that was shared with other jobs, so differences under about 15% are noise.
 
 ## Faults of the harness that looked like faults of the detector
 
-- A detector restart discarded the pending shadow shares and kept the workers' standings. A verifier
+- A detector restart discarded the pending shadow shares and kept the workers' backoff. A verifier
   loses both. With a restart in every attempt, suspected workers got no work at all, and 6 of 12
   attackers were never evicted.
 - Every shadow share was delayed by up to two attempts. That is right only for slow workers, and it

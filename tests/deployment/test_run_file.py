@@ -53,7 +53,10 @@ def test_variant_gives_the_same_config(tmp_path, content):
         ("[model]\nhidden_size = 60", ["model.hidden_size = 60", "multiple of 8"]),
         ("[model]\nkey_value_head_count = 3", ["key_value_head_count = 3", "divisor"]),
         ("[[data.sources]]\nweight = 2", ["data.sources[0]", "`path`"]),
-        ('[cluster]\nverifiers = ["node0"]', ['cluster.verifiers[0] = "node0"', "HOST:PORT"]),
+        (
+            '[cluster]\nverifiers = ["example.org"]',
+            ['cluster.verifiers[0] = "example.org"', "HOST:PORT"],
+        ),
         ('[cluster]\nverifiers = ["a:1", "a:1"]', ["cluster.verifiers[1]", "another port"]),
         ("[local]\nemulate_links = True", ["line 2", "emulate_links = True", "true"]),
         ("model = 3", ["model = 3", "a table"]),

@@ -1,4 +1,4 @@
-"""The history checker accepts a real history, and rejects each doctored copy of it."""
+"""The history checker accepts a real history, and rejects each altered copy of it."""
 
 import dataclasses
 import time
@@ -24,7 +24,7 @@ from tests.promises.recorded_cluster import RecordedCluster, check_history
 
 STEP = 25
 """The step that most copies alter. The attacker is evicted before it."""
-EVIDENCE = Evidence("norm", STEP, STEP, 2.0, 1.0, "doctored")
+EVIDENCE = Evidence("norm", STEP, STEP, 2.0, 1.0, "altered")
 
 
 @pytest.fixture(scope="module")
@@ -134,7 +134,7 @@ def roll_back_ledger(history: History) -> History:
     return dataclasses.replace(history, records=records)
 
 
-DOCTORED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
+ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
     ("P1", "has no honest", commit_flagged_microbatches),
     ("P1", "again", commit_sample_twice),
     (
@@ -204,9 +204,9 @@ DOCTORED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
 
 @pytest.mark.parametrize(
     ("guarantee", "expected_text", "alter_history"),
-    DOCTORED_HISTORIES,
-    ids=[f"{guarantee} {text}" for guarantee, text, _ in DOCTORED_HISTORIES],
+    ALTERED_HISTORIES,
+    ids=[f"{guarantee} {text}" for guarantee, text, _ in ALTERED_HISTORIES],
 )
-def test_doctored_history_is_rejected(history, guarantee, expected_text, alter_history):
+def test_altered_history_is_rejected(history, guarantee, expected_text, alter_history):
     violations = find_violations(alter_history(history))
     assert any(name == guarantee and expected_text in text for name, text in violations), violations

@@ -64,7 +64,7 @@ def encode_reply(call_id: int, payloads: list[bytes]) -> bytearray:
     return encode_frame(FrameKind.REPLY, call_id, Tensors(payloads))
 
 
-BAD_REPLIES = {
+INVALID_REPLIES = {
     "malformed message": lambda call_id, task: HEADER.pack(3, FrameKind.REPLY, call_id) + b"\xc1ab",
     "unknown frame kind": lambda call_id, task: HEADER.pack(0, 99, call_id),
     "exceeds the limit": lambda call_id, task: HEADER.pack(2**30, FrameKind.REPLY, call_id),
@@ -77,11 +77,11 @@ BAD_REPLIES = {
 }
 
 
-@pytest.mark.parametrize("expected_reason", BAD_REPLIES)
+@pytest.mark.parametrize("expected_reason", INVALID_REPLIES)
 def test_bad_reply_closes_the_connection(cluster, expected_reason):
     async def send_bad_reply(client, invitation):
         client.writer.write(
-            BAD_REPLIES[expected_reason](*await receive_first_task(client, invitation))
+            INVALID_REPLIES[expected_reason](*await receive_first_task(client, invitation))
         )
         return await client.read_close_reason()
 

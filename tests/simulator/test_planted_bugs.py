@@ -62,7 +62,9 @@ def keep_uploads_of_dropped_microbatches(monkeypatch):
     discard_outdated = Reduction._discard_outdated
 
     def discard_only_rejected(reduction, admitted):
-        uploaded = {work.microbatch for item in reduction._contributions for work in item.works}
+        uploaded = {
+            work.microbatch for item in reduction._contributions for work in item.work_items
+        }
         kept = uploaded.difference(reduction._rejected, reduction.admitted)
         return [
             index for index in discard_outdated(reduction, [*admitted, *kept]) if index in admitted
@@ -72,7 +74,7 @@ def keep_uploads_of_dropped_microbatches(monkeypatch):
 
 
 def acknowledge_stale_leaders(monkeypatch):
-    handle_message = LedgerMirror.handle
+    handle_message = LedgerMirror.handle_request
 
     async def handle_without_fencing(mirror, message):
         try:
@@ -83,7 +85,7 @@ def acknowledge_stale_leaders(monkeypatch):
             length = message.start + len(message.entries)
             return AppendResult(length, mirror._incarnation, is_voter=True, is_current=True)
 
-    monkeypatch.setattr(LedgerMirror, "handle", handle_without_fencing)
+    monkeypatch.setattr(LedgerMirror, "handle_request", handle_without_fencing)
 
 
 def count_empty_mirrors_in_elections(monkeypatch):
@@ -108,10 +110,10 @@ def restart_without_baselines(monkeypatch):
 def convict_on_timeouts(monkeypatch):
     request_upload = StageTasks.request_upload
 
-    async def request_or_strike(tasks, works, *arguments):
-        if (upload := await request_upload(tasks, works, *arguments)) is None:
+    async def request_or_strike(tasks, work_items, *arguments):
+        if (upload := await request_upload(tasks, work_items, *arguments)) is None:
             for _ in range(10):
-                tasks.detector.add_malformed_strike(works[0].link.worker_id, "timeout")
+                tasks.detector.add_malformed_strike(work_items[0].link.worker_id, "timeout")
         return upload
 
     monkeypatch.setattr(StageTasks, "request_upload", request_or_strike)

@@ -120,7 +120,7 @@ def write_ledger(directory: Path, records: Iterable[Record]) -> None:
     """Replace the ledger of a node with `records`, all confirmed."""
     entries = encode_records(records)
     with closing(LedgerFile(directory)) as file:
-        file.set_aside()
+        file.quarantine_file()
         while batch := list(islice(entries, MAX_BATCH_COUNT)):
             file.append(file.get_length(), batch)
         file.write_metadata(CONFIRMED_LENGTH_KEY, encode_checked(file.get_length()), True)

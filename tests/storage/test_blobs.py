@@ -37,7 +37,7 @@ async def start_node(directory, credentials):
         node.requests.append(type(message))
         if isinstance(message, ReadBlobChunk):
             await node.gate.wait()
-        return await node.store.handle(message)
+        return await node.store.handle_request(message)
 
     node.listener = await host.network.listen(
         "127.0.0.1:0", lambda connection: setattr(connection, "handler", handle_request)
@@ -80,10 +80,10 @@ def test_blob_is_on_both_disks_and_any_verifier_can_fetch_it(run_with_nodes, siz
     blob_id, data = create_blob(size)
 
     async def run_test(owner, backup, other):
-        await owner.store.replicate({blob_id: data}, [blob_id], "verifier-1")
+        await owner.store.replicate_blobs({blob_id: data}, [blob_id], "verifier-1")
         assert read_blob(owner.directory, blob_id) == read_blob(backup.directory, blob_id) == data
         owner.gate.clear()  # A silent verifier does not delay the download.
-        assert await other.store.fetch(blob_id) == data == read_blob(other.directory, blob_id)
+        assert await other.store.fetch_blob(blob_id) == data == read_blob(other.directory, blob_id)
 
     run_with_nodes(run_test)
 
@@ -92,10 +92,10 @@ def test_small_blob_takes_one_request_while_a_large_one_is_blocked(run_with_node
     first, second, large = create_blob(10), create_blob(20), create_blob(9000)
 
     async def run_test(owner, backup, other):
-        await owner.store.replicate(dict([first]), [], "verifier-1")
+        await owner.store.replicate_blobs(dict([first]), [], "verifier-1")
         owner.gate.clear()
-        transfer = asyncio.create_task(owner.store.replicate(dict([large]), [], "verifier-1"))
-        await owner.store.replicate(dict([second]), [first[0]], "verifier-1")
+        transfer = asyncio.create_task(owner.store.replicate_blobs(dict([large]), [], "verifier-1"))
+        await owner.store.replicate_blobs(dict([second]), [first[0]], "verifier-1")
         assert not transfer.done()
         owner.gate.set()
         await transfer
@@ -109,14 +109,14 @@ def test_damage_on_either_side_is_repaired(run_with_nodes, detection):
     contents = dict([create_blob(10), create_blob(5000)])
 
     async def run_test(owner, backup, other):
-        await owner.store.replicate(contents, [], "verifier-1")
+        await owner.store.replicate_blobs(contents, [], "verifier-1")
         for node, blob_id in zip((owner, backup), contents, strict=True):
             damage_blob(node, blob_id)
             if detection == "restart":
                 node.store = node.create_store()
             else:
-                await node.store.scrub()
-        await owner.store.replicate({}, list(contents), "verifier-1")
+                await node.store.scrub_blobs()
+        await owner.store.replicate_blobs({}, list(contents), "verifier-1")
         for node in (owner, backup):
             assert {key: read_blob(node.directory, key) for key in contents} == contents
 
@@ -127,15 +127,15 @@ def test_damaged_copies_are_never_returned(run_with_nodes):
     blob_id, data = create_blob(5000)
 
     async def run_test(owner, backup, other):
-        await owner.store.replicate({blob_id: data}, [], "verifier-1")
+        await owner.store.replicate_blobs({blob_id: data}, [], "verifier-1")
         damage_blob(owner, blob_id)
-        assert await other.store.fetch(blob_id, "verifier-0") == data
+        assert await other.store.fetch_blob(blob_id, "verifier-0") == data
         for node in (backup, other):
             damage_blob(node, blob_id)
         with pytest.raises(BlobUnavailableError, match=blob_id):
-            await owner.store.fetch(blob_id)
+            await owner.store.fetch_blob(blob_id)
         with pytest.raises(BlobUnavailableError):
-            await owner.store.replicate({}, [blob_id], "verifier-1")
+            await owner.store.replicate_blobs({}, [blob_id], "verifier-1")
 
     run_with_nodes(run_test)
 
@@ -145,7 +145,7 @@ def test_backup_that_cannot_write_fails_the_replication(run_with_nodes):
         backup.directory.mkdir(exist_ok=True)
         (backup.directory / "blobs").touch()
         with pytest.raises(RequestError) as error:
-            await owner.store.replicate(dict([create_blob(10)]), [], "verifier-1")
+            await owner.store.replicate_blobs(dict([create_blob(10)]), [], "verifier-1")
         assert error.value.code == "disk_error"
 
     run_with_nodes(run_test)
@@ -161,7 +161,7 @@ def test_invalid_requests_are_refused(run_with_nodes):
             StoreBlobs("verifier-0", {blob_id: b"other"}, ()),
         ):
             with pytest.raises(RequestError) as error:
-                await backup.store.handle(request)
+                await backup.store.handle_request(request)
             assert error.value.code == "invalid_blob"
 
     run_with_nodes(run_test)
@@ -173,7 +173,7 @@ def test_collection_keeps_live_blobs_and_those_that_can_still_commit(run_with_no
     expired, pending = create_blob(1, expiry=2), create_blob(2, expiry=3)
 
     async def run_test(owner, backup, other):
-        await owner.store.replicate(live | dict([expired, pending]), [], None)
+        await owner.store.replicate_blobs(live | dict([expired, pending]), [], None)
         await owner.store.collect_garbage(state)
         assert {path.name for path in owner.directory.glob("blobs/*")} == {*live, pending[0]}
 

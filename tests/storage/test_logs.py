@@ -176,14 +176,14 @@ def test_missing_tls_file_names_the_setting(tmp_path):
         EtcdLog(ClusterConfig(etcd_authority_file=str(tmp_path / "missing.pem")), "run")
 
 
-def test_damaged_sqlite_file_is_set_aside(tmp_path):
+def test_damaged_sqlite_file_is_quarantine_file(tmp_path):
     (tmp_path / LEDGER_FILE_NAME).write_bytes(b"damaged" * 1000)
 
     async def run_test():
         log = SqliteLog(tmp_path)
         with pytest.raises(LogDamagedError):
             await log.get_length()
-        await log.set_aside()
+        await log.quarantine_file()
         assert await log.append(0, [b"a"])
         await log.close()
 
@@ -198,7 +198,7 @@ def test_write_to_a_deleted_sqlite_file_is_not_acknowledged(tmp_path):
         os.unlink(tmp_path / LEDGER_FILE_NAME)
         with pytest.raises(LogDamagedError, match="deleted"):
             await log.append(1, [b"b"])
-        await log.set_aside()
+        await log.quarantine_file()
         assert await log.get_length() == 0
         await log.close()
 

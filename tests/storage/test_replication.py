@@ -80,7 +80,7 @@ async def test_standby_commits_within_5_seconds(verifier_count, has_etcd, is_sil
 async def test_failover_is_not_delayed_by_a_read_from_the_failed_machine():
     cluster = await start_cluster(3, 2)
     mirror, leader = cluster.nodes["verifier-0"], cluster.leader
-    handle_request = mirror.handle
+    handle_request = mirror.handle_request
 
     def fail_on_read(request):
         if isinstance(request, ReadEntries):
@@ -88,7 +88,7 @@ async def test_failover_is_not_delayed_by_a_read_from_the_failed_machine():
             cluster.isolate("verifier-0")
         return handle_request(request)
 
-    mirror.handle = fail_on_read
+    mirror.handle_request = fail_on_read
     await cluster.wait_until(lambda: cluster.cut_links)
     assert await cluster.wait_until(lambda: cluster.leader != leader) < 4.9
 
@@ -174,12 +174,12 @@ async def test_promise_survives_a_power_loss():
     cluster = await start_cluster(3)
     cluster.crash("coordinator-0")
     await asyncio.sleep(3)
-    await cluster.nodes["verifier-0"].handle(RequestPromise(7, "coordinator-1"))
+    await cluster.nodes["verifier-0"].handle_request(RequestPromise(7, "coordinator-1"))
     cluster.crash("verifier-0")
     cluster.start("verifier-0")
     await cluster.wait_until(lambda: "verifier-0" in cluster.nodes)
     with pytest.raises(RequestError, match="epoch 7 is promised to coordinator-1"):
-        await cluster.nodes["verifier-0"].handle(RequestPromise(7, "coordinator-2"))
+        await cluster.nodes["verifier-0"].handle_request(RequestPromise(7, "coordinator-2"))
 
 
 async def confirm_without_last_verifier(cluster: VirtualCluster) -> None:

@@ -64,7 +64,7 @@ class MemoryLog:
         if is_durable:
             await self._sync()
 
-    async def set_aside(self) -> None:
+    async def quarantine_file(self) -> None:
         self.entries, self.metadata, self.unsynced_metadata = [], {}, {}
         self.is_damaged = False
 
@@ -226,7 +226,7 @@ class VirtualCluster:
         await self.transmit(source, target)
         if target not in self.nodes:
             raise ConnectionError("connection refused")
-        task = self._loop.spawn(self.processes[target], self.nodes[target].handle(request))
+        task = self._loop.spawn(self.processes[target], self.nodes[target].handle_request(request))
         task.add_done_callback(lambda task: task.cancelled() or task.exception())
         await asyncio.wait([task], timeout=SILENCE_TIMEOUT_SECONDS)
         await self.transmit(target, source)

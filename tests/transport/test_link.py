@@ -63,15 +63,15 @@ def test_receiver_estimates_the_uplink_from_one_frame(bytes_per_second, size):
 def test_connections_share_the_link_by_bytes():
     async def run_test():
         link = Link(LinkProfile(8e6), get_time)
-        bulk, chatty, late = (RecordingTransport(link) for _ in range(3))
+        bulk, interactive, late = (RecordingTransport(link) for _ in range(3))
         bulk.stream.write(bytes(2_000_000))
         for _ in range(10_000):
-            chatty.stream.write(bytes(100))
+            interactive.stream.write(bytes(100))
         await asyncio.sleep(1)
         late.stream.write(bytes(100))
         await asyncio.sleep(10)
         assert late.chunks[-1][0] < 1.005
-        assert chatty.chunks[-1][0] == pytest.approx(2, rel=0.01)
+        assert interactive.chunks[-1][0] == pytest.approx(2, rel=0.01)
         assert bulk.chunks[-1][0] == pytest.approx(3, rel=0.01)
 
     run_in_virtual_time(run_test())

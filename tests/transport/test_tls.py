@@ -115,10 +115,10 @@ def test_certificates_are_valid_at_any_date():
 
 def test_oversized_sender_receives_the_reason(run_with_server):
     async def run_test(server):
-        bystander, sender = await server.connect(), await server.connect()
+        other_client, sender = await server.connect(), await server.connect()
         with pytest.raises(ConnectionError, match="exceeds the limit of 4096"):
             await sender.call(LinkSample(bytes(20_000_000)), Done)
-        await bystander.call(Hello(1), Challenge)
+        await other_client.call(Hello(1), Challenge)
 
     run_with_server(run_test)
 

@@ -52,7 +52,7 @@ class Stage:
         assert conviction.worker_id == 0
         return conviction.evidence
 
-    def add_invisible_noise(self, share, relative_norm):
+    def add_null_space_noise(self, share, relative_norm):
         """Add noise to the gate matrix that satisfies every identity: `Wᵀ·noise` is zero."""
         weights = self.layout.split(self.pipeline.states[1].replica)[GATE_NAME]
         basis = torch.linalg.qr(weights).Q
@@ -125,7 +125,7 @@ def test_constant_offset_below_the_codec_noise_accumulates(stage):
 
 
 @pytest.mark.parametrize(("hostile_count", "suppressed_count"), [(0, 0), (3, 3), (7, 0)])
-def test_invisible_drift_is_suppressed_and_convicts_nobody(stage, hostile_count, suppressed_count):
+def test_null_space_drift_is_suppressed_and_convicts_nobody(stage, hostile_count, suppressed_count):
     sampler, sizes = Sampler(CONFIG), [2, 2, 2, 2, 2, 2, 2, 1, 1, 2, 3, 12]
     for attempt in range(25):
         samples = sampler.get_samples(range(33 * attempt, 33 * (attempt + 1)))
@@ -134,7 +134,9 @@ def test_invisible_drift_is_suppressed_and_convicts_nobody(stage, hostile_count,
             stage.pipeline.compute_share(operands.select_rows(rows.tolist()))
             for rows in torch.arange(33).split(sizes)
         ]
-        shares[:hostile_count] = [stage.add_invisible_noise(s, 1.0) for s in shares[:hostile_count]]
+        shares[:hostile_count] = [
+            stage.add_null_space_noise(s, 1.0) for s in shares[:hostile_count]
+        ]
         verdicts = stage.run_attempt(shares)
     suppressed = [0 < item.scales.get(GATE_NAME, 1) <= SUPPRESSION_SCALE for item in verdicts]
     assert suppressed == [True] * suppressed_count + [False] * (12 - suppressed_count)
@@ -142,14 +144,14 @@ def test_invisible_drift_is_suppressed_and_convicts_nobody(stage, hostile_count,
 
 
 @pytest.mark.parametrize("relative_norm", [3, 10, 100, 10_000])
-def test_invisible_noise_does_not_hide_a_missing_gradient(stage, relative_norm):
+def test_null_space_noise_does_not_hide_a_missing_gradient(stage, relative_norm):
     share = stage.shares[0]
-    noise = stage.add_invisible_noise(share, relative_norm).gradient - share.gradient
+    noise = stage.add_null_space_noise(share, relative_norm).gradient - share.gradient
     stage.run_until_conviction([share._replace(gradient=noise)], "int1")
 
 
 def test_large_tensor_that_passes_the_checksum_is_clipped_and_convicted(stage):
-    hostile = stage.add_invisible_noise(stage.shares[0], relative_norm=10)
+    hostile = stage.add_null_space_noise(stage.shares[0], relative_norm=10)
     verdict, *others = stage.run_attempt([hostile, *stage.shares[1:]])
     assert others == [UploadVerdict(True)] * 4
     assert verdict.is_accepted
@@ -162,7 +164,7 @@ def test_large_tensor_that_passes_the_checksum_is_clipped_and_convicted(stage):
 
 
 def test_norm_counts_more_where_the_second_moment_is_small(stage):
-    hostile = stage.add_invisible_noise(stage.shares[0], relative_norm=10)
+    hostile = stage.add_null_space_noise(stage.shares[0], relative_norm=10)
     stage.layout.split(hostile.gradient)[GATE_NAME][0] *= 20
     second_moment = stage.layout.split(stage.pipeline.states[1].second_moment)[GATE_NAME]
     norms = []
@@ -174,7 +176,7 @@ def test_norm_counts_more_where_the_second_moment_is_small(stage):
 
 
 def test_without_a_quorum_only_clean_history_sets_the_limit(stage):
-    hostile = stage.add_invisible_noise(stage.shares[0], relative_norm=30)
+    hostile = stage.add_null_space_noise(stage.shares[0], relative_norm=30)
     stage.run_attempt(stage.shares)
     first = stage.run_attempt([hostile], clean_microbatches=[])
     assert list(first[0].scales) == [GATE_NAME]

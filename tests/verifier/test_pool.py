@@ -23,7 +23,7 @@ def create_pool(worker_count: int, model: ModelConfig | None = None) -> WorkerPo
     pool = WorkerPool(config, StageCodecs(create_layout(config.model, 1), config.compression))
     for worker_id in range(worker_count):
         connection = mock.Mock(receive_bytes_per_second=UPLINK_BYTES_PER_SECOND)
-        link = WorkerLink(worker_id, connection, Ready([], None, 0), pool.standings[worker_id])
+        link = WorkerLink(worker_id, connection, Ready([], None, 0), pool.reliabilities[worker_id])
         link.is_measured, link.replica_hash = True, "replica"
         link.peak_seconds[RequestKind.UPLOAD] = 1.0
         pool.add_link(link)
@@ -37,7 +37,7 @@ def test_worker_cannot_extend_its_deadline_by_trickling_earlier_replies():
         pool = create_pool(worker_count=4)
         link = pool.active[0]
         link.connection.receive_bytes_per_second = UPLINK_BYTES_PER_SECOND / 1000
-        upload = link.request(Done(), Done, RequestKind.UPLOAD, int(UPLINK_BYTES_PER_SECOND))
+        upload = link.send_request(Done(), Done, RequestKind.UPLOAD, int(UPLINK_BYTES_PER_SECOND))
         link.waited_seconds = 5.0
         timer = asyncio.create_task(pool.enforce_deadlines())
         assert await asyncio.wait_for(upload, timeout=60) is None
@@ -52,7 +52,7 @@ def wait_for_replies(pool: WorkerPool, kind: RequestKind, seconds: float) -> Non
 
     async def run_timer() -> None:
         for link in pool.active.values():
-            link.request(Done(), Done, kind, transfer_size=0)
+            link.send_request(Done(), Done, kind, transfer_size=0)
         timer = asyncio.create_task(pool.enforce_deadlines())
         await asyncio.sleep(seconds)
         timer.cancel()

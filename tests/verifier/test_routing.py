@@ -3,13 +3,13 @@ from collections import Counter
 
 import pytest
 
+from stagewise.verifier.reliability import FAILURE_DECAY_ATTEMPTS, MAX_BACKOFF_ATTEMPTS, Reliability
 from stagewise.verifier.routing import (
     MAX_SHARE_RATIO,
     Router,
     choose_gradient_codec,
     compute_upload_budget,
 )
-from stagewise.verifier.standing import FORGIVENESS_ATTEMPTS, MAX_BACKOFF_ATTEMPTS, Standing
 
 
 def draw_workers(router, count):
@@ -59,14 +59,14 @@ def test_codec_is_the_most_precise_that_fits():
 
 
 def test_repeated_failures_back_off_but_never_starve():
-    standing, delays = Standing(), []
+    reliability, delays = Reliability(), []
     for _ in range(12):
-        standing.record_failure(attempt_number=0)
-        delays.append(standing.next_shadow_attempt)
-        standing.record_shadow(0, has_passed=True)
-        assert not standing.needs_shadow
+        reliability.record_failure(attempt_number=0)
+        delays.append(reliability.next_shadow_attempt)
+        reliability.record_shadow(0, has_passed=True)
+        assert not reliability.needs_shadow
     assert delays[:4] == [1, 2, 4, 8]
     assert max(delays) == MAX_BACKOFF_ATTEMPTS
-    for _ in range(12 * FORGIVENESS_ATTEMPTS):
-        standing.record_delivery()
-    assert standing.failure_count == 0
+    for _ in range(12 * FAILURE_DECAY_ATTEMPTS):
+        reliability.record_delivery()
+    assert reliability.failure_count == 0

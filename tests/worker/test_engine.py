@@ -26,7 +26,9 @@ def create_engine():
 
 def create_loaded_engine():
     engine = create_engine()
-    engine.execute([WeightsChunk(REPLICA_HASH, 0, engine.codecs.replica.encode_full(WEIGHTS))])
+    engine.execute_batch(
+        [WeightsChunk(REPLICA_HASH, 0, engine.codecs.replica.encode_full(WEIGHTS))]
+    )
     return engine
 
 
@@ -38,9 +40,9 @@ def create_forward(engine, microbatches, inputs):
 def test_interrupted_download_is_declared_and_resumes():
     engine = create_engine()
     content = engine.codecs.replica.encode_full(WEIGHTS)
-    engine.execute([WeightsChunk(REPLICA_HASH, 0, content[:1000])])
+    engine.execute_batch([WeightsChunk(REPLICA_HASH, 0, content[:1000])])
     assert engine.declare_weights() == Ready([], REPLICA_HASH, 1000)
-    engine.execute([WeightsChunk(REPLICA_HASH, 1000, content[1000:])])
+    engine.execute_batch([WeightsChunk(REPLICA_HASH, 1000, content[1000:])])
     assert engine.declare_weights() == Ready([REPLICA_HASH], None, 0)
 
 
@@ -48,20 +50,20 @@ def test_weights_with_another_hash_are_not_used():
     engine = create_engine()
     content = engine.codecs.replica.encode_full(2 * WEIGHTS)
     with pytest.raises(RequestError, match="replica is"):
-        engine.execute([WeightsChunk(REPLICA_HASH, 0, content)])
+        engine.execute_batch([WeightsChunk(REPLICA_HASH, 0, content)])
     with pytest.raises(RequestError) as error:
-        engine.execute([create_forward(engine, [0], torch.ones(1, 8, 64))])
+        engine.execute_batch([create_forward(engine, [0], torch.ones(1, 8, 64))])
     assert error.value.code == "old_weights"
 
 
 def test_delta_of_a_refused_step_leaves_the_committed_replica_usable():
     engine = create_loaded_engine()
     task = create_forward(engine, [0], torch.ones(1, 8, 64))
-    expected = engine.execute([task])
+    expected = engine.execute_batch([task])
     delta = engine.codecs.replica.encode_delta(2 * WEIGHTS, WEIGHTS)
-    engine.execute([WeightsDelta(REPLICA_HASH, hash_weights(2 * WEIGHTS), delta)])
+    engine.execute_batch([WeightsDelta(REPLICA_HASH, hash_weights(2 * WEIGHTS), delta)])
     assert engine.declare_weights().replica_hashes == [hash_weights(2 * WEIGHTS), REPLICA_HASH]
-    assert engine.execute([task]) == expected
+    assert engine.execute_batch([task]) == expected
     assert engine.declare_weights().replica_hashes == [REPLICA_HASH]
 
 
@@ -69,8 +71,8 @@ def test_batched_requests_get_the_results_of_separate_ones():
     engine = create_loaded_engine()
     inputs = torch.randn(3, 8, 64, generator=torch.Generator().manual_seed(0))
     tasks = [create_forward(engine, [0, 1], inputs[:2]), create_forward(engine, [2], inputs[2:])]
-    for task, batched in zip(tasks, engine.execute(tasks), strict=True):
-        [separate] = engine.execute([task])
+    for task, batched in zip(tasks, engine.execute_batch(tasks), strict=True):
+        [separate] = engine.execute_batch([task])
         decode = engine.codecs.decode_outputs
         torch.testing.assert_close(decode(batched.payloads), decode(separate.payloads))
 
@@ -79,7 +81,7 @@ def test_only_the_non_finite_microbatch_is_declined():
     engine = create_loaded_engine()
     inputs = torch.ones(2, 8, 64)
     inputs[0, 0, 0] = torch.inf
-    [reply] = engine.execute([create_forward(engine, [0, 1], inputs)])
+    [reply] = engine.execute_batch([create_forward(engine, [0, 1], inputs)])
     assert [len(payload) for payload in reply.payloads] == [0, engine.codecs.output_size]
 
 

@@ -80,13 +80,13 @@ class Attempt:
         try:
             self._seal = seal = await self._run_flow()
             self._end_phase("flow")
-            reports = await self._reduce(seal)
+            reports = await self._reduce_gradients(seal)
             self._end_phase("reduce")
-            commit = await self._prepare(seal, reports)
-            await self._commit(commit)
+            commit = await self._prepare_step(seal, reports)
+            await self._commit_step(commit)
         except AttemptRefusedError as refusal:
             self._refusal = refusal.stall
-            await self._refuse(refusal.stall)
+            await self._refuse_attempt(refusal.stall)
         return self._refusal
 
     async def _run_flow(self) -> AttemptSeal:
@@ -110,7 +110,7 @@ class Attempt:
         await self._record_evictions(reports)
         return AttemptSeal(len(self._sample_ids), reports)
 
-    async def _reduce(self, seal: AttemptSeal) -> list[ReduceReport]:
+    async def _reduce_gradients(self, seal: AttemptSeal) -> list[ReduceReport]:
         """Return the reports of the first round that leaves the admitted set unchanged."""
         seal.remove_evicted(self._ledger.state.evictions)
         for _ in range(MAX_REDUCE_ROUNDS):
@@ -128,7 +128,7 @@ class Attempt:
         cause = f"weight gradients were still rejected after {MAX_REDUCE_ROUNDS} rounds"
         raise AttemptRefusedError(seal.find_worst_stage()[0], cause)
 
-    async def _prepare(self, seal: AttemptSeal, reports: Sequence[ReduceReport]) -> Commit:
+    async def _prepare_step(self, seal: AttemptSeal, reports: Sequence[ReduceReport]) -> Commit:
         """Have every stage store its next state. Return the record that would commit it."""
         state, admitted_count = self._ledger.state, len(seal.routes)
         gradient_norm = math.sqrt(sum(report.squared_norm for report in reports)) / admitted_count
@@ -160,13 +160,13 @@ class Attempt:
             phase_seconds=self._phase_seconds,
         )
 
-    async def _commit(self, commit: Commit) -> None:
+    async def _commit_step(self, commit: Commit) -> None:
         try:
             await self._ledger.append(commit)
         except RecordError as error:  # The operator evicted a contributor in the meantime.
             raise AttemptRefusedError(None, str(error)) from error
 
-    async def _refuse(self, stall: Stall) -> None:
+    async def _refuse_attempt(self, stall: Stall) -> None:
         """Keep the evidence of this attempt, at every stage that can still store it."""
         logger.info("attempt %d is refused: %s", self._id.number, stall)
         clean = []

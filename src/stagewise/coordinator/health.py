@@ -44,7 +44,7 @@ class HealthMonitor:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             for name in self._verifiers:
-                group.create_task(self._poll(name))
+                group.create_task(self._poll_verifier(name))
             while True:
                 await asyncio.sleep(POLL_SECONDS)
                 self._advance_timers()
@@ -104,7 +104,7 @@ class HealthMonitor:
             else:
                 health.healthy_seconds = 0.0
 
-    async def _poll(self, name: str) -> None:
+    async def _poll_verifier(self, name: str) -> None:
         health, loop = self._verifiers[name], asyncio.get_running_loop()
         while True:
             start_time = loop.time()

@@ -49,7 +49,7 @@ class Leader:
             group.create_task(self._ledger.run_replication())
             group.create_task(self._health.run())
             group.create_task(self._enrol_workers())
-            await self._train()
+            await self._run_attempts()
 
     def get_run_state(self) -> RunState:
         state = self._ledger.state
@@ -76,7 +76,7 @@ class Leader:
         report = self._health.get_report(placements[stage_index].owner)
         return report.stages.get(stage_index) if report else None
 
-    async def _train(self) -> None:
+    async def _run_attempts(self) -> None:
         refusal_count = 0
         while True:
             await self._wait_until_ready()

@@ -53,7 +53,7 @@ class Coordinator:
         if on_record is not None:
             self._ledger.on_record = on_record
         address = listen_address or get_node_addresses(self._config.cluster)[self._name]
-        listener = await self._host.network.listen(address, self._accept)
+        listener = await self._host.network.listen(address, self._accept_connection)
         try:
             while True:
                 await self._ledger.acquire_leadership()
@@ -86,7 +86,7 @@ class Coordinator:
         reports = [leader.get_stage_report(index) for index in range(len(state.stages))]
         return create_run_status(state, step_count, run_state, stalls, reports)
 
-    def _accept(self, connection: Connection) -> None:
+    def _accept_connection(self, connection: Connection) -> None:
         if connection.peer_name == "operator":
             connection.handler = self._handle_operator
         else:
@@ -98,14 +98,14 @@ class Coordinator:
         if self._leader is None:
             raise RequestError("not_leader", f"{self._name} does not lead the run")
         if isinstance(message, SetPaused):
-            return self._append(Pause(message.is_paused))
+            return self._append_record(Pause(message.is_paused))
         if isinstance(message, EvictWorker):
             step = self._ledger.state.committed_step_count
             evidence = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, message.reason)
-            return self._append(Eviction((Conviction(message.worker_id, evidence),)))
+            return self._append_record(Eviction((Conviction(message.worker_id, evidence),)))
         raise RequestError("unexpected_message", f"a coordinator does not accept {type(message)}")
 
-    async def _append(self, record: Record) -> Done:
+    async def _append_record(self, record: Record) -> Done:
         try:
             await self._ledger.append(record)
         except RecordError as error:

@@ -38,14 +38,14 @@ class AttemptSeal:
         for index, route in list(self.routes.items()):
             for stage_index, hop in enumerate(route):
                 if any(worker_id in evicted for worker_id in hop.workers):
-                    self._remove(index, stage_index)
+                    self._remove_microbatch(index, stage_index)
                     break
 
     def apply_round(self, reports: Sequence[ReduceReport]) -> None:
         """Remove what the stages rejected, and add the workers that redid shares to the routes."""
         for stage_index, report in enumerate(reports):
             for index in report.rejected:
-                self._remove(index, stage_index)
+                self._remove_microbatch(index, stage_index)
             for index, added in report.added_workers.items():
                 if (route := self.routes.get(index)) is not None:
                     workers = tuple(dict.fromkeys((*route[stage_index].workers, *added)))
@@ -80,6 +80,6 @@ class AttemptSeal:
                     requeued[sample_id] = retry_count
         return requeued, tuple(dropped)
 
-    def _remove(self, index: int, stage_index: int) -> None:
+    def _remove_microbatch(self, index: int, stage_index: int) -> None:
         if self.routes.pop(index, None) is not None:
             self._removed_counts[stage_index] += 1

@@ -42,17 +42,18 @@ def estimate_requirements(config: RunConfig, workers_per_stage: int) -> dict[str
     commit = COMMIT_BYTES_PER_STAGE + COMMIT_BYTES_PER_WORKER * workers_per_stage
     base = Requirements(PROCESS_BYTES, training.step_count * model.stage_count * commit, 0, 0)
     verifiers = [
-        _combine(sum, [base, *stages[index::verifier_count]]) for index in range(verifier_count)
+        _combine_requirements(sum, [base, *stages[index::verifier_count]])
+        for index in range(verifier_count)
     ]
     token_bytes = 2 * 4 * training.microbatch_count * model.sequence_length
     return {
         "coordinator": base._replace(sent_bytes=token_bytes),
-        "verifier": _combine(max, verifiers),
-        "worker": _combine(max, workers),
+        "verifier": _combine_requirements(max, verifiers),
+        "worker": _combine_requirements(max, workers),
     }
 
 
-def _combine(
+def _combine_requirements(
     reduce: Callable[[Sequence[float]], float], parts: Sequence[Requirements]
 ) -> Requirements:
     return Requirements(*map(reduce, zip(*parts, strict=True)))

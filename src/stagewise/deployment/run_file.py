@@ -33,11 +33,11 @@ def load_config(
     """Return the checked configuration, with absolute paths and the complete model shape."""
     explicit = read_settings(path) if path else {}
     for override in overrides:
-        explicit = _merge(explicit, _resolve_paths(parse_override(override), Path.cwd()))
+        explicit = _merge_settings(explicit, _resolve_paths(parse_override(override), Path.cwd()))
     settings = msgspec.to_builtins(base) if base else {}
     if preset:
-        settings = _merge(settings, read_settings(PRESET_DIRECTORY / f"{preset}.toml"))
-    config = convert_settings(_merge(settings, explicit))
+        settings = _merge_settings(settings, read_settings(PRESET_DIRECTORY / f"{preset}.toml"))
+    config = convert_settings(_merge_settings(settings, explicit))
     if config.model.checkpoint:
         model = _apply_checkpoint_shape(config.model, set(explicit.get("model", ())))
         config = msgspec.structs.replace(config, model=model)
@@ -84,11 +84,11 @@ def parse_override(text: str) -> Settings:
     return {section: {name: value}}
 
 
-def _merge(lower: Settings, upper: Settings) -> Settings:
+def _merge_settings(lower: Settings, upper: Settings) -> Settings:
     merged = dict(lower)
     for key, value in upper.items():
         are_tables = isinstance(value, dict) and isinstance(lower.get(key), dict)
-        merged[key] = _merge(lower[key], value) if are_tables else value
+        merged[key] = _merge_settings(lower[key], value) if are_tables else value
     return merged
 
 

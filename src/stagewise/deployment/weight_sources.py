@@ -126,7 +126,7 @@ async def download_weights(
             try:
                 blob_id = (await peers.call(name, request, ExportedWeights)).blob_id
                 async with download_slots:
-                    await store.fetch(blob_id, name)
+                    await store.fetch_blob(blob_id, name)
             except (ConnectionError, RequestError, BlobUnavailableError) as error:
                 causes.append(f"{name}: {error}")
                 continue

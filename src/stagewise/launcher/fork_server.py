@@ -19,7 +19,7 @@ from typing import NoReturn
 import msgspec
 
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.launcher.heap import is_memory_scarce, retire_free_chunks, start_trimming
+from stagewise.launcher.heap import is_memory_constrained, retire_free_chunks, start_trimming
 from stagewise.launcher.messages import NodeExited, NodeSpec, NodeStarted
 from stagewise.launcher.node_process import run_node_process
 from stagewise.launcher.warm_up import warm_up
@@ -83,7 +83,7 @@ def main() -> None:
     gc.freeze()
     retire_free_chunks()
     with contextlib.suppress(EOFError, ConnectionError):
-        serve_launcher(run_directory, Connection(int(sys.argv[2])), is_memory_scarce(config))
+        serve_launcher(run_directory, Connection(int(sys.argv[2])), is_memory_constrained(config))
     # Skips the interpreter's teardown, during which the run directory would stay locked.
     os._exit(0)
 

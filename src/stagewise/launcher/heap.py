@@ -23,7 +23,7 @@ TRIM_INTERVAL_SECONDS = 2.0
 _libc = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
 
 
-def is_memory_scarce(config: RunConfig) -> bool:
+def is_memory_constrained(config: RunConfig) -> bool:
     """Return whether nodes must give back freed memory, at the cost of a page fault on reuse."""
     parameter_count = create_layout(config.model, 0).parameter_count
     worker_bytes = WORKER_BASE_BYTES + WORKER_BYTES_PER_PARAMETER * parameter_count
@@ -33,11 +33,11 @@ def is_memory_scarce(config: RunConfig) -> bool:
 
 
 def create_allocator_environment(config: RunConfig) -> dict[str, str]:
-    is_scarce = is_memory_scarce(config)
-    threshold = str(MEBIBYTE // 8 if is_scarce else 32 * MEBIBYTE)
+    is_constrained = is_memory_constrained(config)
+    threshold = str(MEBIBYTE // 8 if is_constrained else 32 * MEBIBYTE)
     return {
         # Transparent huge pages for the heap save page faults and TLB misses, and cost memory.
-        "GLIBC_TUNABLES": f"glibc.malloc.hugetlb={0 if is_scarce else 1}",
+        "GLIBC_TUNABLES": f"glibc.malloc.hugetlb={0 if is_constrained else 1}",
         "MALLOC_MMAP_THRESHOLD_": threshold,
         "MALLOC_TRIM_THRESHOLD_": threshold,
         "MALLOC_ARENA_MAX": "1",

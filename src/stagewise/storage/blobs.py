@@ -48,7 +48,7 @@ def create_blob_id(expiry: int, data: Buffer) -> BlobId:
 
 
 class BlobStore:
-    """Pass every message in `BLOB_REQUESTS` to `handle`."""
+    """Pass every message in `BLOB_REQUESTS` to `handle_request`."""
 
     def __init__(self, host: Host, peers: Peers, name: str, config: RunConfig) -> None:
         self._host = host
@@ -61,7 +61,7 @@ class BlobStore:
         """New blobs that a backup may pull before they are on this disk."""
         self._loads: dict[BlobId, asyncio.Task[Buffer]] = {}
 
-    async def handle(self, message: Message) -> Message:
+    async def handle_request(self, message: Message) -> Message:
         """Return the reply to `message`, or raise `RequestError`."""
         try:
             match message:
@@ -76,7 +76,7 @@ class BlobStore:
             raise RequestError("disk_error", f"{self._name}: {error}") from None
         raise RequestError("unexpected_message", f"no handler for {type(message).__name__}")
 
-    async def fetch(self, blob_id: BlobId, source: str | None = None) -> Buffer:
+    async def fetch_blob(self, blob_id: BlobId, source: str | None = None) -> Buffer:
         """Return a checked blob, from this disk or else from a verifier, preferably `source`.
 
         A blob from a verifier is stored first. Raises `BlobUnavailableError`, or `OSError`.
@@ -86,7 +86,7 @@ class BlobStore:
             task.add_done_callback(lambda _: _consume_outcome(self._loads.pop(blob_id)))
         return await asyncio.shield(self._loads[blob_id])
 
-    async def replicate(
+    async def replicate_blobs(
         self, new: Mapping[BlobId, Buffer], required: Sequence[BlobId], backup: str | None
     ) -> None:
         """Return once `new` and `required` are durable and intact here and on `backup`.
@@ -112,8 +112,8 @@ class BlobStore:
         self._intact.intersection_update(stored)
         await self._delete_blobs(garbage)
 
-    async def scrub(self) -> None:
-        """Check every stored blob, and delete the damaged ones so that `replicate` repairs them."""
+    async def scrub_blobs(self) -> None:
+        """Check every stored blob, and delete the damaged ones, which `replicate_blobs` repairs."""
         for blob_id in await self._list_blobs():
             await self._check_stored_blob(blob_id)
 
@@ -175,7 +175,7 @@ class BlobStore:
             while queue:
                 blob_id = queue.popleft()
                 if not await self._check_stored_blob(blob_id):
-                    await self.fetch(blob_id, source)
+                    await self.fetch_blob(blob_id, source)
 
         await _run_all([drain_queue() for _ in range(min(len(queue), MAX_CONCURRENT_REPAIRS))])
 

@@ -84,7 +84,7 @@ class Chain:
     async def discard(self, cause: LogDamagedError) -> None:
         """Set the damaged log aside, and continue with an empty one."""
         logger.error("The local ledger is set aside and will be refilled: %s", cause)
-        await self.log.set_aside()
+        await self.log.quarantine_file()
         self._head = self._scrubbed_entry = None
         self._unconfirmed.clear()
         self._checkpoint_length = self._saved_length = 0
@@ -132,7 +132,7 @@ class Chain:
             return
         start = new_entries[0].index
         if start < self.length:
-            await self._truncate(start)
+            await self._truncate_log(start)
         if not await self.log.append(start, [entry.data for entry in new_entries]):
             raise LogDamagedError(f"index {start} of the local log is not the first free index")
         self._head = new_entries[-1]
@@ -181,7 +181,7 @@ class Chain:
         pairs = pairwise(self._unconfirmed)
         return max((new.index for old, new in pairs if new.epoch == old.epoch), default=1)
 
-    async def _truncate(self, length: int) -> None:
+    async def _truncate_log(self, length: int) -> None:
         new_head = await self.read_entry(length - 1)
         await self.log.truncate(length, (await self.read_entry(length)).data)
         self._head = new_head

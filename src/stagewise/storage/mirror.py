@@ -46,7 +46,7 @@ class Promise(msgspec.Struct, frozen=True):
 
 
 class LedgerMirror:
-    """Call `open`, then pass every message in `MIRROR_REQUESTS` to `handle`."""
+    """Call `open`, then pass every message in `MIRROR_REQUESTS` to `handle_request`."""
 
     def __init__(self, host: Host, config: RunConfig, local_log: LocalLog) -> None:
         self.on_change: Callable[[], None] = lambda: None
@@ -79,7 +79,7 @@ class LedgerMirror:
     async def open(self) -> None:
         """Load the log. A damaged log is set aside; an unusable disk is retried on each request."""
         try:
-            await self._load()
+            await self._load_log()
         except OSError as error:
             logger.error("The ledger mirror cannot use its disk: %s", error)
         # The last leader gets one failover period to reconnect before a standby may replace it.
@@ -96,7 +96,7 @@ class LedgerMirror:
         while not self._is_current or self.state.epoch < self._accepted_epoch:
             await self._changed.wait()
 
-    async def handle(self, message: Message) -> Message:
+    async def handle_request(self, message: Message) -> Message:
         """Return the reply to `message`, or raise `RequestError`."""
         async with self._lock:
             try:
@@ -111,7 +111,7 @@ class LedgerMirror:
 
     async def _handle_with_repair(self, message: Message) -> Message:
         if not self._is_loaded:
-            await self._load()
+            await self._load_log()
         try:
             match message:
                 case AppendEntries():
@@ -130,7 +130,7 @@ class LedgerMirror:
             raise RequestError("ledger_damaged", str(error)) from None
         raise RequestError("unexpected_message", f"a mirror cannot handle {type(message).__name__}")
 
-    async def _load(self) -> None:
+    async def _load_log(self) -> None:
         try:
             data = await self._chain.log.read_metadata(PROMISE_KEY)
             stored = decode_checked(data, Promise, "the epoch promise") if data else Promise()

@@ -39,11 +39,11 @@ class LedgerFile:
         self._inode = 0
 
     def get_length(self) -> int:
-        with self._connect() as connection:
+        with self._use_connection() as connection:
             return _query_length(connection)
 
     def read(self, start: int, count: int) -> list[bytes]:
-        with self._connect() as connection:
+        with self._use_connection() as connection:
             return _query_entries(connection, start, count)
 
     def append(self, index: int, entries: Sequence[bytes]) -> bool:
@@ -59,7 +59,7 @@ class LedgerFile:
                 connection.execute("DELETE FROM entries WHERE entry_index >= ?", (index,))
 
     def read_metadata(self, key: str) -> bytes | None:
-        with self._connect() as connection:
+        with self._use_connection() as connection:
             query = "SELECT CAST(value AS BLOB) FROM metadata WHERE key = ?"
             rows = connection.execute(query, (key,)).fetchall()
         return rows[0][0] if rows else None
@@ -79,13 +79,13 @@ class LedgerFile:
             " AND CAST(actual.data AS BLOB) IS NOT CAST(expected.data AS BLOB)"
             " ORDER BY entry_index LIMIT 1"
         )
-        with self._connect() as connection:
+        with self._use_connection() as connection:
             connection.execute("ATTACH ? AS reference", (_create_read_only_uri(reference_path),))
             rows = connection.execute(query, (length,)).fetchall()
             connection.execute("DETACH reference")
         return rows[0][0] if rows else None
 
-    def set_aside(self) -> None:
+    def quarantine_file(self) -> None:
         self.close()
         # The WAL goes first: SQLite would apply a leftover WAL to the new file.
         for suffix in ("-wal", "-shm", ""):
@@ -99,7 +99,7 @@ class LedgerFile:
             self._connection = None
 
     @contextmanager
-    def _connect(self) -> Iterator[sqlite3.Connection]:
+    def _use_connection(self) -> Iterator[sqlite3.Connection]:
         try:
             if self._connection is None:
                 self._connection = self._open_connection()
@@ -126,7 +126,7 @@ class LedgerFile:
 
     @contextmanager
     def _begin_write(self, is_durable: bool) -> Iterator[sqlite3.Connection]:
-        with self._connect() as connection:
+        with self._use_connection() as connection:
             # SQLite would continue to write to an unlinked file and report success.
             if not self.path.exists() or self.path.stat().st_ino != self._inode:
                 raise LogDamagedError(f"{self.path} was deleted or replaced while it was open")
@@ -180,8 +180,8 @@ class SqliteLog:
     async def write_metadata(self, key: str, value: bytes, is_durable: bool) -> None:
         await self._run_in_thread(self._file.write_metadata, key, value, is_durable)
 
-    async def set_aside(self) -> None:
-        await self._run_in_thread(self._file.set_aside)
+    async def quarantine_file(self) -> None:
+        await self._run_in_thread(self._file.quarantine_file)
 
     async def close(self) -> None:
         await self._run_in_thread(self._file.close)

@@ -56,7 +56,7 @@ class Admissions:
         self.applications: dict[str, Application] = {}
         """By invitation ID. The coordinator collects these when it polls."""
 
-    def accept(self, connection: Connection) -> None:
+    def accept_connection(self, connection: Connection) -> None:
         """Lead `connection` through `Hello`, `Join` and `Ready`, each exactly once."""
         loop = asyncio.get_running_loop()
         nonce = self._host.random.randbytes(NONCE_SIZE)
@@ -67,7 +67,7 @@ class Admissions:
 
         async def join(request: Join) -> Admission:
             nonlocal expected, identity, timer
-            identity = await self._authenticate(request, nonce)
+            identity = await self._authenticate_worker(request, nonce)
             admission = self._describe_admission(identity)
             if admission.eviction is None and admission.owner == self._name:
                 self._replace_admitted(identity.worker_id, connection)
@@ -95,7 +95,7 @@ class Admissions:
 
         connection.handler = handle_message
 
-    async def _authenticate(self, request: Join, nonce: bytes) -> WorkerIdentity:
+    async def _authenticate_worker(self, request: Join, nonce: bytes) -> WorkerIdentity:
         statement = create_join_statement(self._name, nonce)
         if not is_signature_valid(request.public_key, statement, request.signature):
             raise RequestError("invalid_signature", "the signature does not match the public key")
@@ -103,11 +103,11 @@ class Admissions:
             await self._mirror.wait_until_current()
             while not self._mirror.state.placements:
                 await self._mirror.wait_for_length(self._mirror.state.length + 1)
-            return self._mirror.state.workers_by_key.get(request.public_key) or await self._enrol(
-                request
-            )
+            return self._mirror.state.workers_by_key.get(
+                request.public_key
+            ) or await self._enrol_worker(request)
 
-    async def _enrol(self, request: Join) -> WorkerIdentity:
+    async def _enrol_worker(self, request: Join) -> WorkerIdentity:
         ticket = open_ticket(self._run_secret, request.ticket)
         if ticket is None:
             detail = "The invitation is not valid for this run. Ask the operator for a new one."
@@ -161,7 +161,7 @@ class Admissions:
         is_evicted = identity.worker_id in self._mirror.state.evictions
         if hosted is None or hosted.stage is None or is_evicted or connection.is_closed:
             raise RequestError("unavailable", f"{self._name} does not serve this worker now")
-        hosted.stage.roster.add_worker(identity.worker_id, connection, declared)
+        hosted.stage.workers.add_worker(identity.worker_id, connection, declared)
         return Done()
 
 

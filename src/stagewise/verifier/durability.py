@@ -54,9 +54,9 @@ class StageStorage:
         run_blocking = self._host.run_blocking
         if stored is None:
             return await run_blocking(create_initial_state, self._layout, self._config)
-        state = await run_blocking(decode_snapshot, await self._blobs.fetch(stored.snapshot))
+        state = await run_blocking(decode_snapshot, await self._blobs.fetch_blob(stored.snapshot))
         for blob_id in stored.updates:
-            log = await self._blobs.fetch(blob_id)
+            log = await self._blobs.fetch_blob(blob_id)
             state = await run_blocking(replay_update, state, self._layout, log)
         if not is_same_version(state, stored):
             raise RequestError(
@@ -67,13 +67,13 @@ class StageStorage:
         return state
 
     async def load_detector(self, blob_id: BlobId | None) -> bytes | None:
-        return None if blob_id is None else bytes(await self._blobs.fetch(blob_id))
+        return None if blob_id is None else bytes(await self._blobs.fetch_blob(blob_id))
 
     async def store_detector(
         self, attempt: AttemptId, detector: bytes, backup: str | None
     ) -> BlobId:
         blob_id = create_blob_id(attempt.number, detector)
-        await self._blobs.replicate({blob_id: detector}, [], backup)
+        await self._blobs.replicate_blobs({blob_id: detector}, [], backup)
         return blob_id
 
     async def store_step(
@@ -94,7 +94,7 @@ class StageStorage:
             snapshot, required = self._select_chain(stored, attempt_number)
             update_id = await self._host.run_blocking(create_blob_id, attempt_number, update.log)
             try:
-                await self._blobs.replicate(
+                await self._blobs.replicate_blobs(
                     {**blobs, update_id: update.log}, required, placement.backup
                 )
             except BlobUnavailableError as error:
@@ -139,12 +139,12 @@ class StageStorage:
             ledger.get_stage_blobs(stage_index),
         )
         try:
-            await self._blobs.replicate({}, blob_ids, backup)
+            await self._blobs.replicate_blobs({}, blob_ids, backup)
         except BlobUnavailableError:
             # One lost blob must not prevent the repair of the others.
             for blob_id in blob_ids:
                 try:
-                    await self._blobs.replicate({}, [blob_id], backup)
+                    await self._blobs.replicate_blobs({}, [blob_id], backup)
                 except BlobUnavailableError as error:
                     logger.debug("stage %d cannot repair a blob: %s", stage_index, error)
                 await asyncio.sleep(0)
@@ -170,7 +170,7 @@ class StageStorage:
     ) -> _Snapshot:
         content = await self._host.run_blocking(encode_snapshot, state)
         blob_id = await self._host.run_blocking(create_blob_id, expiry, content)
-        await self._blobs.replicate({**others, blob_id: content}, [], backup)
+        await self._blobs.replicate_blobs({**others, blob_id: content}, [], backup)
         return _Snapshot(blob_id, state.version)
 
 

@@ -45,7 +45,7 @@ class WeightExporter:
         try:
             async with self._lock:
                 state = await self._get_state(request.stage_index, stored)
-                await self._blobs.replicate({blob_id: view_bytes(state.weights)}, [], None)
+                await self._blobs.replicate_blobs({blob_id: view_bytes(state.weights)}, [], None)
         except (*STORAGE_ERRORS, StateError) as error:
             raise RequestError("unavailable", str(error)) from error
         return ExportedWeights(blob_id)

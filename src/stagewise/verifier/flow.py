@@ -16,7 +16,7 @@ from stagewise.protocol.base import RequestError
 from stagewise.protocol.trusted import Direction, FlowReport, HandOff, Plan, Seal
 from stagewise.verification.observation import Observation
 from stagewise.verifier.shares import Shares
-from stagewise.verifier.tasks import Work, describe_hops
+from stagewise.verifier.tasks import WorkItem, describe_hops
 
 MIN_NEIGHBOUR_STALL_SECONDS = 3.0
 
@@ -25,8 +25,8 @@ MIN_NEIGHBOUR_STALL_SECONDS = 3.0
 class _TaskResult:
     """The tasks of `finished` have ended. Those not in `returned` were declined or disputed."""
 
-    finished: list[Work]
-    returned: list[Work]
+    finished: list[WorkItem]
+    returned: list[WorkItem]
 
 
 _Event = HandOff | Seal | _TaskResult
@@ -85,8 +85,10 @@ class Flow:
             passed = await self._run_pass(Direction.BACKWARD)
             for task in self._worker_tasks:  # Only tasks of tainted microbatches can remain.
                 task.cancel()
-        works = [self._shares.works[index] for index in passed]
-        hops = dict(zip(passed, await self._tasks.map_batches(describe_hops, works), strict=True))
+        work_items = [self._shares.work_items[index] for index in passed]
+        hops = dict(
+            zip(passed, await self._tasks.map_batches(describe_hops, work_items), strict=True)
+        )
         convictions = self._tasks.detector.get_convictions()
         return FlowReport(hops, self._flags, convictions, self._drop_count - len(self._flags))
 
@@ -103,11 +105,11 @@ class Flow:
         untainted, results = await self._relay_results(direction)
         observations = {result.microbatch: result for result in results}
         for index in untainted:
-            if index not in observations and (work := self._shares.works.get(index)):
+            if index not in observations and (work := self._shares.work_items.get(index)):
                 # No corrupt input explains the missing result, so declining must not pay.
-                work.link.standing.record_failure(self._plan.attempt.number)
+                work.link.reliability.record_failure(self._plan.attempt.number)
         cohort = [observations[index] for index in untainted if index in observations]
-        passed = self._seal(direction, cohort)
+        passed = self._seal_cohort(direction, cohort)
         self._drop_count += len(untainted) - len(passed)
         return passed
 
@@ -115,11 +117,11 @@ class Flow:
         """Return the microbatches in the neighbour's `Seal` and the observations of all results."""
         pending: set[int] = set()
         untainted: list[int] | None = None
-        uninspected: list[Work] = []
+        uninspected: list[WorkItem] = []
         inspections: list[asyncio.Task[list[Observation]]] = []
         batch_size = self._tasks.inspection_batch_size
         while untainted is None or not pending.isdisjoint(untainted):
-            returned: list[Work] = []
+            returned: list[WorkItem] = []
             for event in await self._inbox.take_all(direction):
                 match event:
                     case HandOff():
@@ -133,82 +135,96 @@ class Flow:
             self._hand_on(direction, returned)
             uninspected += returned
             if len(uninspected) >= batch_size:
-                inspections.append(self._group.create_task(self._inspect(direction, uninspected)))
+                inspections.append(
+                    self._group.create_task(self._inspect_results(direction, uninspected))
+                )
                 uninspected = []
         if uninspected:
-            inspections.append(self._group.create_task(self._inspect(direction, uninspected)))
+            inspections.append(
+                self._group.create_task(self._inspect_results(direction, uninspected))
+            )
         return untainted, [result for inspection in inspections for result in await inspection]
 
     def _accept_hand_off(self, hand_off: HandOff) -> None:
         arrivals = zip(hand_off.microbatches, hand_off.payloads, strict=True)
-        works = self._shares.works
+        work_items = self._shares.work_items
         if hand_off.direction is Direction.FORWARD:
             for index, payload in arrivals:
                 labels = self._plan.labels[index] if self._layout.is_last else b""
-                works[index] = Work(index, payload, labels, self._shares.draw_link())
-            self._dispatch(self._run_forward, [works[index] for index in hand_off.microbatches])
+                work_items[index] = WorkItem(index, payload, labels, self._shares.draw_link())
+            self._dispatch_tasks(
+                self._run_forward, [work_items[index] for index in hand_off.microbatches]
+            )
         else:
             for index, payload in arrivals:
-                works[index].output_gradient = payload
-            self._dispatch(self._run_backward, [works[index] for index in hand_off.microbatches])
+                work_items[index].output_gradient = payload
+            self._dispatch_tasks(
+                self._run_backward, [work_items[index] for index in hand_off.microbatches]
+            )
 
-    def _dispatch(
-        self, run_task: Callable[[list[Work]], Coroutine[Any, Any, None]], works: list[Work]
+    def _dispatch_tasks(
+        self,
+        run_task: Callable[[list[WorkItem]], Coroutine[Any, Any, None]],
+        work_items: list[WorkItem],
     ) -> None:
-        for batch in self._tasks.split_into_batches(works):
+        for batch in self._tasks.split_into_batches(work_items):
             self._worker_tasks.append(self._group.create_task(run_task(batch)))
 
-    async def _run_forward(self, works: list[Work]) -> None:
-        pool, link = self._shares.pool, works[0].link
-        returned = await self._tasks.request_forward(works) if pool.is_active(link) else None
+    async def _run_forward(self, work_items: list[WorkItem]) -> None:
+        pool, link = self._shares.pool, work_items[0].link
+        returned = await self._tasks.request_forward(work_items) if pool.is_active(link) else None
         if returned is not None:
-            self._inbox.put(Direction.FORWARD, _TaskResult(works, returned))
+            self._inbox.put(Direction.FORWARD, _TaskResult(work_items, returned))
             return
-        pool.deactivate(link)
-        for work in works:
+        pool.deactivate_link(link)
+        for work in work_items:
             work.link = self._shares.draw_link()
-        self._dispatch(self._run_forward, works)
+        self._dispatch_tasks(self._run_forward, work_items)
 
-    async def _run_backward(self, works: list[Work]) -> None:
-        pool, link = self._shares.pool, works[0].link
-        returned = await self._tasks.request_backward(works) if pool.is_active(link) else None
+    async def _run_backward(self, work_items: list[WorkItem]) -> None:
+        pool, link = self._shares.pool, work_items[0].link
+        returned = await self._tasks.request_backward(work_items) if pool.is_active(link) else None
         if returned is not None:
-            self._inbox.put(Direction.BACKWARD, _TaskResult(works, returned))
+            self._inbox.put(Direction.BACKWARD, _TaskResult(work_items, returned))
             return
-        pool.deactivate(link)
+        pool.deactivate_link(link)
         copies = None
         while copies is None:
-            copies = await self._shares.redo_forward(works, self._shares.draw_link())
+            copies = await self._shares.redo_forward(work_items, self._shares.draw_link())
         redone = {work.microbatch: work for work in copies}
-        self._shares.works.update(redone)
-        disputed = [work for work in works if work.microbatch not in redone]
+        self._shares.work_items.update(redone)
+        disputed = [work for work in work_items if work.microbatch not in redone]
         self._inbox.put(Direction.BACKWARD, _TaskResult(disputed, []))
-        self._dispatch(self._run_backward, copies)
+        self._dispatch_tasks(self._run_backward, copies)
 
-    async def _inspect(self, direction: Direction, works: list[Work]) -> list[Observation]:
+    async def _inspect_results(
+        self, direction: Direction, work_items: list[WorkItem]
+    ) -> list[Observation]:
         """A backward result can overtake the inspection of its forward result, which it needs."""
-        if uninspected := [work for work in works if work.forward is None]:
+        if uninspected := [work for work in work_items if work.forward is None]:
             await self._tasks.map_batches(self._tasks.inspect_forward, uninspected)
         if direction is Direction.FORWARD:
-            return [work.forward for work in works if work.forward is not None]
-        return await self._tasks.map_batches(self._tasks.inspect_backward, works)
+            return [work.forward for work in work_items if work.forward is not None]
+        return await self._tasks.map_batches(self._tasks.inspect_backward, work_items)
 
-    def _hand_on(self, direction: Direction, works: list[Work]) -> None:
+    def _hand_on(self, direction: Direction, work_items: list[WorkItem]) -> None:
         """Send the finite results. The inspection flags the others."""
         if (target := self._find_target(direction)) is None:
             return
         codecs = self._tasks.codecs
         if direction is Direction.BACKWARD:
-            works = [work for work in works if codecs.is_input_gradient_finite(work.input_gradient)]
-            payloads = [work.input_gradient for work in works]
+            work_items = [
+                work for work in work_items if codecs.is_input_gradient_finite(work.input_gradient)
+            ]
+            payloads = [work.input_gradient for work in work_items]
         else:
-            works = [work for work in works if codecs.is_output_finite(work.output)]
-            payloads = [b"" if self._layout.is_last else work.output for work in works]
-        if works:
-            microbatches = [work.microbatch for work in works]
+            work_items = [work for work in work_items if codecs.is_output_finite(work.output)]
+            payloads = [b"" if self._layout.is_last else work.output for work in work_items]
+        if work_items:
+            microbatches = [work.microbatch for work in work_items]
             self._send(HandOff(self._plan.attempt, *target, microbatches, payloads))
 
-    def _seal(self, direction: Direction, cohort: list[Observation]) -> list[int]:
+    def _seal_cohort(self, direction: Direction, cohort: list[Observation]) -> list[int]:
         detector = self._tasks.detector
         seal = detector.seal_forward if direction is Direction.FORWARD else detector.seal_backward
         flagged = seal(cohort)

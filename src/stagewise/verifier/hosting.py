@@ -66,7 +66,7 @@ class HostedStage:
             while True:
                 storage = StageStorage(self._host, self._config, self._layout, self._blobs)
                 try:
-                    stage = await self._load(storage)
+                    stage = await self._load_stage(storage)
                 except STORAGE_ERRORS as error:
                     self._load_status = f"cannot load the stage's state: {error}"
                     logger.warning("stage %d: %s", self._layout.stage_index, self._load_status)
@@ -75,10 +75,10 @@ class HostedStage:
                 if stage.follow_ledger(self._ledger):
                     async with asyncio.TaskGroup() as group:
                         self.stage = stage
-                        self._serving = group.create_task(self._serve(stage, storage))
+                        self._serving = group.create_task(self._serve_stage(stage, storage))
                         self.is_loaded.set()
         finally:
-            self._unload()
+            self._unload_stage()
 
     def follow_ledger(self) -> None:
         if self._operation is not None and self._operation_attempt != get_next_attempt(
@@ -87,14 +87,14 @@ class HostedStage:
             self._operation.cancel()
         if self.stage is not None and not self.stage.follow_ledger(self._ledger):
             logger.info("stage %d is behind the ledger", self._layout.stage_index)
-            self._unload()
+            self._unload_stage()
         self._has_changed.set()
 
-    def report(self, activity: str) -> StageReport:
+    def create_report(self, activity: str) -> StageReport:
         if self.stage is None:
             return StageReport(self._load_status, [])
-        self.stage.roster.run_activity = activity
-        return self.stage.report(self._ledger)
+        self.stage.workers.run_activity = activity
+        return self.stage.create_report(self._ledger)
 
     def get_inbox(self, attempt: AttemptId) -> Inbox:
         """Return the inbox of `attempt`. An earlier attempt gets one that nothing reads."""
@@ -135,14 +135,14 @@ class HostedStage:
             case Plan():
                 return stage.run_flow(request, self._ledger, self.get_inbox(request.attempt), send)
             case Reduce():
-                return stage.reduce(request)
+                return stage.reduce_gradients(request)
             case Prepare():
-                return stage.prepare(request, self._ledger)
+                return stage.prepare_step(request, self._ledger)
             case Abort():
-                return stage.abort(request, self._ledger)
+                return stage.abort_attempt(request, self._ledger)
         raise RequestError("unexpected_message", f"a stage does not accept {type(request)}")
 
-    async def _load(self, storage: StageStorage) -> Stage:
+    async def _load_stage(self, storage: StageStorage) -> Stage:
         stage_index = self._layout.stage_index
         stored, detector_blob = (
             self._ledger.stages[stage_index],
@@ -158,7 +158,7 @@ class HostedStage:
             self._host, self._config, self._layout, storage, state, detector, detector_blob
         )
 
-    def _unload(self) -> None:
+    def _unload_stage(self) -> None:
         if self.stage is not None:
             self.stage.close_attempt()
         self.stage, self._load_status = None, "loading the stage's state"
@@ -167,9 +167,9 @@ class HostedStage:
             if task is not None:
                 task.cancel()
 
-    async def _serve(self, stage: Stage, storage: StageStorage) -> None:
+    async def _serve_stage(self, stage: Stage, storage: StageStorage) -> None:
         async with asyncio.TaskGroup() as group:
-            group.create_task(stage.roster.run(lambda: self._mirror.has_live_leader))
+            group.create_task(stage.workers.run(lambda: self._mirror.has_live_leader))
             group.create_task(self._maintain_copies(stage, storage))
 
     async def _maintain_copies(self, stage: Stage, storage: StageStorage) -> None:

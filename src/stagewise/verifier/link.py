@@ -5,16 +5,14 @@ import enum
 import logging
 from collections import deque
 from dataclasses import dataclass
-from typing import Any, TypeVar
+from typing import Any
 
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.worker import Ready
-from stagewise.transport.connection import Connection
-from stagewise.verifier.standing import Standing
+from stagewise.transport.connection import Connection, Reply
+from stagewise.verifier.reliability import Reliability
 
 logger = logging.getLogger(__name__)
-
-Reply = TypeVar("Reply", bound=Message)
 
 # Links above this rate count as equal: the estimate is noise there, and the link is no bottleneck.
 MAX_UPLINK_BYTES_PER_SECOND = 125e6
@@ -51,12 +49,12 @@ class WorkerLink:
     """
 
     def __init__(
-        self, worker_id: int, connection: Connection, declared: Ready, standing: Standing
+        self, worker_id: int, connection: Connection, declared: Ready, reliability: Reliability
     ) -> None:
         self.worker_id = worker_id
         self.connection = connection
         self.declared = declared
-        self.standing = standing
+        self.reliability = reliability
         self.replica_hash: str | None = None
         """The worker's committed replica, once it has executed every request sent so far."""
         self.provisional_hash: str | None = None
@@ -97,7 +95,7 @@ class WorkerLink:
         """Record the duration of a task that was sent while no other request was pending."""
         self._latencies.append((seconds - reply_size / self.uplink) / microbatch_count)
 
-    def request(
+    def send_request(
         self,
         message: Message,
         reply_type: type[Reply],
@@ -114,7 +112,7 @@ class WorkerLink:
         call.add_done_callback(lambda call: self._finish_request(pending, call))
         return pending.result
 
-    def abandon(self) -> None:
+    def abandon_requests(self) -> None:
         """Resolve every pending request to None. Their replies are ignored when they arrive."""
         for pending in self.pending:
             if not pending.result.done():
@@ -139,7 +137,7 @@ class WorkerLink:
 
     def _record_duration(self, pending: PendingRequest, seconds: float) -> None:
         self.peak_seconds[pending.kind] = max(self.peak_seconds.get(pending.kind, 0.0), seconds)
-        # An abandoned task already counts in `standing`, and may have waited for any time.
+        # An abandoned task already counts in `reliability`, and may have waited for any time.
         if pending.kind is RequestKind.HAND_OFF and not pending.result.done():
             overhead = max(0.0, seconds - pending.transfer_size / self.uplink)
             self.overhead_seconds += OVERHEAD_SMOOTHING * (overhead - self.overhead_seconds)

@@ -2,7 +2,7 @@
 
 A shadow share is a few clean microbatches of an earlier attempt. No step waits for it, so it
 suits workers that are too slow or too unreliable for admitted work. It is checked like any other
-share, which lets an honest worker earn its way back, and gets a slow attacker evicted.
+share, so an honest worker returns to admitted work, and a slow attacker is evicted.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ from stagewise.protocol.worker import LinkSample, MeasureLink
 from stagewise.verifier.link import RequestKind, WorkerLink
 from stagewise.verifier.pool import WorkerPool
 from stagewise.verifier.replica_feed import ReplicaFeed
-from stagewise.verifier.tasks import StageTasks, Work
+from stagewise.verifier.tasks import StageTasks, WorkItem
 
 SHADOW_SHARE_SIZE = 2
 SHADOW_SOURCE_COUNT = 32
@@ -29,7 +29,7 @@ class WorkerMaintenance:
         self._feed = feed
         self._sample_size = min(max(hand_off_size, MIN_LINK_SAMPLE_SIZE), MAX_LINK_SAMPLE_SIZE)
         self._tasks: StageTasks | None = None
-        self._sources: list[Work] = []
+        self._sources: list[WorkItem] = []
         self._wakeups: dict[WorkerLink, asyncio.Event] = {}
         self._decoding = asyncio.Lock()
         """Admits one shadow upload at a time, since each decodes to the size of the stage."""
@@ -38,10 +38,10 @@ class WorkerMaintenance:
         self._tasks = tasks
         self.wake_idle_workers()
 
-    def set_shadow_sources(self, clean_works: Sequence[Work]) -> None:
-        if clean_works and self._tasks is not None:
-            count = min(SHADOW_SOURCE_COUNT, len(clean_works))
-            self._sources = self._tasks.host.random.sample(clean_works, count)
+    def set_shadow_sources(self, clean_work_items: Sequence[WorkItem]) -> None:
+        if clean_work_items and self._tasks is not None:
+            count = min(SHADOW_SOURCE_COUNT, len(clean_work_items))
+            self._sources = self._tasks.host.random.sample(clean_work_items, count)
 
     def wake_idle_workers(self) -> None:
         for link, wakeup in self._wakeups.items():
@@ -54,7 +54,7 @@ class WorkerMaintenance:
         link.connection.closed.add_done_callback(lambda _: wakeup.set())
         try:
             request = MeasureLink(self._sample_size)
-            await link.request(request, LinkSample, RequestKind.WEIGHTS, 0)
+            await link.send_request(request, LinkSample, RequestKind.WEIGHTS, 0)
             link.is_measured = True
             while link.is_open:
                 wakeup.clear()
@@ -69,14 +69,14 @@ class WorkerMaintenance:
         is_shadow_due = (
             not is_selected
             and self._tasks is not None
-            and self._tasks.attempt.number >= link.standing.next_shadow_attempt
+            and self._tasks.attempt.number >= link.reliability.next_shadow_attempt
             and bool(self._sources)
         )
         if not is_selected and not is_shadow_due:
             return
         link.is_busy = True
         try:
-            if not await self._feed.synchronize(link):
+            if not await self._feed.synchronize_replica(link):
                 await asyncio.sleep(RETRY_SECONDS)
             elif is_shadow_due and self._tasks and self._tasks.replica_hash == link.replica_hash:
                 await self._run_shadow_share(link, self._tasks)
@@ -85,17 +85,19 @@ class WorkerMaintenance:
 
     async def _run_shadow_share(self, link: WorkerLink, tasks: StageTasks) -> None:
         count = min(SHADOW_SHARE_SIZE, len(self._sources))
-        works = [work.copy_for(link) for work in tasks.host.random.sample(self._sources, count)]
+        work_items = [
+            work.copy_for(link) for work in tasks.host.random.sample(self._sources, count)
+        ]
         encoded = None
-        if await tasks.request_all(tasks.request_forward, works) and await tasks.request_all(
-            tasks.request_backward, works
+        if await tasks.request_all(tasks.request_forward, work_items) and await tasks.request_all(
+            tasks.request_backward, work_items
         ):
-            encoded = await tasks.request_upload(works, self._pool.shadow_codec)
+            encoded = await tasks.request_upload(work_items, self._pool.shadow_codec)
         has_passed = False
         if encoded is not None:
-            forward = await tasks.host.run_blocking(tasks.inspect_forward, works)
-            backward = await tasks.host.run_blocking(tasks.inspect_backward, works)
+            forward = await tasks.host.run_blocking(tasks.inspect_forward, work_items)
+            backward = await tasks.host.run_blocking(tasks.inspect_backward, work_items)
             async with self._decoding:
-                upload, _ = await tasks.host.run_blocking(tasks.inspect_upload, works, encoded)
+                upload, _ = await tasks.host.run_blocking(tasks.inspect_upload, work_items, encoded)
             has_passed = tasks.detector.judge_shadow(forward, backward, upload)
-        link.standing.record_shadow(tasks.attempt.number, has_passed)
+        link.reliability.record_shadow(tasks.attempt.number, has_passed)

@@ -69,7 +69,7 @@ class Verifier:
 
     async def run(self, address: str) -> None:
         await self._mirror.open()
-        listener = await self._host.network.listen(address, self._accept)
+        listener = await self._host.network.listen(address, self._accept_connection)
         try:
             async with self._group:
                 self._group.create_task(self._scrub_disk())
@@ -83,24 +83,24 @@ class Verifier:
             listener.close()
             self._peers.close()
 
-    def _accept(self, connection: Connection) -> None:
+    def _accept_connection(self, connection: Connection) -> None:
         if connection.peer_name is None:
-            self._admissions.accept(connection)
+            self._admissions.accept_connection(connection)
         else:
             connection.handler = self._handle_trusted
 
     def _handle_trusted(self, message: Message) -> Message | Awaitable[Message] | None:
         if isinstance(message, HandOff | Seal):
-            self._deliver(message)
+            self._deliver_to_inbox(message)
             return None
         if isinstance(message, StageMessage):
             return self._run_phase(message)
         if isinstance(message, Poll):
-            return self._report(message)
+            return self._create_report(message)
         if isinstance(message, MIRROR_REQUESTS):
-            return self._mirror.handle(message)
+            return self._mirror.handle_request(message)
         if isinstance(message, BLOB_REQUESTS):
-            return self._blobs.handle(message)
+            return self._blobs.handle_request(message)
         if isinstance(message, ExportWeights):
             return self._exporter.export_weights(message, self._mirror.state.attempt_count)
         raise RequestError("unexpected_message", f"a verifier does not accept {type(message)}")
@@ -137,11 +137,13 @@ class Verifier:
                 self._peers.disconnect(name)
         self._holders = holders
 
-    def _report(self, poll: Poll) -> VerifierReport:
+    def _create_report(self, poll: Poll) -> VerifierReport:
         return VerifierReport(
             ledger_length=self._mirror.state.length,
             disk_error=self._disk_error,
-            stages={index: hosted.report(poll.activity) for index, hosted in self._stages.items()},
+            stages={
+                index: hosted.create_report(poll.activity) for index, hosted in self._stages.items()
+            },
             applications=list(self._admissions.applications.values()),
         )
 
@@ -150,7 +152,7 @@ class Verifier:
             raise RequestError("stalled", f"{self._name} does not run stage {stage_index}")
         return self._stages[stage_index]
 
-    def _deliver(self, message: HandOff | Seal) -> None:
+    def _deliver_to_inbox(self, message: HandOff | Seal) -> None:
         inbox = self._get_hosted_stage(message.stage_index).get_inbox(message.attempt)
         inbox.put(message.direction, message)
 
@@ -184,17 +186,17 @@ class Verifier:
     def _create_sender(self, neighbours: dict[int, Connection]) -> Sender:
         """One connection carries a whole pass, so a confirmed `Seal` confirms its hand-offs."""
 
-        def send(message: HandOff | Seal) -> asyncio.Future[Done] | None:
+        def send_message(message: HandOff | Seal) -> asyncio.Future[Done] | None:
             connection = neighbours.get(message.stage_index)
             if connection is None:
-                self._deliver(message)
+                self._deliver_to_inbox(message)
             elif isinstance(message, Seal):
                 return connection.call(message, Done)
             else:
                 connection.notify(message)
             return None
 
-        return send
+        return send_message
 
     async def _maintain_disk(self) -> None:
         """Delete garbage, and report a disk that cannot be written, so that the stages move."""
@@ -213,7 +215,7 @@ class Verifier:
     async def _scrub_disk(self) -> None:
         while True:
             try:
-                await self._blobs.scrub()
+                await self._blobs.scrub_blobs()
             except OSError as error:
                 logger.warning("cannot check the stored blobs: %s", error)
             await asyncio.sleep(SCRUB_SECONDS)

@@ -11,12 +11,12 @@ from stagewise.codecs.gradient import INTEGER_CODECS
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.verifier.link import RequestKind, WorkerLink
+from stagewise.verifier.reliability import Reliability
 from stagewise.verifier.routing import (
     choose_gradient_codec,
     compute_capacity,
     compute_upload_budget,
 )
-from stagewise.verifier.standing import Standing
 
 logger = logging.getLogger(__name__)
 
@@ -56,7 +56,7 @@ class WorkerPool:
         # No step waits for a shadow share, and a more precise one convicts sooner.
         self.shadow_codec = names[min(1, len(names) - 1)]
         self.links: dict[int, WorkerLink] = {}
-        self.standings: defaultdict[int, Standing] = defaultdict(Standing)
+        self.reliabilities: defaultdict[int, Reliability] = defaultdict(Reliability)
         self.selected: dict[int, WorkerLink] = {}
         """The workers that should get admitted work, and are therefore kept up to date."""
         self.active: dict[int, WorkerLink] = {}
@@ -73,7 +73,7 @@ class WorkerPool:
         self.links[link.worker_id] = link
 
     def remove_link(self, link: WorkerLink) -> None:
-        self.deactivate(link)
+        self.deactivate_link(link)
         for links in (self.links, self.selected):
             if links.get(link.worker_id) is link:
                 del links[link.worker_id]
@@ -87,7 +87,7 @@ class WorkerPool:
             if link.is_measured and not link.is_draining and link.worker_id not in excluded
         ]
         # An unreliable worker is better than none: its results are checked like any other.
-        candidates = [link for link in available if not link.standing.needs_shadow] or available
+        candidates = [link for link in available if not link.reliability.needs_shadow] or available
         self.selected = {}
         if not candidates:
             return
@@ -123,18 +123,18 @@ class WorkerPool:
 
     def end_attempt(self) -> None:
         for link in self.active.values():
-            link.standing.record_delivery()
+            link.reliability.record_delivery()
         self.active = {}
 
     def is_active(self, link: WorkerLink) -> bool:
         return self.active.get(link.worker_id) is link
 
-    def deactivate(self, link: WorkerLink) -> None:
+    def deactivate_link(self, link: WorkerLink) -> None:
         """Give up on the worker for this attempt, so that others take over its share."""
         if self.is_active(link):
             del self.active[link.worker_id]
-            link.standing.record_failure(self._attempt_number)
-            link.abandon()
+            link.reliability.record_failure(self._attempt_number)
+            link.abandon_requests()
 
     def get_capacities(self) -> dict[int, float]:
         """Return the relative share of each active worker."""
@@ -202,7 +202,7 @@ class WorkerPool:
                 "worker %d is late: %s after %.2f s",
                 *(link.worker_id, link.pending[0].kind.name, link.waited_seconds),
             )
-            self.deactivate(link)
+            self.deactivate_link(link)
 
     def _get_max_compute_seconds(self, link: WorkerLink) -> float:
         """Return the time of the slowest device for all requests, which it may run as a batch."""

@@ -16,7 +16,7 @@ from stagewise.model.layout import StageLayout
 from stagewise.protocol.trusted import ReduceReport
 from stagewise.verification.uploads import UploadObservation
 from stagewise.verifier.shares import Shares
-from stagewise.verifier.tasks import EncodedGradient, Work, group_by_worker
+from stagewise.verifier.tasks import EncodedGradient, WorkItem, group_by_worker
 
 # Each decoded gradient is as large as the stage's weights.
 MAX_DECODED_GRADIENT_COUNT = 3
@@ -26,7 +26,7 @@ REDO_WORKER_COUNT = 3
 
 @dataclass(frozen=True, eq=False)
 class _Contribution:
-    works: list[Work]
+    work_items: list[WorkItem]
     encoded: EncodedGradient
     observation: UploadObservation
 
@@ -52,7 +52,7 @@ class Reduction:
 
     def collect_early(self, expected: list[int], spare_seconds: float) -> None:
         """Start the uploads for `expected`, while the backward pass is still at earlier stages."""
-        self._early_collection = asyncio.create_task(self._collect(expected, spare_seconds))
+        self._early_collection = asyncio.create_task(self._collect_uploads(expected, spare_seconds))
 
     def cancel(self) -> None:
         if self._early_collection is not None:
@@ -66,7 +66,7 @@ class Reduction:
             await self._early_collection
         self.admitted, self.gradient_sum = admitted, None
         self._rejected = sorted(set(self._rejected).intersection(admitted))
-        await self._collect(self._discard_outdated(admitted), spare_seconds=0.0)
+        await self._collect_uploads(self._discard_outdated(admitted), spare_seconds=0.0)
         scales = self._judge_contributions()
         squared_norm = loss_sum = 0.0
         if not self._rejected:
@@ -86,42 +86,48 @@ class Reduction:
         valid = [
             contribution
             for contribution in self._contributions
-            if all(work.microbatch in admitted_set for work in contribution.works)
+            if all(work.microbatch in admitted_set for work in contribution.work_items)
         ]
         if len(valid) < len(self._contributions):
             self._contributions, self._running_sum = valid, None
-        covered = {work.microbatch for item in valid for work in item.works}.union(self._rejected)
+        covered = {work.microbatch for item in valid for work in item.work_items}.union(
+            self._rejected
+        )
         return [index for index in admitted if index not in covered]
 
-    async def _collect(self, microbatches: list[int], spare_seconds: float) -> None:
+    async def _collect_uploads(self, microbatches: list[int], spare_seconds: float) -> None:
         async with asyncio.TaskGroup() as group:
-            for works in group_by_worker([self._shares.works[index] for index in microbatches]):
-                group.create_task(self._collect_share(works, spare_seconds))
+            for work_items in group_by_worker(
+                [self._shares.work_items[index] for index in microbatches]
+            ):
+                group.create_task(self._collect_share(work_items, spare_seconds))
 
-    async def _collect_share(self, works: list[Work], spare_seconds: float = 0.0) -> None:
-        pool, link = self._shares.pool, works[0].link
+    async def _collect_share(self, work_items: list[WorkItem], spare_seconds: float = 0.0) -> None:
+        pool, link = self._shares.pool, work_items[0].link
         encoded = None
         if pool.is_active(link):
             codec = pool.choose_gradient_codec(link, spare_seconds)
-            encoded = await self._tasks.request_upload(works, codec)
+            encoded = await self._tasks.request_upload(work_items, codec)
         if encoded is None:
-            pool.deactivate(link)
-            part_count = min(REDO_WORKER_COUNT, len(works), max(1, len(pool.active)))
+            pool.deactivate_link(link)
+            part_count = min(REDO_WORKER_COUNT, len(work_items), max(1, len(pool.active)))
             async with asyncio.TaskGroup() as group:
                 for offset in range(part_count):
-                    group.create_task(self._redo_share(works[offset::part_count]))
+                    group.create_task(self._redo_share(work_items[offset::part_count]))
             return
         run_blocking = self._tasks.host.run_blocking
         async with self._decoding:
-            observation, gradient = await run_blocking(self._tasks.inspect_upload, works, encoded)
+            observation, gradient = await run_blocking(
+                self._tasks.inspect_upload, work_items, encoded
+            )
             async with self._adding:
                 if not self._contributions:
                     self._running_sum = gradient
                 elif self._running_sum is not None:
                     await run_blocking(self._running_sum.add_, gradient)
-                self._contributions.append(_Contribution(works, encoded, observation))
+                self._contributions.append(_Contribution(work_items, encoded, observation))
 
-    async def _redo_share(self, originals: list[Work]) -> None:
+    async def _redo_share(self, originals: list[WorkItem]) -> None:
         copies = None
         while copies is None:
             copies = await self._shares.redo_both_passes(originals, self._shares.draw_link())
@@ -131,7 +137,7 @@ class Reduction:
                 self._rejected.append(original.microbatch)
                 continue
             copy.input_gradient = original.input_gradient
-            self._shares.works[copy.microbatch] = copy
+            self._shares.work_items[copy.microbatch] = copy
             self._added_workers.setdefault(copy.microbatch, []).append(copy.link.worker_id)
         if copies:
             await self._collect_share(copies)
@@ -142,8 +148,8 @@ class Reduction:
         verdicts = self._tasks.detector.seal_uploads(observations)
         for contribution, verdict in zip(self._contributions, verdicts, strict=True):
             if not verdict.is_accepted:
-                self._rejected += [work.microbatch for work in contribution.works]
-                contribution.works[0].link.standing.record_suspicion()
+                self._rejected += [work.microbatch for work in contribution.work_items]
+                contribution.work_items[0].link.reliability.record_suspicion()
         return [verdict.scales for verdict in verdicts]
 
     def _sum_contributions(self, scales: list[dict[str, float]]) -> Tensor:
@@ -162,5 +168,5 @@ class Reduction:
         squared_norm = sum(float(part.square().sum()) for part in gradient_sum.split(2**20))
         if not self._layout.is_last:
             return squared_norm, 0.0
-        outputs = [self._shares.works[index].output for index in self.admitted]
+        outputs = [self._shares.work_items[index].output for index in self.admitted]
         return squared_norm, float(self._tasks.codecs.decode_outputs(outputs).mean(dim=1).sum())

@@ -37,7 +37,7 @@ class ReplicaFeed:
     def replica_hash(self) -> str:
         return self._state.replica_hash
 
-    def publish(self, state: StageState, delta: memoryview) -> None:
+    def publish_state(self, state: StageState, delta: memoryview) -> None:
         """Advance by one committed step."""
         if state.replica_hash != self.replica_hash:
             self._deltas[self.replica_hash] = WeightsDelta(
@@ -58,7 +58,7 @@ class ReplicaFeed:
         """Send the delta of a prepared step, so that its download overlaps the commit."""
         if link.replica_hash == self.replica_hash:
             delta = WeightsDelta(self.replica_hash, update.state.replica_hash, update.replica_delta)
-            self._send(link, delta, len(delta.delta))
+            self._send_weights(link, delta, len(delta.delta))
             link.replica_hash, link.provisional_hash = delta.base_hash, delta.replica_hash
 
     def push_last_delta(self, link: WorkerLink) -> None:
@@ -68,9 +68,9 @@ class ReplicaFeed:
         link.provisional_hash = None
         delta = self._deltas.get(link.replica_hash or "")
         if delta is not None and delta.replica_hash == self.replica_hash:
-            self._send(link, delta, len(delta.delta))
+            self._send_weights(link, delta, len(delta.delta))
 
-    async def synchronize(self, link: WorkerLink) -> bool:
+    async def synchronize_replica(self, link: WorkerLink) -> bool:
         """Send what the worker lacks. Return False if it failed to apply something."""
         while link.replica_hash != self.replica_hash:
             delta = self._deltas.get(link.replica_hash or "")
@@ -80,7 +80,7 @@ class ReplicaFeed:
                 self.push_last_delta(link)
                 has_succeeded = True
             else:
-                has_succeeded = await self._send(link, delta, len(delta.delta)) is not None
+                has_succeeded = await self._send_weights(link, delta, len(delta.delta)) is not None
             if not has_succeeded:
                 link.replica_hash = None
                 return False
@@ -89,11 +89,11 @@ class ReplicaFeed:
     def _can_reach_current(self, replica_hash: str) -> bool:
         return replica_hash == self.replica_hash or replica_hash in self._deltas
 
-    def _send(
+    def _send_weights(
         self, link: WorkerLink, request: WeightsDelta | WeightsChunk, size: int
     ) -> asyncio.Future[Done | None]:
         link.replica_hash, link.provisional_hash = request.replica_hash, None
-        return link.request(request, Done, RequestKind.WEIGHTS, size // DOWNLINK_RATIO)
+        return link.send_request(request, Done, RequestKind.WEIGHTS, size // DOWNLINK_RATIO)
 
     async def _send_full_replica(self, link: WorkerLink) -> bool:
         if self._full is None:
@@ -108,7 +108,7 @@ class ReplicaFeed:
         for offset in range(start, len(full.content), CHUNK_SIZE):
             data = bytes(full.content[offset : offset + CHUNK_SIZE])
             chunk = WeightsChunk(full.replica_hash, offset, data)
-            replies.append(self._send(link, chunk, len(data)))
+            replies.append(self._send_weights(link, chunk, len(data)))
             if len(replies) >= CHUNK_WINDOW and await replies[-CHUNK_WINDOW] is None:
                 return False
         return await replies[-1] is not None

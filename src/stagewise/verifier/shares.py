@@ -6,20 +6,20 @@ from stagewise.protocol.base import RequestError
 from stagewise.verifier.link import WorkerLink
 from stagewise.verifier.pool import WorkerPool
 from stagewise.verifier.routing import Router
-from stagewise.verifier.tasks import StageTasks, TensorRequest, Work
+from stagewise.verifier.tasks import StageTasks, TensorRequest, WorkItem
 
 NO_WORKER_CAUSE = "no verified live worker"
 
 
 class Shares:
-    """The current `Work` of each microbatch at one stage."""
+    """The current `WorkItem` of each microbatch at one stage."""
 
     def __init__(self, pool: WorkerPool, tasks: StageTasks) -> None:
         if not pool.active:
             raise RequestError("stalled", NO_WORKER_CAUSE)
         self.pool = pool
         self.tasks = tasks
-        self.works: dict[int, Work] = {}
+        self.work_items: dict[int, WorkItem] = {}
         self._router = Router(pool.get_capacities(), tasks.host.random)
 
     def draw_link(self) -> WorkerLink:
@@ -29,11 +29,13 @@ class Shares:
             self._router.remove_worker(worker_id)
         raise RequestError("stalled", NO_WORKER_CAUSE)
 
-    async def redo_forward(self, originals: Sequence[Work], link: WorkerLink) -> list[Work] | None:
+    async def redo_forward(
+        self, originals: Sequence[WorkItem], link: WorkerLink
+    ) -> list[WorkItem] | None:
         """Have `link` repeat the forward pass, to rebuild the activations that a backward needs.
 
-        Return the new works whose outputs agree with those already handed on, or None if `link`
-        did not deliver.
+        Return the new work items whose outputs agree with those already handed on, or None if
+        `link` did not deliver.
         """
         copies = [work.copy_for(link) for work in originals]
         if not await self._request_all(self.tasks.request_forward, copies):
@@ -44,8 +46,8 @@ class Shares:
         return self._select_agreeing(originals, copies, agreements)
 
     async def redo_both_passes(
-        self, originals: Sequence[Work], link: WorkerLink
-    ) -> list[Work] | None:
+        self, originals: Sequence[WorkItem], link: WorkerLink
+    ) -> list[WorkItem] | None:
         """Like `redo_forward`, but repeat and compare the backward pass too."""
         copies = await self.redo_forward(originals, link)
         if not copies:
@@ -59,16 +61,16 @@ class Shares:
         agreements = await run_blocking(self.tasks.compare_input_gradients, originals, copies)
         return self._select_agreeing(originals, copies, agreements)
 
-    async def _request_all(self, request: TensorRequest, works: list[Work]) -> bool:
-        link = works[0].link
-        if self.pool.is_active(link) and await self.tasks.request_all(request, works):
+    async def _request_all(self, request: TensorRequest, work_items: list[WorkItem]) -> bool:
+        link = work_items[0].link
+        if self.pool.is_active(link) and await self.tasks.request_all(request, work_items):
             return True
-        self.pool.deactivate(link)
+        self.pool.deactivate_link(link)
         return False
 
     def _select_agreeing(
-        self, originals: Sequence[Work], copies: Sequence[Work], agreements: list[bool]
-    ) -> list[Work]:
+        self, originals: Sequence[WorkItem], copies: Sequence[WorkItem], agreements: list[bool]
+    ) -> list[WorkItem]:
         """A disagreement does not show who is wrong, so it gives shadow shares and no strike."""
         agreeing = []
         for original, copy, do_agree in zip(originals, copies, agreements, strict=True):
@@ -77,6 +79,6 @@ class Shares:
                 copy.output = original.output
                 agreeing.append(copy)
             else:
-                original.link.standing.record_suspicion()
-                copy.link.standing.record_suspicion()
+                original.link.reliability.record_suspicion()
+                copy.link.reliability.record_suspicion()
         return agreeing

@@ -1,4 +1,4 @@
-"""One stage on its verifier. `run_flow`, `reduce` and `prepare` are a step, in that order."""
+"""One stage on its verifier. A step is `run_flow`, `reduce_gradients` and `prepare_step`."""
 
 import asyncio
 from collections import deque
@@ -28,9 +28,9 @@ from stagewise.verification.detector import StageDetector
 from stagewise.verifier.durability import StageStorage, is_same_version
 from stagewise.verifier.flow import Flow, Inbox, Sender
 from stagewise.verifier.reduction import Reduction
-from stagewise.verifier.roster import Roster
 from stagewise.verifier.shares import Shares
 from stagewise.verifier.tasks import StageTasks
+from stagewise.verifier.workers import StageWorkers
 
 # With more drops than this, earlier stages probably drop more, and early uploads would be wasted.
 MIN_EARLY_UPLOAD_FRACTION = 0.95
@@ -83,12 +83,12 @@ class Stage:
         self._spare_seconds: deque[float] = deque(maxlen=SPARE_TIME_SAMPLE_COUNT)
         """Recent times from the end of this stage's flow to the start of Reduce."""
         self.state = state
-        self.roster = Roster(config, self._codecs, state)
+        self.workers = StageWorkers(config, self._codecs, state)
 
     async def run_flow(
         self, plan: Plan, ledger: LedgerState, inbox: Inbox, send: Sender
     ) -> FlowReport:
-        pool, start_time = self.roster.pool, asyncio.get_running_loop().time()
+        pool, start_time = self.workers.pool, asyncio.get_running_loop().time()
         worker_ids = sorted(ledger.eligible_worker_ids[plan.stage_index])
         context = AttemptContext(
             attempt_number=plan.attempt.number,
@@ -105,7 +105,7 @@ class Stage:
         )
         self._refresh_selection()
         pool.begin_attempt(plan.attempt.number, replica_hash)
-        self.roster.maintenance.begin_attempt(tasks)
+        self.workers.maintenance.begin_attempt(tasks)
         shares = Shares(pool, tasks)
         reduction = Reduction(self._layout, shares)
         flow = Flow(self._layout, plan, shares, inbox, send)
@@ -117,35 +117,35 @@ class Stage:
             reduction.collect_early(list(report.hops), min(self._spare_seconds, default=0.0))
         return report
 
-    async def reduce(self, request: Reduce) -> ReduceReport:
+    async def reduce_gradients(self, request: Reduce) -> ReduceReport:
         reduction = self._get_open_attempt(request.attempt).reduction
         if not reduction.admitted:
             self._spare_seconds.append(asyncio.get_running_loop().time() - self._flow_end_time)
         return await reduction.run_round(request.admitted)
 
-    async def prepare(self, request: Prepare, ledger: LedgerState) -> Prepared:
+    async def prepare_step(self, request: Prepare, ledger: LedgerState) -> Prepared:
         attempt = self._get_open_attempt(request.attempt)
         admitted, gradient_sum = attempt.reduction.admitted, attempt.reduction.gradient_sum
         if gradient_sum is None:
             raise RequestError("out_of_order", "Prepare needs a Reduce that rejected nothing")
         arguments = (self.state, self._layout, self._config, gradient_sum, request.gradient_norm)
         update = await self._host.run_blocking(apply_gradient, *arguments, len(admitted))
-        self.roster.announce_step(update)
+        self.workers.announce_step(update)
         await asyncio.sleep(0)  # The deltas leave before the detector occupies the event loop.
         detector_state = self._update_detector(admitted)
-        works = [attempt.shares.works[index] for index in admitted]
-        contributors = tuple(sorted({worker for work in works for worker in work.worker_ids}))
+        work_items = [attempt.shares.work_items[index] for index in admitted]
+        contributors = tuple(sorted({worker for work in work_items for worker in work.worker_ids}))
         commit = await self._storage.store_step(
             ledger, update, detector_state, request.attachments, contributors
         )
         self._stored_detector = commit.detector
-        self._prepared = _PreparedStep(update, commit, [work.link.worker_id for work in works])
+        self._prepared = _PreparedStep(update, commit, [work.link.worker_id for work in work_items])
         return Prepared(commit)
 
-    async def abort(self, request: Abort, ledger: LedgerState) -> Aborted:
+    async def abort_attempt(self, request: Abort, ledger: LedgerState) -> Aborted:
         if self._open is not None:
             self._open.reduction.cancel()
-        self.roster.allow_settling()
+        self.workers.allow_settling()
         detector_state = self._update_detector(request.clean)
         backup = ledger.placements[request.stage_index].backup
         blob_id = await self._storage.store_detector(request.attempt, detector_state, backup)
@@ -160,14 +160,16 @@ class Stage:
             if prepared is None or not is_same_version(prepared.update.state, stored):
                 return False
             self.state, self._prepared = prepared.update.state, None
-            self.roster.publish_step(self.state, prepared.update.replica_delta, prepared.worker_ids)
+            self.workers.publish_step(
+                self.state, prepared.update.replica_delta, prepared.worker_ids
+            )
         if ledger.detectors[stage_index] not in (self._confirmed_detector, self._stored_detector):
             return False
         self._confirmed_detector = ledger.detectors[stage_index]
         convicted = [conviction.worker_id for conviction in self._detector.get_convictions()]
-        for worker_id in (*convicted, *self.roster.pool.standings):
+        for worker_id in (*convicted, *self.workers.pool.reliabilities):
             if worker_id in ledger.evictions:
-                self.roster.remove_evicted(worker_id)
+                self.workers.remove_evicted(worker_id)
                 self._detector.forget_worker(worker_id)
         if self._open is None or self._open.attempt != get_next_attempt(ledger):
             self.close_attempt()
@@ -178,22 +180,22 @@ class Stage:
         if self._open is not None:
             self._open.reduction.cancel()
         self._open = None
-        self.roster.pool.end_attempt()
+        self.workers.pool.end_attempt()
 
-    def report(self, ledger: LedgerState) -> StageReport:
+    def create_report(self, ledger: LedgerState) -> StageReport:
         if self._open is not None:
-            cause = self.roster.pool.find_stall_cause() or self._open.flow.find_stall_cause()
-            return StageReport(cause, self.roster.report_workers())
+            cause = self.workers.pool.find_stall_cause() or self._open.flow.find_stall_cause()
+            return StageReport(cause, self.workers.report_workers())
         self._refresh_selection()
         enrolled_count = len(ledger.eligible_worker_ids[self._layout.stage_index])
         # After an eviction, the stage may never reach `min_workers_per_stage` again.
         is_first_attempt = ledger.attempt_count == 0 and not ledger.evictions
-        cause = self.roster.find_stall_cause(enrolled_count, is_first_attempt)
-        return StageReport(cause, self.roster.report_workers())
+        cause = self.workers.find_stall_cause(enrolled_count, is_first_attempt)
+        return StageReport(cause, self.workers.report_workers())
 
     def _refresh_selection(self) -> None:
         convictions = self._detector.get_convictions()
-        self.roster.refresh_selection(conviction.worker_id for conviction in convictions)
+        self.workers.refresh_selection(conviction.worker_id for conviction in convictions)
 
     def _get_open_attempt(self, attempt: AttemptId) -> _OpenAttempt:
         if self._open is None or self._open.attempt != attempt:
@@ -205,8 +207,8 @@ class Stage:
         if self._open is not None and not self._open.has_updated_detector:
             self._open.has_updated_detector = True
             self._detector.end_attempt(set(clean))
-            works = self._open.shares.works
-            self.roster.maintenance.set_shadow_sources([works[index] for index in clean])
+            work_items = self._open.shares.work_items
+            self.workers.maintenance.set_shadow_sources([work_items[index] for index in clean])
         return self._detector.encode_state()
 
 

@@ -37,8 +37,8 @@ Result = TypeVar("Result")
 
 
 @dataclass(eq=False)
-class Work:
-    """One microbatch in the hands of one worker. Payloads are kept as they were received."""
+class WorkItem:
+    """One microbatch assigned to one worker. Payloads are kept as they were received."""
 
     microbatch: int
     input: bytes
@@ -56,9 +56,9 @@ class Work:
     def worker_ids(self) -> tuple[int, ...]:
         return (*self.previous_worker_ids, self.link.worker_id)
 
-    def copy_for(self, link: WorkerLink) -> "Work":
+    def copy_for(self, link: WorkerLink) -> "WorkItem":
         """Return the same task for another worker, with no results."""
-        return Work(
+        return WorkItem(
             self.microbatch,
             self.input,
             self.labels,
@@ -68,7 +68,7 @@ class Work:
         )
 
 
-TensorRequest = Callable[[list[Work]], Awaitable[list[Work] | None]]
+TensorRequest = Callable[[list[WorkItem]], Awaitable[list[WorkItem] | None]]
 
 
 @dataclass(frozen=True, eq=False)
@@ -83,8 +83,8 @@ class EncodedGradient:
 class StageTasks:
     """Sends tasks and inspects results, on the weights and the baselines of one attempt.
 
-    The `request_` methods take works of one worker. The methods that decode, inspect or compare
-    block, and are safe in any thread.
+    The `request_` methods take work items of one worker. The methods that decode, inspect or
+    compare block, and are safe in any thread.
     """
 
     def __init__(
@@ -106,91 +106,95 @@ class StageTasks:
         self.inspection_batch_size = max(1, INSPECTION_BATCH_ELEMENTS // element_count)
         self._hand_off_host = select_compute_host(host, MULTIPLICATIONS_PER_VALUE * element_count)
 
-    def split_into_batches(self, works: Sequence[Work]) -> list[list[Work]]:
-        """Return the batches in which `request_forward` and `request_backward` take `works`."""
+    def split_into_batches(self, work_items: Sequence[WorkItem]) -> list[list[WorkItem]]:
+        """Split `work_items` into the batches of `request_forward` and `request_backward`."""
         batches = []
-        for group in group_by_worker(works):
+        for group in group_by_worker(work_items):
             transferable = MAX_TASK_TRANSFER_SECONDS * group[0].link.uplink
             size = max(1, min(MAX_TASK_SIZE, int(transferable / self.codecs.hand_off_size)))
             batches += [group[start : start + size] for start in range(0, len(group), size)]
         return batches
 
-    async def request_forward(self, works: Sequence[Work]) -> list[Work] | None:
-        """Return the works that the worker did not decline, or None if it did not deliver."""
+    async def request_forward(self, work_items: Sequence[WorkItem]) -> list[WorkItem] | None:
+        """Return the work items that the worker did not decline, or None if it did not deliver."""
         request = Forward(
             self.attempt,
             self.replica_hash,
-            [work.microbatch for work in works],
-            [work.input for work in works],
-            [work.labels for work in works],
+            [work.microbatch for work in work_items],
+            [work.input for work in work_items],
+            [work.labels for work in work_items],
         )
-        payloads = await self._request_tensors(works, request, self.codecs.output_size)
+        payloads = await self._request_tensors(work_items, request, self.codecs.output_size)
         if payloads is None:
             return None
-        for work, payload in zip(works, payloads, strict=True):
+        for work, payload in zip(work_items, payloads, strict=True):
             work.output = payload
-        return [work for work in works if work.output]
+        return [work for work in work_items if work.output]
 
-    async def request_backward(self, works: Sequence[Work]) -> list[Work] | None:
-        """Like `request_forward`, for works whose forward pass this worker has run."""
+    async def request_backward(self, work_items: Sequence[WorkItem]) -> list[WorkItem] | None:
+        """Like `request_forward`, for work items whose forward pass this worker has run."""
         request = Backward(
             self.attempt,
-            [work.microbatch for work in works],
-            [work.output_gradient for work in works],
+            [work.microbatch for work in work_items],
+            [work.output_gradient for work in work_items],
         )
         size = self.codecs.input_gradient_size
-        payloads = await self._request_tensors(works, request, size)
+        payloads = await self._request_tensors(work_items, request, size)
         if payloads is None:
             return None
-        for work, payload in zip(works, payloads, strict=True):
+        for work, payload in zip(work_items, payloads, strict=True):
             work.input_gradient = payload
-        return [work for work in works if len(work.input_gradient) == size]
+        return [work for work in work_items if len(work.input_gradient) == size]
 
-    async def request_all(self, request: TensorRequest, works: list[Work]) -> bool:
-        """Send `works` of one worker in batches. Return whether every result came back."""
-        batches = self.split_into_batches(works)
+    async def request_all(self, request: TensorRequest, work_items: list[WorkItem]) -> bool:
+        """Send `work_items` of one worker in batches. Return whether every result came back."""
+        batches = self.split_into_batches(work_items)
         return await asyncio.gather(*map(request, batches)) == batches
 
-    async def request_upload(self, works: Sequence[Work], codec: str) -> EncodedGradient | None:
-        link = works[0].link
+    async def request_upload(
+        self, work_items: Sequence[WorkItem], codec: str
+    ) -> EncodedGradient | None:
+        link = work_items[0].link
         size = self.codecs.get_gradient_codec(codec).payload_size
         seed = self.host.random.getrandbits(31)
-        request = Upload(self.attempt, [work.microbatch for work in works], codec, seed)
-        reply = await link.request(request, WeightGradient, RequestKind.UPLOAD, size, len(works))
+        request = Upload(self.attempt, [work.microbatch for work in work_items], codec, seed)
+        reply = await link.send_request(
+            request, WeightGradient, RequestKind.UPLOAD, size, len(work_items)
+        )
         if reply is None or not self._check_sizes(link, [len(reply.payload)], [size]):
             return None
         return EncodedGradient(codec, seed, reply.payload)
 
     async def map_batches(
-        self, function: Callable[[list[Work]], list[Result]], works: list[Work]
+        self, function: Callable[[list[WorkItem]], list[Result]], work_items: list[WorkItem]
     ) -> list[Result]:
-        """Return the result of a blocking `function` for each work, using several threads."""
+        """Return the result of a blocking `function` for each work item, using several threads."""
         size = self.inspection_batch_size
-        if len(works) <= size:
-            return await self._hand_off_host.run_blocking(function, works)
-        batches = [works[start : start + size] for start in range(0, len(works), size)]
+        if len(work_items) <= size:
+            return await self._hand_off_host.run_blocking(function, work_items)
+        batches = [work_items[start : start + size] for start in range(0, len(work_items), size)]
         calls = (self._hand_off_host.run_blocking(function, batch) for batch in batches)
         return [result for results in await asyncio.gather(*calls) for result in results]
 
-    def inspect_forward(self, works: Sequence[Work]) -> list[Observation]:
+    def inspect_forward(self, work_items: Sequence[WorkItem]) -> list[Observation]:
         observations = self._inspector.observe_forward(
-            [work.link.worker_id for work in works],
-            [work.microbatch for work in works],
-            self.codecs.decode_inputs([work.input for work in works]),
-            self.codecs.decode_outputs([work.output for work in works]),
-            self.codecs.decode_labels([work.labels for work in works]),
+            [work.link.worker_id for work in work_items],
+            [work.microbatch for work in work_items],
+            self.codecs.decode_inputs([work.input for work in work_items]),
+            self.codecs.decode_outputs([work.output for work in work_items]),
+            self.codecs.decode_labels([work.labels for work in work_items]),
         )
-        for work, observation in zip(works, observations, strict=True):
+        for work, observation in zip(work_items, observations, strict=True):
             work.forward = observation
         return observations
 
-    def inspect_backward(self, works: Sequence[Work]) -> list[Observation]:
+    def inspect_backward(self, work_items: Sequence[WorkItem]) -> list[Observation]:
         observations = self._inspector.observe_backward(
-            [work.forward for work in works if work.forward is not None],
-            self.codecs.decode_output_gradients([work.output_gradient for work in works]),
-            self.codecs.decode_input_gradients([work.input_gradient for work in works]),
+            [work.forward for work in work_items if work.forward is not None],
+            self.codecs.decode_output_gradients([work.output_gradient for work in work_items]),
+            self.codecs.decode_input_gradients([work.input_gradient for work in work_items]),
         )
-        for work, observation in zip(works, observations, strict=True):
+        for work, observation in zip(work_items, observations, strict=True):
             work.backward = observation
         return observations
 
@@ -201,48 +205,54 @@ class StageTasks:
         return self.codecs.get_gradient_codec(encoded.codec).decode(encoded.payload, encoded.seed)
 
     def inspect_upload(
-        self, works: Sequence[Work], encoded: EncodedGradient
+        self, work_items: Sequence[WorkItem], encoded: EncodedGradient
     ) -> tuple[UploadObservation, Tensor]:
         gradient = self.decode_gradient(encoded)
-        backward = [work.backward for work in works if work.backward is not None]
+        backward = [work.backward for work in work_items if work.backward is not None]
         return self._inspector.observe_upload(backward, gradient, encoded.codec), gradient
 
-    def compare_outputs(self, originals: Sequence[Work], copies: Sequence[Work]) -> list[bool]:
+    def compare_outputs(
+        self, originals: Sequence[WorkItem], copies: Sequence[WorkItem]
+    ) -> list[bool]:
         """Return for each microbatch whether two workers' outputs agree within tolerance."""
         first, second = (
-            self.codecs.decode_outputs([work.output for work in works])
-            for works in (originals, copies)
+            self.codecs.decode_outputs([work.output for work in work_items])
+            for work_items in (originals, copies)
         )
         return do_results_agree(first, second).tolist()
 
     def compare_input_gradients(
-        self, originals: Sequence[Work], copies: Sequence[Work]
+        self, originals: Sequence[WorkItem], copies: Sequence[WorkItem]
     ) -> list[bool]:
         first, second = (
-            self.codecs.decode_input_gradients([work.input_gradient for work in works])
-            for works in (originals, copies)
+            self.codecs.decode_input_gradients([work.input_gradient for work in work_items])
+            for work_items in (originals, copies)
         )
         if first is None or second is None:
             return [True] * len(originals)
         return do_results_agree(first, second).tolist()
 
     async def _request_tensors(
-        self, works: Sequence[Work], request: Forward | Backward, payload_size: int
+        self, work_items: Sequence[WorkItem], request: Forward | Backward, payload_size: int
     ) -> list[bytes] | None:
-        link = works[0].link
-        transfer_size = len(works) * self.codecs.hand_off_size
+        link = work_items[0].link
+        transfer_size = len(work_items) * self.codecs.hand_off_size
         loop = asyncio.get_running_loop()
         was_idle, start_time = not link.pending, loop.time()
-        reply = await link.request(
-            request, Tensors, RequestKind.HAND_OFF, transfer_size, len(works)
+        reply = await link.send_request(
+            request, Tensors, RequestKind.HAND_OFF, transfer_size, len(work_items)
         )
         if reply is None:
             return None
         if was_idle:
-            link.record_latency(loop.time() - start_time, len(works) * payload_size, len(works))
+            link.record_latency(
+                loop.time() - start_time, len(work_items) * payload_size, len(work_items)
+            )
         sizes = [len(payload) or payload_size for payload in reply.payloads]
         return (
-            reply.payloads if self._check_sizes(link, sizes, [payload_size] * len(works)) else None
+            reply.payloads
+            if self._check_sizes(link, sizes, [payload_size] * len(work_items))
+            else None
         )
 
     def _check_sizes(self, link: WorkerLink, sizes: list[int], expected: list[int]) -> bool:
@@ -253,19 +263,19 @@ class StageTasks:
         return sizes == expected
 
 
-def describe_hops(works: Sequence[Work]) -> list[Hop]:
-    """Return the workers of each work, and the digests of its payloads."""
+def describe_hops(work_items: Sequence[WorkItem]) -> list[Hop]:
+    """Return the workers of each work item, and the digests of its payloads."""
     hops = []
-    for work in works:
+    for work in work_items:
         payloads = (work.input, work.output, work.output_gradient, work.input_gradient)
         digests = (blake3(payload).digest(DIGEST_SIZE) for payload in payloads)
         hops.append(Hop(work.worker_ids, *digests))
     return hops
 
 
-def group_by_worker(works: Sequence[Work]) -> list[list[Work]]:
-    """Split `works` into one list for each connection, in order of first appearance."""
-    groups: dict[WorkerLink, list[Work]] = {}
-    for work in works:
+def group_by_worker(work_items: Sequence[WorkItem]) -> list[list[WorkItem]]:
+    """Split `work_items` into one list for each connection, in order of first appearance."""
+    groups: dict[WorkerLink, list[WorkItem]] = {}
+    for work in work_items:
         groups.setdefault(work.link, []).append(work)
     return list(groups.values())

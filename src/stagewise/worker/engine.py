@@ -62,7 +62,7 @@ class Engine:
     def declare_weights(self) -> Ready:
         return Ready(list(self._replicas), self._download_hash, len(self._download))
 
-    def execute(self, batch: Sequence[Message]) -> Sequence[Message]:
+    def execute_batch(self, batch: Sequence[Message]) -> Sequence[Message]:
         """Return one reply for each request. `batch` must satisfy `can_batch`."""
         match batch[0]:
             case Forward():

@@ -47,7 +47,7 @@ class Joiner:
         while True:
             try:
                 async with asyncio.timeout(timeout_seconds):
-                    connection, admission = await self._join(verifier)
+                    connection, admission = await self._request_admission(verifier)
             except TimeoutError:
                 self.last_error = f"{verifier} did not answer in {timeout_seconds:.1f} s"
                 timeout_seconds = min(2 * timeout_seconds, MAX_JOIN_TIMEOUT_SECONDS)
@@ -73,7 +73,7 @@ class Joiner:
         verifier = self._draw_verifier(excluded=silent_owner)
         try:
             async with asyncio.timeout(MIN_JOIN_TIMEOUT_SECONDS):
-                connection, admission = await self._join(verifier)
+                connection, admission = await self._request_admission(verifier)
         except (TimeoutError, ConnectionError, RequestError):
             return None
         except WorkerError:
@@ -85,7 +85,7 @@ class Joiner:
         others = [name for name in self._addresses if name != excluded]
         return self._host.random.choice(others or list(self._addresses))
 
-    async def _join(self, verifier: str) -> tuple[Connection, Admission]:
+    async def _request_admission(self, verifier: str) -> tuple[Connection, Admission]:
         connection = await self._host.network.connect(self._addresses[verifier], verifier)
         try:
             challenge = await connection.call(Hello(PROTOCOL_VERSION), Challenge)

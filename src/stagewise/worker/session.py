@@ -78,7 +78,7 @@ class Session:
                 continue
             batch, futures = self._take_batch()
             try:
-                replies = await self._host.run_blocking(self._engine.execute, batch)
+                replies = await self._host.run_blocking(self._engine.execute_batch, batch)
             except Exception as error:
                 # Running out of memory ends here too. A task error never gives a strike.
                 logger.warning("%s failed: %r", type(batch[0]).__name__, error)

@@ -36,7 +36,7 @@ class ShadowShares:
         for worker in workers:
             share = generator.permutation(self._source_microbatches)[:SHADOW_SHARE_SIZE].tolist()
             tasks += runner.create_tasks(share, [worker] * len(share))
-            worker.standing.record_shadow(attempt_number, has_passed=False)
+            worker.reliability.record_shadow(attempt_number, has_passed=False)
         tasks, _ = runner.run_backward(runner.run_forward(tasks)[0])
         slowest_active = min((worker.capacity for worker in self._pool.active), default=0.0)
         for upload in runner.run_uploads(tasks):
@@ -55,4 +55,4 @@ class ShadowShares:
                     [task.backward for task in upload.tasks],
                     upload.observation,
                 )
-                worker.standing.record_shadow(issue_attempt, has_passed)
+                worker.reliability.record_shadow(issue_attempt, has_passed)

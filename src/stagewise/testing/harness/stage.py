@@ -85,7 +85,7 @@ class SimulatedStage:
                 self._layout, self._config, self._secret, encoded
             )
             self._shadows = ShadowShares(self._pool)
-            self._pool.forget_standings()
+            self._pool.forget_reliabilities()
         self._attempt_number = attempt_number
         self._pool.begin_attempt(state.version, attempt_number, state.replica)
         worker_ids = list(self._pool.enrolled)
@@ -188,7 +188,7 @@ class SimulatedStage:
                 self._gradient_sum += self._clip_gradient(upload.gradient, verdict.scales)
             else:
                 flagged.update(task.microbatch for task in upload.tasks)
-                upload.worker.standing.record_suspicion()
+                upload.worker.reliability.record_suspicion()
         tasks = [task for upload in self._uploads for task in upload.tasks]
         result = self._create_verdicts(tasks, flagged)
         result.squared_norm = self._gradient_sum.double().square().sum().item()
@@ -266,8 +266,8 @@ class SimulatedStage:
             return tasks
         agreements = do_results_agree(self._results[is_forward][get_rows(tasks)], results)
         for task in itertools.compress(tasks, (~agreements).tolist()):
-            task.worker.standing.record_suspicion()
-            self._originals[task.microbatch].worker.standing.record_suspicion()
+            task.worker.reliability.record_suspicion()
+            self._originals[task.microbatch].worker.reliability.record_suspicion()
         return list(itertools.compress(tasks, agreements.tolist()))
 
     def _store_results(self, is_forward: bool, tasks: list[Task], results: Tensor) -> None:

@@ -183,9 +183,9 @@ class TaskRunner:
         for task in tasks:
             if task.worker.late_phase == phase:
                 self._pool.record_miss(task.worker)
-        punctual = _sort_tasks(task for task in tasks if task.worker.late_phase != phase)
+        on_time_tasks = _sort_tasks(task for task in tasks if task.worker.late_phase != phase)
         delivered, results = [], []
-        for batch in _group_items(punctual, lambda task: task.worker.executor):
+        for batch in _group_items(on_time_tasks, lambda task: task.worker.executor):
             worker = batch[0].worker
             if worker.attacker is not None:
                 worker.attacker.victim_keys = {

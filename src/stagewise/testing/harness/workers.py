@@ -18,13 +18,13 @@ from stagewise.testing.attack import AttackSpec
 from stagewise.testing.attack_executor import AttackingExecutor
 from stagewise.testing.harness.scenario import Scenario
 from stagewise.verifier import pool
+from stagewise.verifier.reliability import Reliability
 from stagewise.verifier.routing import (
     Router,
     choose_gradient_codec,
     compute_capacity,
     compute_upload_budget,
 )
-from stagewise.verifier.standing import Standing
 
 Phase = Literal["forward", "backward", "upload"]
 PHASES: tuple[Phase, ...] = ("forward", "backward", "upload")
@@ -41,7 +41,7 @@ class SimulatedWorker:
     codec_name: str = "int8"
     online_attempt: int = 0
     """The worker is offline before this attempt."""
-    standing: Standing = dataclasses.field(default_factory=Standing)
+    reliability: Reliability = dataclasses.field(default_factory=Reliability)
     late_phase: Phase | None = None
     """The phase of the current attempt whose deadline the worker misses."""
     first_attack: tuple[int, int] | None = None
@@ -100,7 +100,7 @@ class WorkerPool:
         """Apply churn, select the active workers and give every executor the weights."""
         self._step, self._attempt_number = step, attempt_number
         for worker in self.active:
-            worker.standing.record_delivery()
+            worker.reliability.record_delivery()
         self._apply_churn()
         online = [
             worker
@@ -111,7 +111,8 @@ class WorkerPool:
         self.shadows = [
             worker
             for worker in online
-            if worker not in self.active and worker.standing.next_shadow_attempt <= attempt_number
+            if worker not in self.active
+            and worker.reliability.next_shadow_attempt <= attempt_number
         ]
         for executor in dict.fromkeys(worker.executor for worker in online):
             executor.load_weights(replica)
@@ -127,12 +128,12 @@ class WorkerPool:
         if worker in self.active:
             self.active.remove(worker)
             self._router.remove_worker(worker.worker_id)
-            worker.standing.record_failure(self._attempt_number)
+            worker.reliability.record_failure(self._attempt_number)
 
-    def forget_standings(self) -> None:
-        """A verifier does not store the standings, so a restart resets them."""
+    def forget_reliabilities(self) -> None:
+        """A verifier does not store `Reliability`, so a restart resets it."""
         for worker in self.slots:
-            worker.standing = Standing()
+            worker.reliability = Reliability()
 
     def evict_worker(self, worker_id: int) -> None:
         worker = self.enrolled.pop(worker_id)
@@ -167,7 +168,7 @@ class WorkerPool:
 
     def _select_active(self, online: list[SimulatedWorker]) -> None:
         """Select workers and codecs as a verifier does. Equal capacities stand for loopback."""
-        reliable = [worker for worker in online if not worker.standing.needs_shadow] or online
+        reliable = [worker for worker in online if not worker.reliability.needs_shadow] or online
         self.active = []
         if not reliable:
             return

@@ -115,7 +115,9 @@ class Cluster:
                 await peers.call(coordinator.name, EvictWorker(worker_id, "banned"), Done)
 
         peers = Peers(host, self.config.cluster)
-        name = scenario.banned_slot and _format_worker_name(*scenario.banned_slot)
+        name = scenario.operator_eviction_slot and _format_worker_name(
+            *scenario.operator_eviction_slot
+        )
         workers = [worker for status in self.get_statuses() for worker in status.workers]
         if (worker := next((item for item in workers if item.name == name), None)) is not None:
             await asyncio.gather(

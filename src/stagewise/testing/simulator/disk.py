@@ -137,7 +137,9 @@ class _DiskClient:
     def _draw_end_time(self, start_time: float) -> float:
         return start_time + self._world.draw_delay(self._disk.latency_seconds)
 
-    def _submit(self, end_time: float, operation: Callable[[], Result]) -> asyncio.Future[Result]:
+    def _submit_operation(
+        self, end_time: float, operation: Callable[[], Result]
+    ) -> asyncio.Future[Result]:
         def complete_operation() -> None:
             if self._process.is_alive:
                 self._world.complete_operation(future, operation)
@@ -165,7 +167,7 @@ class FakeFiles(_DiskClient):
         await self._run_operation(functools.partial(self._delete_files, list(names)))
 
     def _run_operation(self, operation: Callable[[], Result]) -> asyncio.Future[Result]:
-        return self._submit(self._draw_end_time(self._world.loop.now), operation)
+        return self._submit_operation(self._draw_end_time(self._world.loop.now), operation)
 
     def _write_files(self, files: dict[str, Buffer]) -> None:
         for name, data in files.items():
@@ -201,18 +203,20 @@ class FakeLocalLog(_DiskClient):
         return (await self._run_operation(self._get_image)).metadata.get(key)
 
     async def append(self, index: int, entries: Sequence[bytes]) -> bool:
-        image = await self._write("append", lambda log: log.append_entries(index, entries), True)
+        image = await self._write_image(
+            "append", lambda log: log.append_entries(index, entries), True
+        )
         return image.has_entries(index, entries)
 
     async def truncate(self, index: int, entry: bytes) -> None:
-        await self._write("truncate", lambda log: log.truncate_entries(index, entry), True)
+        await self._write_image("truncate", lambda log: log.truncate_entries(index, entry), True)
 
     async def write_metadata(self, key: str, value: bytes, is_durable: bool) -> None:
-        await self._write(
+        await self._write_image(
             key, lambda log: replace(log, metadata={**log.metadata, key: value}), is_durable
         )
 
-    async def set_aside(self) -> None:
+    async def quarantine_file(self) -> None:
         await self._run_operation(lambda: setattr(self._disk, "log_versions", [LogImage()]))
 
     async def close(self) -> None:
@@ -220,14 +224,14 @@ class FakeLocalLog(_DiskClient):
 
     def _run_operation(self, operation: Callable[[], Any]) -> asyncio.Future[Any]:
         self._end_time = self._draw_end_time(max(self._end_time, self._world.loop.now))
-        return self._submit(self._end_time, operation)
+        return self._submit_operation(self._end_time, operation)
 
     def _get_image(self) -> LogImage:
         if self._disk.log_versions[-1].is_unreadable:
             raise LogDamagedError("the log file is not a database")
         return self._disk.log_versions[-1]
 
-    def _write(
+    def _write_image(
         self, label: str, update_image: Callable[[LogImage], LogImage], is_durable: bool
     ) -> asyncio.Future[LogImage]:
         def write_image() -> LogImage:

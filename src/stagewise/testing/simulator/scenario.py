@@ -33,7 +33,7 @@ class Scenario:
     workers_per_stage: int
     attacks: dict[tuple[int, int], AttackSpec]
     """By stage index and slot."""
-    banned_slot: tuple[int, int] | None
+    operator_eviction_slot: tuple[int, int] | None
     """The honest worker, if any, that the operator may evict."""
     constants: dict[str, float]
     """The module constants to override, by qualified name."""
@@ -94,13 +94,13 @@ def create_scenario(generator: random.Random) -> Scenario:
     ]
     attacks = place_attacks(specs, stage_count, workers_per_stage, generator.getrandbits(32))
     honest_stages = sorted(set(range(stage_count)).difference(index for index, _ in attacks))
-    banned_slot = (generator.choice(honest_stages), 0) if honest_stages else None
+    operator_eviction_slot = (generator.choice(honest_stages), 0) if honest_stages else None
     constants = {
         f"stagewise.{name}": value
         for name, value in _SMALL_CONSTANTS.items()
         if generator.random() < 0.5
     }
-    return Scenario(config, workers_per_stage, attacks, banned_slot, constants)
+    return Scenario(config, workers_per_stage, attacks, operator_eviction_slot, constants)
 
 
 def _draw_attack(generator: random.Random, stage_index: int, stage_count: int) -> AttackSpec:

@@ -27,7 +27,7 @@ NO_LEADER_ACTIVITY = "waiting for the run: the verifier cannot follow a coordina
 FRAME_OVERHEAD_BYTES = 64 * 1024
 
 
-class Roster:
+class StageWorkers:
     """Owns the pool, the replica feed and the background work for one stage's workers."""
 
     def __init__(self, config: RunConfig, codecs: StageCodecs, state: StageState):
@@ -56,7 +56,7 @@ class Roster:
                 link.connection.close("this verifier no longer runs the stage")
 
     def add_worker(self, worker_id: int, connection: Connection, declared: Ready) -> None:
-        link = WorkerLink(worker_id, connection, declared, self.pool.standings[worker_id])
+        link = WorkerLink(worker_id, connection, declared, self.pool.reliabilities[worker_id])
 
         def handle_message(message: Message) -> None:
             if not isinstance(message, Drain):
@@ -75,7 +75,7 @@ class Roster:
         if (link := self.pool.links.get(worker_id)) is not None:
             self.pool.remove_link(link)
             link.connection.close("evicted")
-        self.pool.standings.pop(worker_id, None)
+        self.pool.reliabilities.pop(worker_id, None)
 
     def announce_step(self, update: StateUpdate) -> None:
         for link in self.pool.active.values():
@@ -86,9 +86,9 @@ class Roster:
     ) -> None:
         """`contributors` has one entry for each committed microbatch."""
         self._version = state.version
-        self.feed.publish(state, delta)
+        self.feed.publish_state(state, delta)
         for worker_id in contributors:
-            self.pool.standings[worker_id].unreported_accepted_count += 1
+            self.pool.reliabilities[worker_id].unreported_accepted_count += 1
 
     def refresh_selection(self, convicted: Iterable[int]) -> None:
         """Select the workers for the next attempt, and send them the weights that they lack."""
@@ -138,7 +138,7 @@ class Roster:
             return "downloading the weights"
         if self.run_activity or state == "active":
             return self.run_activity or "training"
-        if link.standing.needs_shadow:
+        if link.reliability.needs_shadow:
             return "a share was late or not accepted: running check tasks until one passes"
         return "in reserve, with check tasks only: the stage has enough faster uplinks"
 
@@ -146,8 +146,8 @@ class Roster:
         while True:
             await asyncio.sleep(PROGRESS_SECONDS)
             for link in list(self.pool.links.values()):
-                count = link.standing.unreported_accepted_count
-                link.standing.unreported_accepted_count = 0
+                count = link.reliability.unreported_accepted_count
+                link.reliability.unreported_accepted_count = 0
                 activity = self._describe_activity(link) if has_leader() else NO_LEADER_ACTIVITY
                 link.connection.notify(Progress(self._version, count, activity, has_leader()))
                 if link.is_draining and not self.pool.is_active(link):

@@ -9,13 +9,13 @@ from dataclasses import dataclass
 
 MAX_BACKOFF_ATTEMPTS = 256
 # One failure is forgotten after this many attempts without another.
-FORGIVENESS_ATTEMPTS = 16
+FAILURE_DECAY_ATTEMPTS = 16
 # A worker that is too slow for admitted work is still checked this often.
 SHADOW_INTERVAL_ATTEMPTS = 3
 
 
 @dataclass
-class Standing:
+class Reliability:
     """The reliability of one worker."""
 
     needs_shadow: bool = False
@@ -38,7 +38,7 @@ class Standing:
 
     def record_delivery(self) -> None:
         self.delivered_streak += 1
-        if self.delivered_streak % FORGIVENESS_ATTEMPTS == 0:
+        if self.delivered_streak % FAILURE_DECAY_ATTEMPTS == 0:
             self.failure_count = max(0, self.failure_count - 1)
 
     def record_shadow(self, attempt_number: int, has_passed: bool) -> None:
