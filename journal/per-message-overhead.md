@@ -16,7 +16,7 @@ to 8%, so only figures in one row are comparable, and a gain below 5% is weak ev
 | Sum the weight gradient in cache-sized chunks; decode float hand-offs with one copy | 363, reduce 43 ms | 371, reduce 32 ms | Yes; two machines |
 | Hand on before inspecting, and inspect in batches: 16 cores | 371 | 366 | Yes; two machines |
 | The same, 32 cores (with merges limited to 8) | 385 | 429 | |
-| The same, 30 workers a stage (with the two rows above) | 185 | 227 | |
+| The same, 30 workers a stage (includes the first two rows) | 185 | 227 | |
 | Workers merge queued tasks up to 8 microbatches, not 16 | 327, 371, 366 | 340, 378, 373 | Superseded |
 | Tasks and merges of 6, not 8 | 373, 363 | 398, 373 | Yes |
 | Workers at normal priority while they do not outnumber the cores | 371, 361 | 383, 373 | Yes |
@@ -28,9 +28,9 @@ that fails the gate travels on like any other attack, and the seal removes it.
 
 ## Failures
 
-| Attempt | Default | Variant | Why |
+| Attempt | Default | Variant | Probable cause |
 |---|---|---|---|
-| Tasks of 4 | 327, 373 | 324, 378 | The pipeline fills sooner, but CPU time rises by 7% to 14%. |
+| Tasks of 4 | 327, 373 | 324, 378 | The pipeline fills sooner, but CPU time rises by 4% to 14%. |
 | Tasks of 16 | 371 | 338 | CPU time falls by 16%, but each hop takes twice as long. |
 | Tasks of 4, merged up to 8 | 363 | 349 | Both costs. |
 | Pin each stage to one core | 371 | 343 | CPU time falls by 8%, but the last stage has the most work. |
@@ -38,7 +38,7 @@ that fails the gate travels on like any other attack, and the seal removes it.
 | `SCHED_BATCH` | 371 | 376 | Within the noise. |
 | Verifiers at lower priority than workers | 373 | 370 | Within the noise. |
 | oneDNN on AVX2 | 373 | 361 | MKL already reaches 84 GFLOP/s there. |
-| Two workers a stage | 373 | 364 | Random routing splits the batches: 25% more worker CPU time. |
+| Two workers a stage | 373 | 364 | Random routing splits the batches: 23% more worker CPU time. |
 
 Not built:
 
@@ -46,15 +46,16 @@ Not built:
   task once for each further hop. Small first tasks change neither term.
 - **Attention as explicit matrix products.** Both passes of 6 microbatches take 550 µs against 652,
   but each microbatch would retain 64 KB of probabilities.
-- **A native module.** The profile has no hot spot. The largest symbol is a matrix kernel at 9%.
-  PyTorch is 31% in all, the interpreter 21%, libc 10%, the kernel 8% and TLS 6%.
+- **A native module.** The profile (4 stages, family 26) has no hot spot. The largest symbol is a
+  matrix kernel at 9%. PyTorch is 31% in all, the interpreter 21%, libc 10%, Linux 8% and TLS 6%.
 
 ## `home` on one machine
 
 A step needs 1.24 TFLOP in the workers. A task is one microbatch of 32 tokens, so each pass also
 reads the stage's 1.6 million weights from memory, and 480 workers share one last-level cache. The
 goal was to halve the CPU time. That failed: on this machine a step takes 106 core-seconds with
-float32 workers and 115 with bfloat16 workers, a quarter of it in the verifiers.
+float32 workers before these changes, and 115 with bfloat16 workers after most of them. A quarter
+of it is in the verifiers.
 
 | Change | Processor | Before | After |
 |---|---|---|---|
