@@ -29,6 +29,8 @@ that was shared with other jobs, so differences under about 15% are noise.
   hops, so only observation, seals and uploads overlap it.
 - Not tried: splitting a hop into chunks, which multiplies the detector's cost for each call, and
   pipelining steps on stale weights, which would no longer be the product's training.
+- With the complete detector, a step takes 0.55 to 0.73 s in 8 processes on an otherwise idle 8-core
+  virtual machine, at 30% utilization, and 0.25 to 0.5 s with 96 microbatches.
 - The matrix gains most from forking: the cases share one attack-free prefix.
 
 ## Faults of the harness that looked like faults of the detector
