@@ -14,6 +14,9 @@ import sys
 from collections.abc import Sequence
 from pathlib import Path
 
+from click.testing import CliRunner
+
+from stagewise.cli.main import main
 from stagewise.config import RunConfig
 from stagewise.deployment.run_file import load_config
 from stagewise.launcher.cluster import LocalCluster
@@ -54,3 +57,10 @@ def run_command(*arguments: object, expected_status: int = 0) -> subprocess.Comp
     )
     assert result.returncode == expected_status, result.stdout + result.stderr
     return result
+
+
+def invoke_command(*arguments: object, expected_status: int = 0) -> str:
+    """Run a command that starts no node, in this process, and return its output."""
+    result = CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False)
+    assert result.exit_code == expected_status, result.output
+    return result.output

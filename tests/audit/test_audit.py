@@ -7,11 +7,9 @@ from contextlib import closing
 
 import msgspec
 import pytest
-from click.testing import CliRunner
 from msgspec.structs import replace
 
 from stagewise.cli.contributions import format_ranges
-from stagewise.cli.main import main
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.protocol.records import Commit, StepRoutes
 from stagewise.storage.blob_id import get_blob_path
@@ -20,7 +18,7 @@ from stagewise.storage.chain import CHECKPOINT_KEY, CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import encode_checked
 from stagewise.storage.files import read_records
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
-from tests.cluster import start_cluster
+from tests.cluster import invoke_command, start_cluster
 from tests.storage.records import create_eviction, write_ledger
 
 STEP_COUNT = 6
@@ -67,12 +65,7 @@ class StoredRun:
             file.write_metadata(key, encode_checked(value), True)
 
     def assert_audit(self, exit_code, message):
-        result = invoke_command("audit", self.path)
-        assert (result.exit_code, message in result.output) == (exit_code, True), result.output
-
-
-def invoke_command(*arguments):
-    return CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False)
+        assert message in invoke_command("audit", self.path, expected_status=exit_code)
 
 
 @pytest.fixture(scope="module")
@@ -106,8 +99,7 @@ def test_running_run_passes(tmp_path):
     with start_cluster(tmp_path, overrides=overrides, stage_count=2) as cluster:
         for step_count in range(2, 40, 4):
             cluster.wait_for_steps(step_count)
-            result = invoke_command("audit", tmp_path)
-            assert result.exit_code == 0, result.output
+            invoke_command("audit", tmp_path)
 
 
 @pytest.mark.parametrize("node_index", range(3))
@@ -239,12 +231,9 @@ def test_directory_without_a_ledger_fails(run):
 
 def test_contributions_lists_the_steps_of_a_worker(run):
     worker_id = run.commit.stages[1].contributors[0]
-    result = json.loads(invoke_command("contributions", worker_id, run.path, "--json").output)
+    result = json.loads(invoke_command("contributions", worker_id, run.path, "--json"))
     assert len(result["steps"]) == run.state.committed_step_counts[worker_id]
     assert (result["steps"][-1], result["stage_index"]) == (STEP_COUNT - 1, 1)
-    assert (
-        format_ranges(result["steps"])
-        in invoke_command("contributions", worker_id, run.path).output
-    )
-    assert "not enrolled" in invoke_command("contributions", 999, run.path).output
+    assert format_ranges(result["steps"]) in invoke_command("contributions", worker_id, run.path)
+    assert "not enrolled" in invoke_command("contributions", 999, run.path, expected_status=1)
     assert format_ranges([0, 1, 2, 7, 9, 10]) == "0-2, 7, 9-10"

@@ -7,9 +7,7 @@ import msgspec
 import pytest
 import torch
 import transformers
-from click.testing import CliRunner
 
-from stagewise.cli.main import main
 from stagewise.codecs.replica import hash_weights
 from stagewise.config import DataConfig, DataSource
 from stagewise.data.sampler import Sampler
@@ -21,7 +19,7 @@ from stagewise.model.layout import create_layout
 from stagewise.protocol.records import Commit
 from stagewise.storage.blob_id import get_blob_path
 from stagewise.storage.files import read_records
-from tests.cluster import start_cluster
+from tests.cluster import invoke_command, start_cluster
 
 CHECKPOINT_STEP = 5
 OVERRIDES = [
@@ -29,12 +27,6 @@ OVERRIDES = [
     "storage.checkpoint_count=1000",
     "storage.snapshot_interval_steps=4",
 ]
-
-
-def invoke_command(*arguments, expected_status=0):
-    result = CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False)
-    assert result.exit_code == expected_status, result.output
-    return result.output
 
 
 def copy_operator_files(source, destination):

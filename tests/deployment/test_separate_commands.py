@@ -9,22 +9,13 @@ import sys
 import time
 
 import pytest
-from click.testing import CliRunner
 
-from stagewise.cli.main import main
 from stagewise.deployment.control import get_run_status
 from stagewise.deployment.errors import EXIT_EVICTED, DeploymentError
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.volunteer import open_identity, read_invitation
 from stagewise.launcher.resources import reserve_addresses
-from tests.cluster import STAGEWISE_COMMAND, create_overrides
-
-
-def invoke_command(*arguments, expected_status=0):
-    """Run a command that starts no node, in this process."""
-    result = CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False)
-    assert result.exit_code == expected_status, result.output
-    return result.output
+from tests.cluster import STAGEWISE_COMMAND, create_overrides, invoke_command
 
 
 def initialize_run(directory, *arguments):
