@@ -422,3 +422,19 @@ async def test_stopped_leader_knows_every_reported_record_after_a_power_loss():
     cluster.crash()
     stored = await cluster.copy_disk("coordinator-0").read_metadata(CONFIRMED_LENGTH_KEY)
     assert decode_checked(stored, int, "the confirmed length") >= reported_length
+
+
+@pytest.mark.parametrize("verifier_count", [3, 5])
+@use_virtual_time
+async def test_old_disk_of_a_machine_with_the_coordinator_and_a_verifier(verifier_count):
+    cluster = await start_cluster(verifier_count, shares_machine=True)
+    old_disks = {name: cluster.copy_disk(name) for name in ("coordinator-0", "verifier-0")}
+    minority = cluster.verifiers[verifier_count // 2 + 1 :]
+    cluster.crash(*minority)
+    await cluster.wait_for_appends()
+    cluster.crash()
+    cluster.logs |= old_disks
+    cluster.start(*old_disks, *minority)
+    await cluster.assert_stalled(100)
+    cluster.start()
+    await cluster.check_convergence()

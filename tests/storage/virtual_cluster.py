@@ -85,14 +85,19 @@ class VirtualCluster:
     """`hashes` holds every head that any node has ever exposed; two that differ fail the test."""
 
     def __init__(
-        self, verifier_count: int, coordinator_count: int = 1, has_etcd: bool = False, seed: int = 0
+        self,
+        verifier_count: int,
+        coordinator_count: int = 1,
+        has_etcd: bool = False,
+        seed: int = 0,
+        shares_machine: bool = False,
     ) -> None:
         self.random = random.Random(seed)
         self.coordinators = [f"coordinator-{index}" for index in range(coordinator_count)]
         self.verifiers = [f"verifier-{index}" for index in range(verifier_count)]
         self.names = [*self.coordinators, *self.verifiers]
         cluster = ClusterConfig(
-            coordinators=(*self.coordinators,),
+            coordinators=(*(self.verifiers[:1] if shares_machine else self.coordinators),),
             verifiers=(*self.verifiers,),
             etcd_endpoints=("etcd",) if has_etcd else (),
         )

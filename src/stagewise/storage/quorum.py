@@ -20,6 +20,15 @@ class MirrorReply(Protocol):
     def is_current(self) -> bool: ...
 
 
+def _has_separate_sole_coordinator(cluster: ClusterConfig) -> bool:
+    """A coordinator on a verifier's machine comes back with an old disk when that mirror does."""
+    coordinators, verifiers = (
+        [address.rsplit(":", 1)[0] for address in addresses]
+        for addresses in (cluster.coordinators, cluster.verifiers)
+    )
+    return len(coordinators) <= 1 and set(coordinators).isdisjoint(verifiers)
+
+
 class Quorum:
     """The quorum rules of one cluster."""
 
@@ -28,7 +37,7 @@ class Quorum:
         self.majority = len(self.names) // 2 + 1
         self.read_count = len(self.names) - self.majority + 1
         """This many mirrors intersect every majority."""
-        has_complete_copy = len(cluster.coordinators) <= 1 or bool(cluster.etcd_endpoints)
+        has_complete_copy = bool(cluster.etcd_endpoints) or _has_separate_sole_coordinator(cluster)
         self.grace_seconds = 2 * cluster.failover_seconds if has_complete_copy else math.inf
         """The wait for more replies when `is_sufficient` holds and `is_certain` does not. It may
         end only if etcd or a sole coordinator has whatever a mirror with an old disk lacks."""
