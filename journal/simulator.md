@@ -26,10 +26,16 @@ workers' arithmetic is 16% and the checkers are 9%.
 | An eviction before the first attempt left its stage below `min_workers_per_stage` for good | 1 of 300 | The minimum ends with the first eviction |
 | A damaged ledger entry before the saved checkpoint was never noticed | 9 of 600 | A background scrub of the log |
 | An old disk in a bare majority forked the ledger, with standbys and without etcd | 7 of 100 directed seeds | That configuration waits for one more mirror |
-| Honest first-stage uploads had their embedding gradient clipped to 0.5 to 0.8 | 9 in 2,063 commits | None here. The totals count `clipped_uploads` |
+| Honest first-stage uploads had their embedding gradient clipped to 0.5 to 0.8 | 9 in 2,063 commits | The embedding has a wider limit, and seeds 0 to 249 clip nothing |
 
 The fork was a known trade-off for availability, which 1,500 random seeds never reached. The fix has
 a price: three verifiers with standbys and no etcd stall if one is down while another rejoins.
+
+The fix is incomplete. It still ends the wait for a sole coordinator, whose log is taken to be a
+complete copy. The simulator gives every node its own disk, but a deployment may put the coordinator
+on a verifier's machine. A directed test that restores both from one old image forks the ledger with
+3 and with 5 verifiers. It is an expected failure in `tests/storage/test_replication.py`. Waiting
+without a limit whenever the two share a host would close the gap, at the same price.
 
 ## What did not work
 
@@ -46,13 +52,16 @@ a price: three verifiers with standbys and no etcd stall if one is down while an
 Each of these failed seeds, and each was corrected in the simulator.
 
 - The reference ignored the detector's clipping. It now applies the same factors to its own
-  gradients, so a corrupted upload still fails the comparison.
+  gradients, so a corrupted upload still fails the comparison. That alone would accept a detector
+  that clips every honest upload, so the test seeds also require that none is clipped.
 - Constant and noisy *losses* were committed near step 0, with the step's loss off by 0.1%. No
   checksum covers the loss, so this is a real detection limit. The scenarios attack the loss only
-  with zeros, non-finite values and scaling.
+  with zeros, non-finite values and scaling. With both attacks restored on the final detector, 7 of
+  seeds 0 to 200 still commit a wrong loss, at steps 2 to 5 and off by 0.06% to 0.25%.
 - "Repaired" required a standby to hold the newest record at the instant of the leader's report.
 - Two slowdowns of one machine multiplied, and a delay of minutes outlasted the fault.
-- A worker that omitted its own `Ready` was expected to recover without a restart.
+- A worker that omitted its own `Ready` was expected to recover without a restart. The restart
+  would also hide a verifier that waits for such a worker, so a directed test requires commits first.
 - The outage of "one" machine began while another verifier had restarted but not yet rejoined.
 - The checker assumed that every confirmed record is reported. Once the leader stored its
   confirmation first, a full disk or a crash could come between the two. A stored confirmation now

@@ -6,14 +6,32 @@ import sys
 
 import pytest
 
-from stagewise.testing.simulator.simulation import run_seed
+from stagewise.testing.simulator.simulation import Simulation, run_seed
 
 pytestmark = pytest.mark.usefixtures("single_thread")
 
 
 @pytest.mark.parametrize("seed", range(250))
 def test_guarantees_hold_under_faults(seed):
-    assert run_seed(seed).counts["Commit"] >= 2
+    counts = run_seed(seed).counts
+    assert counts["Commit"] >= 2
+    # Only honest uploads are accepted here, and the reference would follow their clipping.
+    assert counts["clipped_uploads"] == 0
+
+
+class ProtocolViolationSimulation(Simulation):
+    """Requires commits before the violating worker is restarted, which other episodes do not."""
+
+    async def run_episodes(self):
+        self.start_machines()
+        await self.require_commits(1)
+        self.injector.violate_protocol(self.world.random.choice(self.cluster.workers))
+        await self.require_commits(5)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_steps_commit_while_a_worker_violates_the_protocol(seed):
+    ProtocolViolationSimulation(seed).run()
 
 
 def test_seed_replays_exactly_in_another_process():
