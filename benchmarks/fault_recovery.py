@@ -25,6 +25,7 @@ from stagewise.protocol.status import RunStatus
 from stagewise.storage.files import read_records
 
 BASELINE_STEP_COUNT = 30
+MEDIAN_RADIUS = 10
 CHURN_POLL_SECONDS = 0.005
 
 Interval = tuple[float, float]
@@ -109,21 +110,32 @@ class Experiment:
 
 
 def print_report(experiment: Experiment, commit_times: list[float]) -> None:
-    def find_step_seconds(interval: Interval) -> list[float]:
-        pairs = itertools.pairwise(commit_times)
-        return [end - start for start, end in pairs if end > interval[0] and start < interval[1]]
+    steps = list(itertools.pairwise(commit_times))
+    durations = [end - start for start, end in steps]
+
+    def find_step_indices(interval: Interval) -> list[int]:
+        return [
+            i for i, step in enumerate(steps) if step[1] > interval[0] and step[0] < interval[1]
+        ]
+
+    def compute_local_median(index: int) -> float:
+        """A median of the whole run would follow the machine's other load."""
+        return statistics.median(durations[max(0, index - MEDIAN_RADIUS) : index + MEDIAN_RADIUS])
 
     intervals = dict(experiment.intervals)
-    median = statistics.median(find_step_seconds(*intervals.pop("baseline")))
-    print(f"no faults: median step {median:.3f} s, load {experiment.loads['baseline']:.0f}")
-    churn = find_step_seconds(*intervals.pop("churn"))
+    baseline, churn = (
+        [durations[index] for index in find_step_indices(*intervals.pop(label))]
+        for label in ("baseline", "churn")
+    )
+    load = experiment.loads["baseline"]
+    print(f"no faults: median step {statistics.median(baseline):.3f} s; load {load:.0f}")
     for label, repeats in intervals.items():
-        longest = sorted(max(find_step_seconds(interval)) for interval in repeats)
-        print(
-            f"{label}: time between commits {' '.join(f'{value:.2f}' for value in longest)} s; "
-            f"median {statistics.median(longest) / median:.2f} x and maximum "
-            f"{longest[-1] / median:.2f} x the median step; load {experiment.loads[label]:.0f}"
+        indices = [max(find_step_indices(item), key=durations.__getitem__) for item in repeats]
+        results = (
+            f"{durations[i]:.2f} s ({durations[i] / compute_local_median(i):.2f} x)"
+            for i in indices
         )
+        print(f"{label}: {', '.join(results)}; load {experiment.loads[label]:.0f}")
     p99 = statistics.quantiles(churn, n=100, method="inclusive")[-1]
     print(
         f"churn: {experiment.departure_count} departures in {len(churn)} steps; median "

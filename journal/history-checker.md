@@ -15,8 +15,8 @@ file system with models. A third check had to judge real processes from the clie
 
 ## Faults found
 
-No history broke P1, P2, P3, P5 or P8 in the weights or the ledger. The faults were in stall reports,
-deadlines, memory and the reported loss.
+No run lost a committed step, admitted an evicted worker's data or evicted an honest worker. The faults
+were in stall reports, deadlines, memory, repair and the reported loss.
 
 | Fault | Found by | Fix |
 |---|---|---|
@@ -29,3 +29,7 @@ deadlines, memory and the reported loss.
 | Three verifiers grew from 682 to 761 MiB over 10,000 steps and 464 reconnections | The soak | A closed connection kept its TLS buffers in a reference cycle until a full garbage collection. It now drops its transport. |
 | After a verifier's death a worker slept twice in each retry cycle, and then followed a stale redirect | Recovery took 3.1 to 4.1 s after a kill, and 2.8 to 2.9 s after a pause | A redirect is followed at once |
 | With all three workers of the last stage attacking the loss from step 5, stale losses were committed for all 55 steps observed, noise for 31 and a constant for 6. The other 28 combinations of a gross attack, a tensor and a stage committed nothing corrupt. | Stages with only attackers | The loss check covers the first steps too. All three attacks now commit nothing. |
+| Two disks that were erased 2 s apart lost 16 route blobs. A commit repairs only the current state, and the rest waited for a pass every 5 s. | `fault_random`, seed 4 | A refusal or a new epoch starts the repair. The benchmark now waits for it before it erases another disk, as the guarantee assumes. |
+
+The first matrix run passed 55 of 56 scenarios. In the other, etcd could not start, because an outgoing
+connection had taken its port. The fixture now reserves its ports.

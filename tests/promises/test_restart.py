@@ -57,8 +57,7 @@ def test_run_resumes_after_sigkill_of_every_process(tmp_path, seed):
             time.sleep(generator.uniform(0, 0.3))
             crash_cluster(cluster)
             with open_committed_model(cluster.run_directory) as model:
-                # A node records that a commit is confirmed after the leader has reported it.
-                assert model.step >= reported.committed_step_count - 1
+                assert model.step >= reported.committed_step_count
                 stored = (model.step, hash_weights(model.load_stage_weights(1)))
             for name in generator.sample(list(cluster.nodes), len(cluster.nodes)):
                 cluster.start_node(name)
