@@ -7,10 +7,9 @@
 Every case trains 16 stages of 30 workers in the closed-loop harness, with the default detector.
 """
 
-from stagewise.verification.detector import StageDetector
-
 from stagewise.testing.harness.matrix import create_matrix_parser, run_matrix
 from stagewise.testing.harness.unchecked import UncheckedDetector
+from stagewise.verification.detector import StageDetector
 
 
 def main() -> None:
