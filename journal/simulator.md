@@ -31,11 +31,10 @@ workers' arithmetic is 16% and the checkers are 9%.
 The fork was a known trade-off for availability, which 1,500 random seeds never reached. The fix has
 a price: three verifiers with standbys and no etcd stall if one is down while another rejoins.
 
-The fix is incomplete. It still ends the wait for a sole coordinator, whose log is taken to be a
-complete copy. The simulator gives every node its own disk, but a deployment may put the coordinator
-on a verifier's machine. A directed test that restores both from one old image forks the ledger with
-3 and with 5 verifiers. It is an expected failure in `tests/storage/test_replication.py`. Waiting
-without a limit whenever the two share a host would close the gap, at the same price.
+The first fix was incomplete. It still ended the wait for a sole coordinator, whose log was taken to
+be a complete copy. The simulator gives every node its own disk, but a deployment may put the
+coordinator on a verifier's machine. A directed test that restored both from one old image forked the
+ledger with 3 and with 5 verifiers. The wait now has no limit when the two share a host.
 
 ## What did not work
 

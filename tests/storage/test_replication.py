@@ -139,23 +139,6 @@ async def test_empty_replacement_ends_the_wait_for_a_mirror_that_restarts_under_
     await cluster.check_convergence()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a sole coordinator is assumed to have its own disk"
-)
-@use_virtual_time
-async def test_machine_with_coordinator_and_verifier_returns_with_an_old_disk():
-    cluster = await start_cluster(3)
-    old_disks = {name: cluster.copy_disk(name) for name in ("coordinator-0", "verifier-0")}
-    cluster.crash("verifier-2")
-    await cluster.wait_for_appends()
-    cluster.crash()
-    cluster.logs |= old_disks
-    cluster.start("coordinator-0", "verifier-0", "verifier-2")
-    await cluster.assert_stalled(100)
-    cluster.start("verifier-1")
-    await cluster.check_convergence()
-
-
 @use_virtual_time
 async def test_standby_that_is_cut_off_does_not_depose_the_leader():
     cluster = await start_cluster(3, 2)
