@@ -129,7 +129,7 @@ class ClusterConfig(Section, frozen=True, kw_only=True):
     coordinators: tuple[str, ...] = ()
     verifiers: tuple[str, ...] = ()
     etcd_endpoints: tuple[str, ...] = ()
-    """If set, etcd holds the ledger. Default: SQLite on the coordinator."""
+    """If set, etcd also holds the ledger, in addition to each trusted node's SQLite copy."""
     etcd_authority_file: str | None = None
     """The PEM file that verifies `https` endpoints. Default: the system's authorities."""
     etcd_certificate_file: str | None = None
@@ -156,7 +156,7 @@ class MonitoringConfig(Section, frozen=True, kw_only=True):
 
 
 class LocalConfig(Section, frozen=True, kw_only=True):
-    """The cluster that `stagewise local` starts. Other commands ignore this section."""
+    """The cluster that `stagewise local` starts. `init` reads only `workers_per_stage`."""
 
     workers_per_stage: PositiveInt = 30
     bfloat16_worker_fraction: Fraction = 0.0
