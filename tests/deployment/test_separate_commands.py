@@ -61,7 +61,7 @@ def test_run_from_init_to_eviction_and_a_new_run(tmp_path):
         assert wait_for_status(directory, lambda status: status.stalls).stalls[0].stage_index == 0
         assert "stalled: stage 0" in invoke_command("status", directory)
 
-        invoke_command("pause", directory)
+        assert f"stagewise resume {directory}" in invoke_command("pause", directory)
         worker = start_command(stack, *arguments, "--device=cpu")
         paused = wait_for_status(directory, lambda status: status.stages[0].live_worker_count)
         assert paused.state == "paused" and len(paused.workers) == 1

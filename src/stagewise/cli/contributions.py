@@ -21,7 +21,10 @@ def command(run_directory: RunDirectory, worker_id: int, is_json: bool) -> None:
     """List the committed steps that a worker contributed to. `status` lists the worker IDs."""
     directory, state = read_longest_ledger(run_directory)
     if directory is None or state.length == 0:
-        raise click.ClickException(f"{run_directory.path} has no ledger")
+        raise click.ClickException(
+            f"{run_directory.path} has no ledger. Pass the directory of `stagewise local`, or the "
+            "bundle of a coordinator or a verifier that has run."
+        )
     if worker_id not in state.workers:
         raise click.ClickException(f"worker {worker_id} is not enrolled in this run")
     stage_index, eviction = state.workers[worker_id].stage_index, state.evictions.get(worker_id)

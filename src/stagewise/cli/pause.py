@@ -1,5 +1,7 @@
 """`stagewise pause`."""
 
+import shlex
+
 import click
 
 from stagewise.cli.options import pass_run_directory
@@ -14,4 +16,4 @@ from stagewise.protocol.status import SetPaused
 def command(run_directory: RunDirectory) -> None:
     """Pause the run after the current attempt. The pause persists across restarts."""
     call_leader(run_directory, SetPaused(is_paused=True), Done)
-    click.echo("Paused. Continue with `stagewise resume`.")
+    click.echo(f"Paused. Continue with `stagewise resume {shlex.quote(str(run_directory.path))}`.")
