@@ -3,10 +3,10 @@
 python benchmarks/transport.py [throughput] [join] [link]
 """
 
+import argparse
 import asyncio
 import multiprocessing
 import statistics
-import sys
 import time
 from multiprocessing.connection import Connection as Pipe
 from pathlib import Path
@@ -115,12 +115,17 @@ async def measure_link(address: str) -> None:
 
 def main() -> None:
     measurements = {"throughput": measure_throughput, "join": measure_join, "link": measure_link}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", metavar="MEASUREMENT", help="default: all")
+    names = parser.parse_args().names or list(measurements)
+    if unknown_names := sorted(set(names) - measurements.keys()):
+        parser.error(f"unknown measurements {unknown_names}: expected {list(measurements)}")
     context = multiprocessing.get_context("fork")
     pipe, server_pipe = context.Pipe()
     server = context.Process(target=lambda: run_event_loop(run_server(server_pipe)), daemon=True)
     server.start()
     address = pipe.recv()
-    for name in sys.argv[1:] or measurements:
+    for name in names:
         run_event_loop(measurements[name](address))
 
 
