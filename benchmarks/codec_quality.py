@@ -65,7 +65,7 @@ class Experiment(OptimizerConfig, frozen=True, kw_only=True):
 class UnchunkedPacking(BlockPacking):
     """Processes a tensor in one chunk, which suits a GPU."""
 
-    def iterate_chunks(self) -> Iterator[slice]:
+    def iterate_chunks(self, chunk_count: int = 1) -> Iterator[slice]:
         yield slice(0, self.block_count)
 
 

@@ -42,7 +42,7 @@ def disable_checks(*_: object) -> None:
     hosting.StageDetector = UncheckedDetector
     HandOffCodec.is_finite = lambda *_: True
     StageTasks.inspect_forward = StageTasks.inspect_backward = skip_inspection
-    StageTasks.inspect_upload = lambda tasks, _, encoded: (None, tasks.decode_gradient(encoded))
+    StageTasks.inspect_upload = lambda tasks, _, *upload: (None, tasks.decode_gradient(*upload))
 
 
 def read_cpu_seconds(cluster: LocalCluster) -> Counter[str]:

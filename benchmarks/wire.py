@@ -1,5 +1,6 @@
 """Time one verifier's work at the size of the 7B run, with no network.
 
+    export OMP_NUM_THREADS=1  # as `stagewise verifier` sets for itself
     taskset -c 0-3 python benchmarks/wire.py hand-offs [--hand-off int8]
     taskset -c 0-15 python benchmarks/wire.py weights [--arrival-seconds 0 8]
 
@@ -31,11 +32,12 @@ from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig, ModelConfig, RunConfig
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import create_layout
+from stagewise.model.parallel import set_task_thread_count
 from stagewise.protocol.records import AttemptId
 from stagewise.storage.blobs import create_blob_id
 from stagewise.training.state import apply_gradient, create_initial_state
 from stagewise.transport.identity import Credentials
-from stagewise.transport.system import create_host
+from stagewise.transport.system import count_cores, create_host
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.detector import StageDetector
 from stagewise.verifier.reduction import Reduction
@@ -196,6 +198,7 @@ async def main() -> None:
     )
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
+    set_task_thread_count(count_cores())
     measure = measure_hand_offs if options.part == "hand-offs" else measure_weights
     with tempfile.TemporaryDirectory() as directory:
         async for seconds in measure(options, Path(directory)):

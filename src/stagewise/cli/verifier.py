@@ -1,5 +1,7 @@
 """`stagewise verifier`."""
 
+import os
+
 import click
 
 from stagewise.cli.trusted_node import add_node_parameters, select_node_name
@@ -12,8 +14,13 @@ from stagewise.deployment.run_directory import RunDirectory
 def command(run_directory: RunDirectory, index: int | None, listen_address: str | None) -> None:
     """Run the verifier of the bundle DIR until it is stopped."""
     name = select_node_name(run_directory, "verifier", index)
+    # The libraries read these when they are imported. `model.parallel` gives the reason.
+    os.environ.update(OMP_NUM_THREADS="1", MKL_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
     from stagewise.deployment.trusted_nodes import run_until_signal, serve_verifier
+    from stagewise.model.parallel import set_task_thread_count
+    from stagewise.transport.system import count_cores
 
+    set_task_thread_count(count_cores())
     configure_logging()
     run_until_signal(serve_verifier(run_directory, name, listen_address=listen_address))

@@ -8,15 +8,19 @@ plane `p` occupies bits `p * bit_count` and up of the group's bytes. Packing and
 vector shifts on contiguous memory, on any device. Code `c` is the level `2 * c - max_code`.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 import torch
 from torch import Tensor
 
+from stagewise.model.parallel import get_task_thread_count, map_tasks
+
 GROUP_SIZE = 1024
 CHUNK_BLOCK_COUNT = GROUP_SIZE
 """Blocks per thread in one chunk. A chunk holds whole groups, and fits in the L2 cache."""
+TASK_CHUNK_COUNT = 24
+"""Chunks in the task of a thread. Smaller tasks contend for the interpreter lock."""
 BYTE_REPLICATOR = 0x0101010101010101
 
 
@@ -54,11 +58,17 @@ class BlockPacking:
         end_group = -(-blocks.stop * self.block_size // GROUP_SIZE)
         return slice(first_group * self._plane_size, end_group * self._plane_size)
 
-    def iterate_chunks(self) -> Iterator[slice]:
+    def iterate_chunks(self, chunk_count: int = 1) -> Iterator[slice]:
         """Yield consecutive ranges of blocks. The thread count does not affect the format."""
-        stride = CHUNK_BLOCK_COUNT * torch.get_num_threads()
+        stride = chunk_count * CHUNK_BLOCK_COUNT * torch.get_num_threads()
         for start in range(0, self.block_count, stride):
             yield slice(start, min(start + stride, self.block_count))
+
+    def process_chunks(self, function: Callable[[slice], None]) -> None:
+        """Call `function` on all ranges of blocks, possibly on several threads."""
+        thread_count = get_task_thread_count(self.block_count * self.block_size)
+        chunks = self.iterate_chunks(1 if thread_count == 1 else TASK_CHUNK_COUNT)
+        map_tasks(function, [(blocks,) for blocks in chunks], thread_count)
 
     def pack_codes(self, codes: Tensor) -> Tensor:
         """Pack the `codes` of a chunk, one in each byte, into a flat uint8 tensor."""

@@ -89,14 +89,17 @@ class GradientCodec:
         packed, scales = quantize_blocks(flat.detach(), self.packing, seed)
         return _encode_scales(scales.cpu().numpy(), self._scale_type, seed) + view_bytes(packed)
 
-    def decode(self, payload: Buffer, seed: int) -> Tensor:
-        """Decode any payload of `payload_size` bytes. The result can be non-finite."""
+    def decode(self, payload: Buffer, seed: int, spare: Tensor | None = None) -> Tensor:
+        """Decode any payload of `payload_size` bytes. The result can be non-finite.
+
+        The result may reuse the memory of `spare`, an earlier result.
+        """
         check_payload_size(f"the {self.name} gradient", len(payload), self.payload_size)
         if self.name in FLOAT_TYPES:
             return decode_floats(payload, self.name)
         data = memoryview(payload)
         scales = torch.from_numpy(_decode_scales(data[: self._scales_size], self._scale_type))
         packed = copy_to_tensor(data[self._scales_size :], torch.uint8)
-        output = allocate_floats(self._parameter_count)
+        output = allocate_floats(self._parameter_count) if spare is None else spare
         dequantize_blocks(packed, scales, self.packing, seed, output)
         return output

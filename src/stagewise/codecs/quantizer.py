@@ -85,10 +85,13 @@ def dequantize_blocks(
         rotation_scale = rotation.abs().max() / 127
         rotation = rotation.div_(rotation_scale).round_().to(torch.int8)
         scales = scales * rotation_scale
-    for blocks in packing.iterate_chunks():
+
+    def decode_chunk(blocks: slice) -> None:
         levels, chunk = packing.unpack_levels(packed, blocks), output[blocks]
         if uses_integers:
             chunk.copy_(torch._int_mm(levels, rotation))
         else:
             chunk.copy_(multiply_matrices(levels.float(), rotation))
         chunk.mul_(scales[blocks, None]).mul_(_get_block_signs(chunk))
+
+    packing.process_chunks(decode_chunk)

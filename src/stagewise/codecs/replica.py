@@ -20,6 +20,7 @@ from stagewise.codecs.floats import (
     view_bytes,
 )
 from stagewise.model.layout import StageLayout
+from stagewise.model.parallel import get_thread_count
 from stagewise.protocol.parts import Buffer
 
 BIT_COUNTS = {"int1": 1, "int2": 2}
@@ -35,7 +36,7 @@ PARALLEL_HASH_MIN_BYTES = 1 << 26
 def hash_weights(flat: Tensor) -> str:
     """Return the hexadecimal BLAKE3 hash of the float32 bytes of `flat`."""
     data = view_bytes(flat)
-    thread_count = torch.get_num_threads() if len(data) >= PARALLEL_HASH_MIN_BYTES else 1
+    thread_count = get_thread_count() if len(data) >= PARALLEL_HASH_MIN_BYTES else 1
     return blake3.blake3(data, max_threads=thread_count).hexdigest()
 
 
@@ -92,11 +93,14 @@ class ReplicaCodec:
         weights, replica = (flat.view(packing.block_count, -1) for flat in (weights, replica))
         packed = weights.new_empty(packing.packed_size, dtype=torch.uint8)
         scales = weights.new_empty(packing.block_count)
-        for blocks in packing.iterate_chunks():
+
+        def encode_chunk(blocks: slice) -> None:
             difference = weights[blocks] - replica[blocks]
             codes, scales[blocks] = quantize_difference(difference, packing.bit_count)
             packed[packing.get_byte_range(blocks)] = packing.pack_codes(codes)
-        scales = torch.nn.functional.threshold(scales, MIN_SCALE, 0.0)
+
+        packing.process_chunks(encode_chunk)
+        torch.threshold_(scales, MIN_SCALE, 0.0)
         return concatenate_buffers((view_bytes(scales.bfloat16()), view_bytes(packed)))
 
     def apply_delta(self, replica: Tensor, delta: Buffer) -> Tensor:
@@ -110,7 +114,10 @@ class ReplicaCodec:
         packed = copy_to_tensor(data[self._scales_size :], torch.uint8)
         replica = replica.view(packing.block_count, -1)
         output = allocate_floats(self._parameter_count).view_as(replica)
-        for blocks in packing.iterate_chunks():
+
+        def apply_chunk(blocks: slice) -> None:
             chunk = output[blocks].copy_(packing.unpack_levels(packed, blocks))
             torch.addcmul(replica[blocks], chunk, scales[blocks], out=chunk)
+
+        packing.process_chunks(apply_chunk)
         return output.view(-1)

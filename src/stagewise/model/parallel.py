@@ -1,29 +1,60 @@
-"""Threads for NumPy operations on the tensors of a large stage. NumPy itself uses one core."""
+"""Threads for operations on the tensors of a large stage.
+
+A verifier runs many operations at once. If each one used the thread pools of torch and OpenBLAS,
+their threads would outnumber the cores and wait for each other at every barrier. A verifier
+therefore limits those libraries to one thread, and splits a large operation into independent tasks.
+"""
 
 import contextvars
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 import torch
 
 PARALLEL_MIN_ELEMENTS = 1 << 22
+MAX_TASK_THREAD_COUNT = 6
+"""For one operation. More threads mostly contend for the interpreter lock."""
 
 Result = TypeVar("Result")
 
+_task_thread_count = 1
+
+
+def set_task_thread_count(thread_count: int) -> None:
+    """Split large torch operations too. The process must have limited torch to one thread."""
+    global _task_thread_count
+    _task_thread_count = min(thread_count, MAX_TASK_THREAD_COUNT)
+
+
+def get_task_thread_count(element_count: int) -> int:
+    """Return the number of threads into which to split a torch operation of this size."""
+    return _task_thread_count if element_count >= PARALLEL_MIN_ELEMENTS else 1
+
+
+def get_thread_count() -> int:
+    """Return the number of threads for an operation that does not use torch."""
+    return max(_task_thread_count, torch.get_num_threads())
+
+
+def map_tasks(
+    function: Callable[..., Result], tasks: Sequence[Sequence[Any]], thread_count: int
+) -> list[Result]:
+    """Call `function` with the arguments of each task. The calls inherit `np.errstate`."""
+    if thread_count == 1:
+        return [function(*task) for task in tasks]
+    with ThreadPoolExecutor(thread_count) as pool:
+        calls = [pool.submit(contextvars.copy_context().run, function, *task) for task in tasks]
+    return [call.result() for call in calls]
+
 
 def map_row_ranges(function: Callable[..., Result], *arrays: np.ndarray) -> list[Result]:
-    """Call `function` on views of corresponding rows of `arrays`, one range for each thread.
-
-    The thread count is torch's. The calls inherit the caller's `np.errstate`.
-    """
-    if arrays[0].size < PARALLEL_MIN_ELEMENTS or (thread_count := torch.get_num_threads()) == 1:
+    """Call `function` on views of corresponding rows of `arrays`, one range for each thread."""
+    if arrays[0].size < PARALLEL_MIN_ELEMENTS or (thread_count := get_thread_count()) == 1:
         return [function(*arrays)]
     ranges = zip(*(np.array_split(array, thread_count) for array in arrays), strict=True)
-    with ThreadPoolExecutor(thread_count) as pool:
-        calls = [pool.submit(contextvars.copy_context().run, function, *rows) for rows in ranges]
-    return [call.result() for call in calls]
+    return map_tasks(function, list(ranges), thread_count)
 
 
 def compute_row_products(left: np.ndarray, right: np.ndarray) -> np.ndarray:

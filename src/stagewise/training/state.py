@@ -13,7 +13,6 @@ from typing import Literal, TypeVar
 
 import msgspec
 import numpy as np
-import torch
 from torch import Tensor
 
 from stagewise.codecs.floats import (
@@ -27,6 +26,7 @@ from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.config import RunConfig
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import StageLayout
+from stagewise.model.parallel import get_task_thread_count, get_thread_count, map_tasks
 from stagewise.protocol.parts import Buffer, encode_parts
 from stagewise.training.optimizer import CHUNK_SIZE, AdamScalars, compute_scalars, run_adam_step
 
@@ -110,9 +110,10 @@ def _run_optimizer(
 
 def _encode_mean(gradient_sum: Tensor, microbatch_count: int, gradient_type: str) -> memoryview:
     mean = allocate_floats(len(gradient_sum), FLOAT_TYPES[gradient_type])
-    chunk_size = CHUNK_SIZE * torch.get_num_threads()
-    for total, output in zip(gradient_sum.split(chunk_size), mean.split(chunk_size), strict=True):
-        output.copy_(total / microbatch_count)
+    thread_count = get_task_thread_count(len(mean))
+    chunk_size = CHUNK_SIZE * get_thread_count() * thread_count
+    chunks = list(zip(gradient_sum.split(chunk_size), mean.split(chunk_size), strict=True))
+    map_tasks(lambda total, output: output.copy_(total / microbatch_count), chunks, thread_count)
     return view_bytes(mean)
 
 

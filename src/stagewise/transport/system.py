@@ -34,7 +34,7 @@ class SystemHost:
         self.disk = SystemDisk(directory)
         self.random = random.SystemRandom()
         # Threads beyond the cores add no speed, and each one retains its own heap.
-        self._executor = ThreadPoolExecutor(max(_count_cores(), _MIN_THREAD_COUNT), "compute")
+        self._executor = ThreadPoolExecutor(max(count_cores(), _MIN_THREAD_COUNT), "compute")
 
     def get_unix_time(self) -> float:
         return time.time()
@@ -63,7 +63,8 @@ def run_event_loop(coroutine: Coroutine[Any, Any, Result]) -> Result:
     return uvloop.run(coroutine)
 
 
-def _count_cores() -> int:
+def count_cores() -> int:
+    """Return the number of cores that this process may use."""
     return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 
 

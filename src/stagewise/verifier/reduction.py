@@ -7,12 +7,15 @@ that this stage expects the coordinator to admit.
 """
 
 import asyncio
+import operator
 from dataclasses import dataclass
 
+import numpy as np
 from torch import Tensor
 
 from stagewise.codecs.floats import allocate_floats
 from stagewise.model.layout import StageLayout
+from stagewise.model.parallel import map_row_ranges
 from stagewise.protocol.trusted import ReduceReport
 from stagewise.verification.uploads import UploadObservation
 from stagewise.verifier.shares import Shares
@@ -31,6 +34,11 @@ class _Contribution:
     observation: UploadObservation
 
 
+@np.errstate(all="ignore")
+def _add_gradient(total: Tensor, gradient: Tensor) -> None:
+    map_row_ranges(operator.iadd, total.numpy(), gradient.numpy())
+
+
 class Reduction:
     """The rounds of one attempt at one stage."""
 
@@ -42,6 +50,8 @@ class Reduction:
         self._added_workers: dict[int, list[int]] = {}
         self._rejected: list[int] = []
         self._decoding = asyncio.Semaphore(MAX_DECODED_GRADIENT_COUNT)
+        self._spare_gradients: list[Tensor] = []
+        """Already added. Reusing their memory avoids a page fault for each page of an upload."""
         self._adding = asyncio.Lock()
         self._running_sum: Tensor | None = None
         """The sum of all contributions, added on arrival. None once one has been discarded."""
@@ -67,6 +77,7 @@ class Reduction:
         self.admitted, self.gradient_sum = admitted, None
         self._rejected = sorted(set(self._rejected).intersection(admitted))
         await self._collect_uploads(self._discard_outdated(admitted), spare_seconds=0.0)
+        self._spare_gradients.clear()
         scales = self._judge_contributions()
         squared_norm = loss_sum = 0.0
         if not self._rejected:
@@ -117,14 +128,16 @@ class Reduction:
             return
         run_blocking = self._tasks.host.run_blocking
         async with self._decoding:
+            spare = self._spare_gradients.pop() if self._spare_gradients else None
             observation, gradient = await run_blocking(
-                self._tasks.inspect_upload, work_items, encoded
+                self._tasks.inspect_upload, work_items, encoded, spare
             )
             async with self._adding:
                 if not self._contributions:
                     self._running_sum = gradient
                 elif self._running_sum is not None:
-                    await run_blocking(self._running_sum.add_, gradient)
+                    await run_blocking(_add_gradient, self._running_sum, gradient)
+                    self._spare_gradients.append(gradient)
                 self._contributions.append(_Contribution(work_items, encoded, observation))
 
     async def _redo_share(self, originals: list[WorkItem]) -> None:
@@ -154,13 +167,14 @@ class Reduction:
 
     def _sum_contributions(self, scales: list[dict[str, float]]) -> Tensor:
         total = allocate_floats(self._layout.parameter_count).zero_()
+        gradient = None
         for contribution, tensor_scales in zip(self._contributions, scales, strict=True):
-            gradient = self._tasks.decode_gradient(contribution.encoded)
+            gradient = self._tasks.decode_gradient(contribution.encoded, gradient)
             if tensor_scales:
                 tensors = self._layout.split(gradient)
                 for name, scale in tensor_scales.items():
                     tensors[name] *= scale
-            total += gradient
+            _add_gradient(total, gradient)
         return total
 
     def _measure_sums(self, gradient_sum: Tensor) -> tuple[float, float]:

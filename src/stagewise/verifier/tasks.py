@@ -201,13 +201,14 @@ class StageTasks:
     async def prepare_uploads(self) -> None:
         await self.host.run_blocking(self._inspector.prepare_uploads)
 
-    def decode_gradient(self, encoded: EncodedGradient) -> Tensor:
-        return self.codecs.get_gradient_codec(encoded.codec).decode(encoded.payload, encoded.seed)
+    def decode_gradient(self, encoded: EncodedGradient, spare: Tensor | None = None) -> Tensor:
+        codec = self.codecs.get_gradient_codec(encoded.codec)
+        return codec.decode(encoded.payload, encoded.seed, spare)
 
     def inspect_upload(
-        self, work_items: Sequence[WorkItem], encoded: EncodedGradient
+        self, work_items: Sequence[WorkItem], encoded: EncodedGradient, spare: Tensor | None = None
     ) -> tuple[UploadObservation, Tensor]:
-        gradient = self.decode_gradient(encoded)
+        gradient = self.decode_gradient(encoded, spare)
         backward = [work.backward for work in work_items if work.backward is not None]
         return self._inspector.observe_upload(backward, gradient, encoded.codec), gradient
 
