@@ -152,6 +152,8 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--churn-steps", type=int, default=1000)
     arguments = parser.parse_args()
+    if arguments.stages < 3:
+        parser.error("--stages must be at least 3, so that a majority of verifiers survives a kill")
     overrides = [
         "training.step_count=1000000",
         f"training.microbatch_count={arguments.microbatches}",
