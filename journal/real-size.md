@@ -51,7 +51,8 @@ virtual time.
 
 ## Hand-offs
 
-`python benchmarks/wire.py hand-offs`, bfloat16, loaded. The payloads alone are 4.3 GB.
+`python benchmarks/wire.py hand-offs`, bfloat16, loaded, one thread for each library. The payloads
+alone are 4.3 GB.
 
 | Change | CPU seconds | Peak |
 |---|---:|---:|
@@ -69,3 +70,82 @@ virtual time.
 - Packing the projection for oneDNN beforehand was slower (2.1 ms), and `vector_norm` with the
   infinity norm takes 12.5 ms for the block maxima, against 0.9 ms for `amax` and `amin`.
 - The digests of a step, 4.3 GB of BLAKE3, ran on one thread after the flow. They now use all.
+
+The target is 2 s on 4 cores in 6 GB. The memory is met and the time is missed:
+
+| 4 cores | Check | Digests | Peak |
+|---|---:|---:|---:|
+| Zen 3 without AVX-512, otherwise idle, before | 6.1 and 7.6 s | not timed | 9.1 GB |
+| The same, after | 3.3 to 3.7 s | 0.4 to 0.5 s | 5.5 GB |
+| Zen 5, load 22, after | 2.6 to 3.2 s | 0.25 s | 5.5 GB |
+| Zen 5, load 18, after, int8 | 3.2 to 3.9 s | 0.17 s | 3.5 GB |
+
+The four projections of each result are 550 GFLOP a step, or 0.83 s on 4 cores at the measured
+165 GFLOP/s. The rest is passes over 8 MiB tensors that do not fit in a core's cache.
+
+## Threads
+
+The benchmark had set one thread for each library, and `stagewise verifier` had not. With the
+defaults, each concurrent check started its own OpenMP team and shared OpenBLAS's pool. On the idle
+Zen 3 machine the int8 hand-offs then took 17 s, and the 30 uploads 53 s and 422 CPU seconds on 16
+cores. The verifier now limits the libraries to one thread, and `model/parallel.py` splits large
+operations into independent tasks.
+
+The first version of that did not finish one reduction in 45 s. Every torch call releases and
+reacquires the interpreter lock, and half of the profile was context switches. Decoding 202M values:
+
+| Threads | Values in a task | Wall | CPU |
+|---:|---:|---:|---:|
+| 1 | 0.13M | 0.36 s | 0.36 s |
+| 4 | 2.1M | 0.15 s | 0.52 s |
+| 16 | 0.5M | 0.80 s | 2.01 s |
+| 16 | 6.3M | 0.17 s | 0.79 s |
+
+An operation now uses at most 6 threads, with tasks of 3.1M values, and 3 uploads run at once.
+Decoded uploads also reuse their memory. The gain of that alone was not measured.
+
+## Uploads, optimizer and log
+
+`python benchmarks/wire.py weights --arrival-seconds 0 8`: 405M parameters, 30 int2 uploads, 16 Zen 5
+cores, load 19 to 47, two steps each. The target is 5 s in 32 GB. The time is missed by 4 to 5 times.
+
+| Uploads arrive | Check and sum | Optimize | Store | After the last upload | Peak |
+|---|---:|---:|---:|---:|---:|
+| At once | 17.5, 18.3 s | 6.3, 6.4 s | 0.8, 1.2 s | 24.6, 25.9 s | 23.2 GB |
+| From 4 s to 8 s | 20.4, 21.3 s | 7.6, 6.6 s | 1.4, 1.2 s | 21.4, 21.1 s | 23.5 GB |
+
+Transfers hide the tables (0.6 to 2 s, during the flow) and about 4 s of the checks. They hide no
+more because each worker's codec fills most of the upload budget, so no upload is early. The peak
+excludes a step's hand-offs (2.2 GB at int8) and snapshots in transit (6.5 GB each).
+
+In isolation the kernels of one upload take about 1.4 s on one core, which would be 2.6 s for 30 on
+16 cores. Together they take 3.5 CPU seconds each and keep only 6 cores busy. An upload makes about
+ten passes over 1.6 GB, and the additions to the sum are serialized. Decoding, checking and adding
+each tile while it is in the cache would remove most passes and lock acquisitions. It needs a
+tiled form of the checksum, and was not built.
+
+## The whole chain
+
+`taskset -c 16-31 python benchmarks/wire_chain.py --microbatches 64 --steps 2`, Zen 5, load 21,
+single runs. Workers are elementwise, and the checks are computed but their verdicts are ignored.
+
+| TLS library | Microbatches/s | CPU ms for each stage and microbatch: verifier, worker |
+|---|---:|---:|
+| OpenSSL 3.0 | 6.8 | 92, 32 |
+| OpenSSL 3.6 | 7.9 | 85, 29 |
+
+hivemind's figure is 3.0, from an earlier run on this kind of machine, and the target of 30 is missed.
+It allows 33 ms for each stage and microbatch. A stage makes 6 transfers of 4 MiB, since every
+tensor goes to a worker and back, and AES-GCM alone takes 17 ms for them at OpenSSL 3.0's 2.9 GB/s.
+The projections take 13 ms. That leaves 3 ms for the kernel and all copies. OpenSSL 3.6 encrypts
+5 times faster on this CPU. In a verifier's profile, the kernel had 23%, `memmove` 15%, AES 15% and
+the projections 16%. A run with 128 microbatches on the Zen 3 machine did not finish its 5 steps in
+130 s.
+
+A trusted node no longer trims its heap. Page faults end after the third step; their share of the
+time before this change was not separated from the heap's growth.
+
+## GPU
+
+No GPU was available. `benchmarks/executor_gpu.py` has run only with `--device cpu`, so the CUDA
+executor and stages with both GPU and CPU workers are unmeasured.
