@@ -41,3 +41,8 @@ surviving disks.
 2. **A healed partition stalled the run again.** When the stage moved back, its neighbour reused a
    connection that was still in TCP's retransmission backoff, and waited for the 30 s idle timeout. A
    verifier now dials anew when a node returns to the placements.
+
+After both fixes, a shorter run on four machines repeated the one-way partition and two power losses
+on all of them. No gap followed the healing. After the last power loss, the coordinator's disk held
+exactly the last reported step and hash in both runs. A verifier's disk, read alone, can still be one
+record behind.
