@@ -53,7 +53,6 @@ def assert_all_evicted(result, attempt_limit):
     assert max(result.attempts_to_evict) <= attempt_limit, result.format_row()
 
 
-@functools.cache
 def run_gross_attack(name, target):
     return run_attacks([f"{GROSS_ATTACKS[name]},target={target},count=9"])
 
@@ -64,15 +63,7 @@ def test_p4_gross_attack_is_evicted_in_time(name, target):
     result = run_gross_attack(name, target)
     assert_all_evicted(result, 5 if target in HAND_OFF_TARGETS else 20)
     if name in ("zeros", "noise", "double"):
-        for record in result.attackers:
-            is_known_miss = (name, target, record.stage_index) == ("double", "input_gradient", 3)
-            assert is_known_miss or record.corrupted_microbatch_count == 0
-
-
-@pytest.mark.xfail(reason="one doubled share can pass at the last stage: docs/threat-model.md")
-def test_doubled_input_gradient_of_the_last_stage_is_never_committed():
-    result = run_gross_attack("double", "input_gradient")
-    assert not any(record.corrupted_microbatch_count for record in result.attackers)
+        assert not any(record.corrupted_microbatch_count for record in result.attackers)
 
 
 @pytest.mark.parametrize(

@@ -33,6 +33,7 @@ from stagewise.verification.judge import DirectionJudge, JudgeState
 from stagewise.verification.losses import LossFences
 from stagewise.verification.observation import Observation
 from stagewise.verification.sketch import MAX_SKETCH_SIZE, Sketcher, create_projection
+from stagewise.verification.slope_filter import find_scaled_rows
 from stagewise.verification.strikes import Tally
 from stagewise.verification.uploads import UploadJudge, UploadObservation, UploadVerdict
 
@@ -127,7 +128,12 @@ class StageDetector:
 
     def seal_uploads(self, uploads: list[UploadObservation]) -> list[UploadVerdict]:
         """Judge all current uploads. One that was passed before adds no more evidence."""
-        return self._uploads.seal_uploads(uploads)
+        # Filtered shares are dropped only now, so that the checksum still gathers its evidence.
+        filtered = self._backward.filtered_microbatches
+        return [
+            verdict if filtered.isdisjoint(upload.microbatches) else UploadVerdict(False)
+            for upload, verdict in zip(uploads, self._uploads.seal_uploads(uploads), strict=True)
+        ]
 
     def judge_shadow(
         self, forward: list[Observation], backward: list[Observation], upload: UploadObservation
@@ -188,7 +194,14 @@ class StageDetector:
             gradient_fences = HandOffFences(END_STAGE_LIMITS, self._rounding_energy)
             return (
                 DirectionJudge("loss", loss_fences, True, secret, state.forward),
-                DirectionJudge("input gradient", gradient_fences, True, secret, state.backward),
+                DirectionJudge(
+                    "input gradient",
+                    gradient_fences,
+                    True,
+                    secret,
+                    state.backward,
+                    find_scaled_rows,
+                ),
             )
         limits = END_STAGE_LIMITS if layout.is_first else ACTIVATION_LIMITS
         activation_fences = HandOffFences(limits, self._rounding_energy)

@@ -1,6 +1,7 @@
 """The verdicts, the evidence and the baseline of one direction of a stage."""
 
 from collections import defaultdict
+from collections.abc import Callable
 
 import blake3
 import msgspec
@@ -21,6 +22,9 @@ from stagewise.verification.ranks import Cohort, create_cohort
 from stagewise.verification.strikes import StrikeLog, StrikeState, Tally
 
 MAX_BASELINE_MICROBATCHES = 24
+
+RowFilter = Callable[[np.ndarray, Cohort, Statistics], list[int]]
+"""Maps the features, the cohort and the baseline to the rows to drop without evidence."""
 
 
 class JudgeState(msgspec.Struct, array_like=True):
@@ -65,11 +69,15 @@ class DirectionJudge:
         is_randomized: bool,
         secret: bytes,
         state: JudgeState,
+        row_filter: RowFilter | None = None,
     ) -> None:
         """`is_randomized`: whether the worker is drawn after its task's inputs are fixed."""
         self.strikes = StrikeLog(result_name, is_randomized, state.strikes)
         self.drift = DriftLog(result_name, fences.ranked_names, is_randomized, state.drift)
+        self.filtered_microbatches: set[int] = set()
+        """What `row_filter` selected in the last cohort. The seal does not flag it."""
         self._fences = fences
+        self._row_filter = row_filter
         self._secret = secret
         self._state = state
         self._passed: list[Observation] = []
@@ -83,6 +91,7 @@ class DirectionJudge:
         flags = self._judge_measured(measured, context, is_untrained) if measured else {}
         if observations:
             self.strikes.add_cohort(_count_results(observations, flags), context.step)
+        self.filtered_microbatches = self._apply_filter(measured)
         self._passed = [item for item in measured if item not in flags]
         return {item.microbatch for item in observations if item.violation or item in flags}
 
@@ -150,6 +159,14 @@ class DirectionJudge:
         tolerances = self._fences.get_rank_tolerances(current)
         self.drift.add_cohort(scalars[rows], tolerances, errors[rows], cohort, context)
         return flags | violations
+
+    def _apply_filter(self, measured: list[Observation]) -> set[int]:
+        baseline = self._state.statistics
+        if self._row_filter is None or baseline is None or not measured:
+            return set()
+        cohort = create_cohort([item.worker_id for item in measured])
+        rows = self._row_filter(self._stack_scalars(measured), cohort, baseline)
+        return {measured[row].microbatch for row in rows}
 
     def _apply_fences(
         self, measured: list[Observation], scalars: np.ndarray, is_untrained: bool
