@@ -61,3 +61,12 @@ alignments at 0.75. In three seeds all features looked honest, probably because 
 its own losses for a sample that was queued again.
 
 Corrupt weight gradients that are committed before the eviction were not examined.
+
+## A repeated tensor that meets its own sample
+
+Two of 10,000 simulator seeds (3194 and 8843) committed a wrong activation at the first stage. The
+attacker repeated one of its own outputs for every task. That sample had been queued again, and came
+back to the same worker, so the repeated tensor was only one step old and 6% wrong. It passed, while
+the rest of the share was 130% wrong and flagged. Comparing digests across steps would also drop honest
+duplicates at a small learning rate. The filter now rejects what remains of a mostly flagged share. A
+share of one such result still passes; it is a stale tensor, with no deadline.

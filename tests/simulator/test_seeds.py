@@ -19,6 +19,11 @@ def test_guarantees_hold_under_faults(seed):
     assert counts["clipped_uploads"] == 0
 
 
+@pytest.mark.parametrize("seed", [3194, 8843])
+def test_tensor_repeated_for_its_own_requeued_sample_is_not_committed(seed):
+    assert run_seed(seed).counts["Commit"] >= 2
+
+
 class ProtocolViolationSimulation(Simulation):
     """Requires commits before the violating worker is restarted, which other episodes do not."""
 

@@ -129,7 +129,7 @@ class StageDetector:
     def seal_uploads(self, uploads: list[UploadObservation]) -> list[UploadVerdict]:
         """Judge all current uploads. One that was passed before adds no more evidence."""
         # Filtered shares are dropped only now, so that the checksum still gathers its evidence.
-        filtered = self._backward.filtered_microbatches
+        filtered = self._forward.filtered_microbatches | self._backward.filtered_microbatches
         return [
             verdict if filtered.isdisjoint(upload.microbatches) else UploadVerdict(False)
             for upload, verdict in zip(uploads, self._uploads.seal_uploads(uploads), strict=True)

@@ -75,7 +75,8 @@ class DirectionJudge:
         self.strikes = StrikeLog(result_name, is_randomized, state.strikes)
         self.drift = DriftLog(result_name, fences.ranked_names, is_randomized, state.drift)
         self.filtered_microbatches: set[int] = set()
-        """What `row_filter` selected in the last cohort. The seal does not flag it."""
+        """What the last cohort drops without evidence: the rows that `row_filter` selected, and
+        the rest of each share that is mostly flagged. The seal does not flag these."""
         self._fences = fences
         self._row_filter = row_filter
         self._secret = secret
@@ -89,9 +90,16 @@ class DirectionJudge:
         """Return the flagged microbatches, and add the cohort's evidence."""
         measured = _select_measured(self._shuffle_observations(observations, context))
         flags = self._judge_measured(measured, context, is_untrained) if measured else {}
-        if observations:
-            self.strikes.add_cohort(_count_results(observations, flags), context.step)
-        self.filtered_microbatches = self._apply_filter(measured)
+        tallies = _count_results(observations, flags)
+        if tallies:
+            self.strikes.add_cohort(tallies, context.step)
+        # A repeated tensor is nearly right for the sample that it was computed on.
+        mostly_flagged = {
+            key for key, tally in tallies.items() if 2 * tally.flagged_count > tally.result_count
+        }
+        self.filtered_microbatches = self._apply_filter(measured).union(
+            item.microbatch for item in measured if item.worker_id in mostly_flagged
+        )
         self._passed = [item for item in measured if item not in flags]
         return {item.microbatch for item in observations if item.violation or item in flags}
 
