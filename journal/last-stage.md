@@ -68,5 +68,7 @@ Two of 10,000 simulator seeds (3194 and 8843) committed a wrong activation at th
 attacker repeated one of its own outputs for every task. That sample had been queued again, and came
 back to the same worker, so the repeated tensor was only one step old and 6% wrong. It passed, while
 the rest of the share was 130% wrong and flagged. Comparing digests across steps would also drop honest
-duplicates at a small learning rate. The filter now rejects what remains of a mostly flagged share. A
+duplicates at a small learning rate. The filter now rejects what remains of a mostly flagged share.
+That fixed 3194. In 8843 only one of four results was flagged, after two shares that were flagged
+whole, so the filter also rejects a share with any flag while the worker has `outliers` evidence. A
 share of one such result still passes; it is a stale tensor, with no deadline.

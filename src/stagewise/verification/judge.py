@@ -76,7 +76,7 @@ class DirectionJudge:
         self.drift = DriftLog(result_name, fences.ranked_names, is_randomized, state.drift)
         self.filtered_microbatches: set[int] = set()
         """What the last cohort drops without evidence: the rows that `row_filter` selected, and
-        the rest of each share that is mostly flagged. The seal does not flag these."""
+        the rest of each share that is mostly or repeatedly flagged. The seal does not flag these."""
         self._fences = fences
         self._row_filter = row_filter
         self._secret = secret
@@ -91,14 +91,17 @@ class DirectionJudge:
         measured = _select_measured(self._shuffle_observations(observations, context))
         flags = self._judge_measured(measured, context, is_untrained) if measured else {}
         tallies = _count_results(observations, flags)
+        # A repeated tensor is nearly right for the sample that it was computed on.
+        distrusted = {
+            worker_id
+            for worker_id, tally in tallies.items()
+            if 2 * tally.flagged_count > tally.result_count
+            or (tally.flagged_count and self.strikes.has_outlier_evidence(worker_id))
+        }
         if tallies:
             self.strikes.add_cohort(tallies, context.step)
-        # A repeated tensor is nearly right for the sample that it was computed on.
-        mostly_flagged = {
-            key for key, tally in tallies.items() if 2 * tally.flagged_count > tally.result_count
-        }
         self.filtered_microbatches = self._apply_filter(measured).union(
-            item.microbatch for item in measured if item.worker_id in mostly_flagged
+            item.microbatch for item in measured if item.worker_id in distrusted
         )
         self._passed = [item for item in measured if item not in flags]
         return {item.microbatch for item in observations if item.violation or item in flags}

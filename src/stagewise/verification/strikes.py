@@ -63,6 +63,11 @@ class StrikeLog(EvidenceLog):
         self._is_randomized = is_randomized
         self._rates = state
 
+    def has_outlier_evidence(self, worker_id: int) -> bool:
+        """Return whether much of the worker's recent work was flagged. A few passes clear it."""
+        evidence = self.state.workers.get(worker_id)
+        return evidence is not None and evidence.scores[CHECKS.index("outliers")] > 0
+
     def add_cohort(self, tallies: dict[int, Tally], step: int) -> None:
         """Update the rate of isolated flags from a sealed cohort, and weigh its tallies."""
         # Workers with earlier evidence are left out while they are a minority. That choice does
@@ -77,7 +82,7 @@ class StrikeLog(EvidenceLog):
                 result_count += tally.result_count
             # A worker with one result in each attempt passes only in a later attempt.
             if worker_id in suspects and not tally.flagged_count:
-                isolated_count += self.state.workers[worker_id].scores[CHECKS.index("outliers")] > 0
+                isolated_count += self.has_outlier_evidence(worker_id)
         rates = self._rates
         rates.result_count = RATE_DECAY * rates.result_count + result_count
         rates.isolated_flag_count = RATE_DECAY * rates.isolated_flag_count + isolated_count
