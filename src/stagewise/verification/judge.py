@@ -76,7 +76,7 @@ class DirectionJudge:
         self.drift = DriftLog(result_name, fences.ranked_names, is_randomized, state.drift)
         self.filtered_microbatches: set[int] = set()
         """What the last cohort drops without evidence: the rows that `row_filter` selected, and
-        the rest of each share that is mostly or repeatedly flagged. The seal does not flag these."""
+        the rest of each mostly or repeatedly flagged share. The seal does not flag these."""
         self._fences = fences
         self._row_filter = row_filter
         self._secret = secret
