@@ -72,8 +72,14 @@ reproduce it failed. A checksum fault that evicted honest workers under correlat
 fixed soon after, and may have been the cause. See [hand-off-codec.md](hand-off-codec.md) for why
 6-bit hand-offs were removed.
 
+With each worker's own latency in its share, uploads checked in threads, and the first fix below, the
+same setup took 3.78 s with 8-bit hand-offs: flow 2.34, reduce 1.09, prepare 0.32.
+
 ## Wrong guesses
 
+- An upload shorter than a quarter of the flow counted as free, so that loopback runs select everyone.
+  That fed back: a slow flow selected slower workers, which slowed the flow. With a 1 Gbit/s verifier
+  it selected 70% of the workers. The fraction is now a tenth.
 - The uplink estimate first used all frames over 4 KB. On a busy verifier, a burst of hand-offs
   arrives in one read, and one estimate jumped from 7 to 72 Mbit/s. Such a worker got an 8-bit upload
   and was late. Long frames now take precedence.
