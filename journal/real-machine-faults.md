@@ -46,3 +46,15 @@ After both fixes, a shorter run on four machines repeated the one-way partition 
 on all of them. No gap followed the healing. After the last power loss, the coordinator's disk held
 exactly the last reported step and hash in both runs. A verifier's disk, read alone, can still be one
 record behind.
+
+## Power loss in mid-commit
+
+To control the instant, a patch stopped the leader inside the append of one commit, and its machine
+then lost power. Three runs on four machines stopped it at three points: with the record sent to the
+mirrors but not on its own disk, with the record on its disk but not confirmed, and with the record
+confirmed but not yet reported. In each, the poller had not seen the step before the loss. After the
+restart the run adopted that same commit, and went on.
+
+`stagewise audit` passes on each machine's directory once the benchmark's `nodes.json` is removed.
+With that file present, it takes the directory for a whole run, and reports the other machines' blobs
+as missing.
