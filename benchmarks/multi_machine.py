@@ -39,18 +39,15 @@ from stagewise.transport.identity import Credentials
 COORDINATOR_PORT_OFFSET = 100
 
 
-def create_config(options: argparse.Namespace, machines: list[str]) -> RunConfig:
-    overrides = [f"training.step_count={options.steps}", *options.set]
-    config = load_config(preset=options.preset, overrides=overrides)
-
+def assign_addresses(config: RunConfig, machines: list[str], first_port: int) -> RunConfig:
     def list_addresses(count: int, port: int) -> tuple[str, ...]:
         return tuple(f"{machines[index % len(machines)]}:{port + index}" for index in range(count))
 
     cluster = replace(
         config.cluster,
-        verifiers=list_addresses(get_verifier_count(config), options.port),
+        verifiers=list_addresses(get_verifier_count(config), first_port),
         coordinators=list_addresses(
-            config.local.coordinator_count, options.port + COORDINATOR_PORT_OFFSET
+            config.local.coordinator_count, first_port + COORDINATOR_PORT_OFFSET
         ),
     )
     scheduling = replace(config.scheduling, min_workers_per_stage=config.local.workers_per_stage)
@@ -65,6 +62,18 @@ def get_machine_index(spec: NodeSpec, config: RunConfig, machine_count: int, spr
         return spec.stage_index % machine_count
     position = spec.stage_index * config.local.workers_per_stage + number
     return machine_count - spread + position % spread
+
+
+def provision_machine(
+    run_directory: RunDirectory, config: RunConfig, secret: str, creates_ledger: bool
+) -> Credentials:
+    """Write the run file, and the credentials that every machine derives from `secret`."""
+    credentials = Credentials(OPERATOR_NAME, hashlib.sha256(secret.encode()).digest())
+    credentials.save(run_directory.get_credentials_directory(OPERATOR_NAME))
+    provision_run(run_directory, config)
+    if creates_ledger:
+        replace_file(run_directory.new_run_marker, b"")
+    return credentials
 
 
 def count_committed_steps(run_directory: RunDirectory) -> int:
@@ -100,14 +109,13 @@ def parse_options() -> argparse.Namespace:
 def main() -> None:
     options = parse_options()
     machines = options.machines.split(",")
-    config = create_config(options, machines)
+    overrides = [f"training.step_count={options.steps}", *options.set]
+    config = load_config(preset=options.preset, overrides=overrides)
+    config = assign_addresses(config, machines, options.port)
     run_directory = RunDirectory(options.run_dir.resolve())
     with lock_run_directory(run_directory) as lock_descriptor:
-        credentials = Credentials(OPERATOR_NAME, hashlib.sha256(options.secret.encode()).digest())
-        credentials.save(run_directory.get_credentials_directory(OPERATOR_NAME))
-        provision_run(run_directory, config)
-        if options.new and options.index == 0:
-            replace_file(run_directory.new_run_marker, b"")
+        creates_ledger = options.new and options.index == 0
+        credentials = provision_machine(run_directory, config, options.secret, creates_ledger)
         plan = extend_attack_plan(AttackPlan(), options.attack, config)
         write_attack_plan(run_directory, plan)
         specs = [

@@ -122,6 +122,12 @@ class Supervisor:
                 lambda: node.pid is not None or not node.is_enabled or self._is_closing
             )
 
+    def replace_node(self, spec: NodeSpec) -> None:
+        """Kill the node named `spec.name`, and use `spec` for all its later starts."""
+        with self._changed:
+            self._nodes[spec.name].spec = spec
+        self.signal_node(spec.name, signal.SIGKILL)
+
     def close(self) -> None:
         """End all nodes. The coordinators first get time to flush their monitoring output."""
         coordinators = [node for node in self._nodes.values() if node.spec.role == "coordinator"]
