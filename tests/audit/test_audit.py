@@ -242,3 +242,14 @@ def test_contributions_lists_the_steps_of_a_worker(run):
     assert format_ranges(result["steps"]) in invoke_command("contributions", worker_id, run.path)
     assert "not enrolled" in invoke_command("contributions", 999, run.path, expected_status=1)
     assert format_ranges([0, 1, 2, 7, 9, 10]) == "0-2, 7, 9-10"
+
+
+def test_launcher_of_one_machine_among_several_has_no_missing_blobs(run):
+    shutil.rmtree(run.path / "nodes" / "verifier-1")
+    for path in run.find_copies(run.commit.routes):
+        path.unlink()
+    run.assert_audit(1, "no verifier has an intact copy")
+    nodes = json.loads((run.path / "nodes.json").read_text())
+    local_nodes = [node for node in nodes if node["name"] != "verifier-1"]
+    (run.path / "nodes.json").write_text(json.dumps(local_nodes))
+    run.assert_audit(0, "The audit passed")

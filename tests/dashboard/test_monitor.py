@@ -9,34 +9,46 @@ import pytest
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 from tensorboard.util.tensor_util import make_ndarray
 
-from stagewise.config import MonitoringConfig
+from stagewise.config import ModelConfig, MonitoringConfig
 from stagewise.dashboard import sinks
 from stagewise.dashboard.history import MAX_POINT_COUNT, LossCurve
 from stagewise.dashboard.monitor import run_monitor
+from stagewise.dashboard.replay import get_position
 from stagewise.protocol.records import (
     AttemptId,
     Conviction,
     Enrolment,
     Epoch,
     Eviction,
+    Genesis,
     Refusal,
     WorkerIdentity,
 )
 from stagewise.protocol.status import Stall
+from stagewise.storage.entry import create_entry
+from stagewise.storage.sqlite_log import LedgerFile
 from tests.dashboard.statuses import EVIDENCE, create_commit, create_status
 
 
-def publish_records(directory, records, stalls=(), **settings):
-    status = create_status(stalls=stalls)
+def publish_records(directory, records, stalls=(), start=1, ledger_directory=None, **settings):
+    """Confirm `records` from ledger index 1, and publish those from index `start`."""
+    status, ledger_directory = create_status(stalls=stalls), ledger_directory or directory
+    records = [Genesis("run-id", ModelConfig()), *records]
+    with contextlib.closing(LedgerFile(ledger_directory)) as file:
+        previous_hash = ""
+        for index, record in enumerate(records):
+            entry = create_entry(index, 0, previous_hash, record)
+            assert file.append(index, [entry.data])
+            previous_hash = entry.hash
 
     async def run_session():
         config = MonitoringConfig(dashboard_address="127.0.0.1:0", **settings)
         async with run_monitor(
-            config, "run-id", "coordinator-0", directory, lambda: status
+            config, "run-id", "coordinator-0", directory, ledger_directory, lambda: status
         ) as monitor:
             await asyncio.sleep(0)
-            for record in records:
-                monitor.publish_record(record)
+            for index in range(start, len(records)):
+                monitor.publish_record(index, records[index])
         return monitor
 
     return asyncio.run(run_session())
@@ -57,7 +69,15 @@ def test_event_log_has_one_line_for_each_event(tmp_path):
     ]
     publish_records(tmp_path, records, stalls=(Stall(3, "no worker"),))
     events = {event["event"]: event for event in read_events(tmp_path / "events.jsonl")}
-    assert list(events) == ["stall", "epoch", "enrolment", "refusal", "eviction", "commit"]
+    assert list(events) == [
+        "stall",
+        "genesis",
+        "epoch",
+        "enrolment",
+        "refusal",
+        "eviction",
+        "commit",
+    ]
     assert events["stall"]["stalls"] == [{"stage_index": 3, "cause": "no worker"}]
     assert events["enrolment"]["name"] == name and "invitation" not in str(events)
     assert events["eviction"]["evidence"]["score"] == EVIDENCE.score
@@ -65,7 +85,7 @@ def test_event_log_has_one_line_for_each_event(tmp_path):
 
 
 def test_event_log_is_bounded_and_keeps_the_newest_events(tmp_path):
-    with sinks.open_event_log(tmp_path / "events.jsonl", max_total_bytes=2000) as write_event:
+    with sinks.open_event_log(tmp_path / "events.jsonl", 2000, tmp_path) as write_event:
         for index in range(1000):
             write_event({"index": index})
     assert sum(path.stat().st_size for path in tmp_path.iterdir()) <= 2000
@@ -108,14 +128,15 @@ def test_failed_sink_is_opened_again(monkeypatch):
 
 def test_unwritable_directory_raises_nothing(tmp_path):
     (tmp_path / "file").touch()
-    assert publish_records(tmp_path / "file" / "output", [create_commit(0)]).url is not None
+    output_directory = tmp_path / "file" / "output"
+    assert publish_records(output_directory, [create_commit(0)], ledger_directory=tmp_path).url
 
 
 def test_missing_package_disables_only_its_output(tmp_path, monkeypatch, caplog):
     monkeypatch.setitem(sys.modules, "wandb", None)
     publish_records(tmp_path, [create_commit(0)], wandb_project="project")
     assert "wandb output is disabled" in caplog.text
-    assert len(read_events(tmp_path / "events.jsonl")) == 1
+    assert read_events(tmp_path / "events.jsonl")[-1]["event"] == "commit"
 
 
 def test_tensorboard_reads_the_losses(tmp_path):
@@ -144,7 +165,37 @@ def test_loss_curve_is_bounded_and_preserves_the_mean():
         assert point.loss == pytest.approx(point.last_step - (point.step_count - 1) / 2)
 
 
-def test_loss_curve_survives_a_restart(tmp_path):
-    publish_records(tmp_path, [create_commit(0), create_commit(1)])
-    monitor = publish_records(tmp_path, [create_commit(1), create_commit(2)])
-    assert [point.last_step for point in monitor.history.curve.points] == [0, 1, 2]
+def test_outputs_get_the_records_that_were_confirmed_before_a_crash(tmp_path):
+    commits = [create_commit(step) for step in range(6)]
+    publish_records(tmp_path, commits[:2])
+    monitor = publish_records(tmp_path, commits, start=6)
+    assert [point.last_step for point in monitor.history.curve.points] == list(range(6))
+    assert [event["step"] for event in read_events(tmp_path / "events.jsonl")[1:]] == list(range(6))
+
+
+def test_records_of_a_refilled_ledger_are_not_written_twice(tmp_path):
+    commits = [create_commit(step) for step in range(3)]
+    publish_records(tmp_path, commits[:2])
+    monitor = publish_records(tmp_path, commits, start=0)
+    assert len(monitor.history.curve.points) == 3
+    assert [e["record_index"] for e in read_events(tmp_path / "events.jsonl")] == [0, 1, 2, 3]
+
+
+def test_event_log_recovers_from_a_truncation_at_any_offset(tmp_path):
+    name = '"record_index":99,"event_index":0'
+    workers = tuple(WorkerIdentity(index, 0, b"key", "invitation", name) for index in range(3))
+    records, path = [Enrolment(workers), create_commit(0)], tmp_path / "events.jsonl"
+    publish_records(tmp_path, records[:1], dashboard=False)
+    content = path.read_bytes()
+    line_ends = [index + 1 for index, byte in enumerate(content) if byte == ord("\n")]
+    for size in [*range(0, len(content), 37), *line_ends]:
+        path.write_bytes(content[:size])
+        publish_records(tmp_path, records, start=2, dashboard=False)
+        positions = [get_position(event) for event in read_events(path)]
+        assert positions == [(0, 0), (1, 0), (1, 1), (1, 2), (2, 0)]
+
+
+def test_event_log_of_the_first_release_is_continued_without_duplicates(tmp_path):
+    (tmp_path / "events.jsonl").write_text('{"format_version":1,"event":"commit","step":0}\n')
+    publish_records(tmp_path, [create_commit(0), create_commit(1)], start=2)
+    assert [event["step"] for event in read_events(tmp_path / "events.jsonl")] == [0, 1]

@@ -62,7 +62,7 @@ def test_run_from_init_to_eviction_and_a_new_run(tmp_path):
         assert "stalled: stage 0" in invoke_command("status", directory)
 
         assert f"stagewise resume {directory}" in invoke_command("pause", directory)
-        worker = start_command(stack, *arguments, "--device=cpu")
+        worker = start_command(stack, *arguments, "--device=cpu", "--download-mbit=100")
         paused = wait_for_status(directory, lambda status: status.stages[0].live_worker_count)
         assert paused.state == "paused" and len(paused.workers) == 1
         invoke_command("resume", "--run-dir", directory)

@@ -15,7 +15,7 @@ from stagewise.transport.identity import Credentials
 from stagewise.transport.link import LinkProfile
 from stagewise.transport.peers import Peers, parse_address
 from stagewise.transport.system import create_host, run_event_loop
-from stagewise.transport.tls import TlsNetwork, create_tls_context
+from stagewise.transport.tls import _SO_MAX_PACING_RATE, TlsNetwork, create_tls_context
 
 OPERATOR = Credentials("operator", bytes(32))
 OTHER_RUN = Credentials("operator", bytes(range(32)))
@@ -209,15 +209,17 @@ def test_closed_connection_frees_its_tls_buffers_without_garbage_collection(
         gc.enable()
 
 
-def test_download_cap_bounds_the_kernel_receive_buffer(run_with_server, tmp_path):
+def test_pacing_rate_reaches_the_socket_and_is_ignored_after_a_close(run_with_server):
     async def run_test(server):
-        link = LinkProfile(downlink_bits_per_second=1e6, is_cap=True)
-        network = create_host(tmp_path, OPERATOR, link).network
-        connection = await network.connect(server.listener.address, "verifier-0")
-        message = LinkSample(bytes(50_000))
-        assert await connection.call(message, LinkSample) == message
-        client_socket = connection._stream._transport.get_extra_info("socket")
-        assert client_socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) <= 65536
+        connection = await server.connect()
+        await connection.call(Hello(1), Challenge)
+        (server_end,) = server.connections
+        server_end.set_pacing_rate(750_000)
+        server_socket = server_end._stream._transport.get_extra_info("socket")
+        assert server_socket.getsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE) == 750_000
+        connection.close("the test ended")
+        await server_end.closed
+        server_end.set_pacing_rate(1)
 
     run_with_server(run_test)
 

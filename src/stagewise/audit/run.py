@@ -1,5 +1,7 @@
 """The audit of a run directory. It only reads, and the run may be in progress."""
 
+import json
+
 from stagewise.audit.blobs import BlobAudit
 from stagewise.audit.ledger import audit_ledger
 from stagewise.audit.report import AuditReport
@@ -17,7 +19,8 @@ def audit_run(run_directory: RunDirectory) -> AuditReport:
         )
     verifiers = run_directory.list_node_directories("verifier")
     directories = [*run_directory.list_node_directories("coordinator"), *verifiers]
-    is_complete = run_directory.nodes_file.exists() or len(verifiers) >= len(cluster.verifiers)
+    local_count = max(len(verifiers), _count_launched_verifiers(run_directory))
+    is_complete = local_count >= len(cluster.verifiers)
     replay = audit_ledger(directories, cluster, report)
     blobs = BlobAudit(directories, is_complete, report)
     blobs.check_files()
@@ -28,3 +31,12 @@ def audit_run(run_directory: RunDirectory) -> AuditReport:
     elif not report.violations:
         report.violations.append("every ledger file is empty")
     return report
+
+
+def _count_launched_verifiers(run_directory: RunDirectory) -> int:
+    """Count the verifiers that a launcher ran here, including any whose directory is lost."""
+    try:
+        nodes = json.loads(run_directory.nodes_file.read_bytes())
+    except (FileNotFoundError, ValueError):  # It is written without fsync.
+        return 0
+    return sum(node["role"] == "verifier" for node in nodes)

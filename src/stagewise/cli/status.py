@@ -34,7 +34,7 @@ def command(run_directory: RunDirectory, as_json: bool, show_workers: bool) -> N
     console = create_console()
     click.echo(_format_overview(status))
     for stall in status.stalls:
-        console.print(f"stalled: {format_stall(stall)}", style="bold red", soft_wrap=True)
+        console.print(f"{status.state}: {format_stall(stall)}", style="bold red", soft_wrap=True)
     console.print(_create_stage_table(status))
     evicted = [worker for worker in status.workers if worker.state == "evicted"]
     evicted.sort(key=lambda worker: worker.evicted_step or 0)

@@ -94,12 +94,20 @@ def command(
     console = create_console()
     logging.basicConfig(format="%(message)s", handlers=[RichHandler(console=console)])
     is_capped = min(upload_cap, download_cap) < math.inf
-    link = LinkProfile(upload_cap, download_cap, is_cap=True) if is_capped else None
+    link = LinkProfile(upload_cap, download_cap) if is_capped else None
     create_executor = functools.partial(create_tested_executor, device_name=device_name)
     with open_identity(state_directory) as key:
         click.echo(f"Joining run {invitation.run_id} on {device_name}. Key in {state_directory}")
         host = create_host(state_directory, invitation.authority_certificate, link)
-        run_node = functools.partial(run_worker, host, invitation, key, create_executor, name=name)
+        run_node = functools.partial(
+            run_worker,
+            host,
+            invitation,
+            key,
+            create_executor,
+            name=name,
+            download_rate=download_cap / 8,
+        )
         try:
             progress = run_event_loop(_run_with_display(console, run_node))
         except EvictedError as error:

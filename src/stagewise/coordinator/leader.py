@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import statistics
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.attempt import Attempt
@@ -21,6 +22,9 @@ logger = logging.getLogger(__name__)
 # Refusals are how attackers get evicted, so the first ones are not delayed.
 FREE_REFUSAL_COUNT = 20
 MAX_REFUSAL_DELAY_SECONDS = 2.0
+# An attempt is overdue after this multiple of the median duration of the last steps.
+OVERDUE_RATIO = 2
+OVERDUE_STEP_COUNT = 9
 
 
 class Leader:
@@ -41,6 +45,7 @@ class Leader:
         self._health = HealthMonitor(peers, list(self._machines), config.cluster.failover_seconds)
         self._refusal: Stall | None = None
         self._attempt: Attempt | None = None
+        self._overdue_time = 0.0
         # Reports from before the last refusal or assignment say nothing about the next attempt.
         self._required_ledger_length = ledger.state.length
 
@@ -63,6 +68,10 @@ class Leader:
 
     def find_stalls(self) -> list[Stall]:
         """Return why no step commits. A refusal counts until the next commit."""
+        now = asyncio.get_running_loop().time()
+        # Within a healthy step of minutes, a worker or a verifier can be silent for seconds.
+        if self._attempt and not self._refusal and now < self._overdue_time:
+            return []
         stalls = self._find_unready_stages()
         if self._ledger.stall_cause is not None:
             stalls.append(Stall(None, self._ledger.stall_cause))
@@ -80,6 +89,8 @@ class Leader:
         refusal_count = 0
         while True:
             await self._wait_until_ready()
+            allowed_seconds = OVERDUE_RATIO * self._estimate_step_seconds()
+            self._overdue_time = asyncio.get_running_loop().time() + allowed_seconds
             self._attempt = Attempt(
                 self._host, self._config, self._ledger, self._peers, self._health, self._sampler
             )
@@ -90,6 +101,10 @@ class Leader:
                 self._required_ledger_length = self._ledger.state.length
                 excess_count = max(0, refusal_count - FREE_REFUSAL_COUNT)
                 await asyncio.sleep(min(excess_count * POLL_SECONDS, MAX_REFUSAL_DELAY_SECONDS))
+
+    def _estimate_step_seconds(self) -> float:
+        steps = self._ledger.state.recent_steps[-OVERDUE_STEP_COUNT:]
+        return statistics.median([sum(step.phase_seconds.values()) for step in steps] or [0.0])
 
     async def _wait_until_ready(self) -> None:
         """Move stages off failed verifiers until every stage can run an attempt."""

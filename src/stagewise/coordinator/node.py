@@ -43,6 +43,11 @@ class Coordinator:
         )
         self._leader: Leader | None = None
 
+    @property
+    def ledger_length(self) -> int:
+        """The number of confirmed records. During `on_record`, that record is the last one."""
+        return self._ledger.state.length
+
     async def run(
         self,
         *,

@@ -1,6 +1,6 @@
 """The events that monitoring outputs receive: flat, JSON-compatible summaries of ledger records."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import msgspec
@@ -8,6 +8,7 @@ import msgspec
 from stagewise.protocol.records import Commit, Enrolment, Eviction, Record, Refusal
 
 Event = dict[str, Any]
+WriteEvent = Callable[[Event], None]
 
 
 def create_event(name: str, unix_time: float, /, **fields: Any) -> Event:
@@ -15,10 +16,11 @@ def create_event(name: str, unix_time: float, /, **fields: Any) -> Event:
     return {"format_version": 1, "event": name, "unix_time": unix_time, **fields}
 
 
-def describe_record(record: Record, unix_time: float) -> Iterator[Event]:
+def describe_record(record_index: int, record: Record, unix_time: float) -> Iterator[Event]:
     """Yields the events of one record. Keys, invitation IDs and blob IDs are omitted."""
-    for fields in _get_record_fields(record):
-        yield create_event(type(record).__name__.lower(), unix_time, **fields)
+    for event_index, fields in enumerate(_get_record_fields(record)):
+        position = {"record_index": record_index, "event_index": event_index}
+        yield create_event(type(record).__name__.lower(), unix_time, **position, **fields)
 
 
 def get_scalars(commit_event: Event) -> dict[str, float]:

@@ -1,7 +1,7 @@
 """The loss curve of a whole run, at a resolution that halves whenever it exceeds a fixed size.
 
 The status holds only recent steps, and reading the ledger would make a restart slower as the run
-grows. The curve is derived data: it is saved without fsync, and a damaged file starts a new one.
+grows. The curve is derived data: it is saved without fsync, and what the file lacks is replayed.
 """
 
 import contextlib
@@ -11,8 +11,8 @@ from typing import Literal
 
 import msgspec
 
-from stagewise.dashboard.events import Event
-from stagewise.dashboard.sinks import WriteEvent
+from stagewise.dashboard.events import Event, WriteEvent
+from stagewise.dashboard.replay import fill_gaps
 from stagewise.files import replace_file
 
 MAX_POINT_COUNT = 512
@@ -32,6 +32,8 @@ class LossCurve(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
     steps_per_point: int = 1
     points: tuple[LossPoint, ...] = ()
+    record_index: int = 0
+    """The ledger index of the last commit in the curve."""
 
     def append_step(self, step: int, loss: float) -> "LossCurve":
         """Returns the extended curve. A step that is not after the last one changes nothing."""
@@ -49,8 +51,9 @@ class LossCurve(msgspec.Struct, frozen=True):
 class LossHistory:
     """Keeps a `LossCurve` current and saved."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, ledger_directory: Path) -> None:
         self._path = path
+        self._ledger_directory = ledger_directory
         self.curve = LossCurve()
 
     @contextlib.contextmanager
@@ -58,11 +61,13 @@ class LossHistory:
         self._path.parent.mkdir(parents=True, exist_ok=True)
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
             self.curve = msgspec.json.decode(self._path.read_bytes(), type=LossCurve)
-        yield self._write_event
+        yield fill_gaps(self._write_event, (self.curve.record_index, 0), self._ledger_directory)
 
     def _write_event(self, event: Event) -> None:
-        if event["event"] == "commit":
-            self.curve = self.curve.append_step(event["step"], event["loss"])
+        if event["event"] != "commit":
+            return
+        if (curve := self.curve.append_step(event["step"], event["loss"])) is not self.curve:
+            self.curve = msgspec.structs.replace(curve, record_index=event["record_index"])
             replace_file(self._path, msgspec.json.encode(self.curve), is_durable=False)
 
 

@@ -1,8 +1,4 @@
-"""Runs all monitoring beside one coordinator. No monitoring failure stops or delays training.
-
-async with run_monitor(config.monitoring, run_id, name, output_directory, get_status) as monitor:
-    ledger.on_record = monitor.publish_record
-"""
+"""Runs all monitoring beside one coordinator. No monitoring failure stops or delays training."""
 
 import asyncio
 import contextlib
@@ -40,15 +36,25 @@ logger = logging.getLogger(__name__)
 class Monitor:
     """Passes a coordinator's records and stalls to the configured outputs."""
 
-    def __init__(self, config: MonitoringConfig, run_id: str, name: str, directory: Path) -> None:
+    def __init__(
+        self,
+        config: MonitoringConfig,
+        run_id: str,
+        name: str,
+        directory: Path,
+        ledger_directory: Path,
+    ) -> None:
         self.url: str | None = None
         """The dashboard's URL, or None if it is disabled or failed to start."""
-        self.history = LossHistory(directory / "loss-curve.json")
+        self.history = LossHistory(directory / "loss-curve.json", ledger_directory)
         self._name = name
         self._is_leader = False
         sinks: dict[str, OpenSink] = {
             "event_log": functools.partial(
-                open_event_log, directory / EVENT_LOG_FILE_NAME, config.event_log_megabytes * 10**6
+                open_event_log,
+                directory / EVENT_LOG_FILE_NAME,
+                config.event_log_megabytes * 10**6,
+                ledger_directory,
             ),
             "loss_curve": self.history.open_sink,
         }
@@ -60,11 +66,11 @@ class Monitor:
             )
         self._sinks = [SinkThread(*item) for item in sinks.items()]
 
-    def publish_record(self, record: Record) -> None:
+    def publish_record(self, record_index: int, record: Record) -> None:
         """Queues a confirmed ledger record for every output. Does no I/O and never blocks."""
         if isinstance(record, Epoch):
             self._is_leader = record.coordinator == self._name
-        for event in describe_record(record, time.time()):
+        for event in describe_record(record_index, record, time.time()):
             self._publish_event(event)
 
     def get_dropped_event_counts(self) -> dict[str, int]:
@@ -99,10 +105,15 @@ class Monitor:
 
 @contextlib.asynccontextmanager
 async def run_monitor(
-    config: MonitoringConfig, run_id: str, name: str, output_directory: Path, get_status: GetStatus
+    config: MonitoringConfig,
+    run_id: str,
+    name: str,
+    output_directory: Path,
+    ledger_directory: Path,
+    get_status: GetStatus,
 ) -> AsyncIterator[Monitor]:
     """Starts the outputs and the dashboard of the coordinator `name`, and stops them on exit."""
-    monitor = Monitor(config, run_id, name, output_directory)
+    monitor = Monitor(config, run_id, name, output_directory, ledger_directory)
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(asyncio.to_thread, monitor.stop_sinks)
         stack.callback(asyncio.create_task(monitor.publish_stalls(get_status)).cancel)

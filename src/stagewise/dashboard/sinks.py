@@ -7,21 +7,27 @@ that hangs or fails loses its own events, and delays neither a commit nor anothe
 import contextlib
 import logging
 import logging.handlers
+import mmap
 import queue
+import re
 import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
 
-from stagewise.dashboard.events import Event, get_scalars
+from stagewise.dashboard.events import Event, WriteEvent, get_scalars
+from stagewise.dashboard.replay import START_POSITION, Position, fill_gaps
 
 QUEUE_LENGTH = 8192
 """Holds the enrolment of the largest supported run, 2,048 workers, with slack."""
 EVENT_LOG_FILE_COUNT = 4
 REOPEN_DELAY_SECONDS = 30.0
 
-WriteEvent = Callable[[Event], None]
+# Quotation marks are escaped within JSON strings, so a volunteer's name cannot match.
+_POSITION_KEY = b'"record_index":'
+_POSITION_PATTERN = re.compile(_POSITION_KEY + rb'(\d+),"event_index":(\d+)')
+
 OpenSink = Callable[[], contextlib.AbstractContextManager[WriteEvent]]
 
 logger = logging.getLogger(__name__)
@@ -94,19 +100,43 @@ class _EventLogHandler(logging.handlers.RotatingFileHandler):
 
 
 @contextlib.contextmanager
-def open_event_log(path: Path, max_total_bytes: int) -> Iterator[WriteEvent]:
+def open_event_log(
+    path: Path, max_total_bytes: int, ledger_directory: Path
+) -> Iterator[WriteEvent]:
     """Appends to `path`, and rotates it to `path.1`, `path.2` and so on."""
     path.parent.mkdir(parents=True, exist_ok=True)
+    last_position = _recover_event_log(path)
     handler = _EventLogHandler(
         path,
         maxBytes=max_total_bytes // EVENT_LOG_FILE_COUNT,
         backupCount=EVENT_LOG_FILE_COUNT - 1,
         encoding="utf-8",
     )
+
+    def write_event(event: Event) -> None:
+        handler.emit(logging.makeLogRecord({"msg": msgspec.json.encode(event).decode()}))
+
     with contextlib.closing(handler):
-        yield lambda event: handler.emit(
-            logging.makeLogRecord({"msg": msgspec.json.encode(event).decode()})
-        )
+        yield fill_gaps(write_event, last_position, ledger_directory)
+
+
+def _recover_event_log(path: Path) -> Position | None:
+    """Removes an incomplete last line, and returns the position of the last event that has one."""
+    for file_path in (path, *(Path(f"{path}.{index}") for index in range(1, EVENT_LOG_FILE_COUNT))):
+        if not file_path.exists() or file_path.stat().st_size == 0:
+            continue
+        with file_path.open("r+b") as file:
+            with mmap.mmap(file.fileno(), 0) as content:
+                size = content.rfind(b"\n") + 1
+                offset = content.rfind(_POSITION_KEY, 0, size)
+                match = _POSITION_PATTERN.match(content, offset) if offset >= 0 else None
+                position = (int(match[1]), int(match[2])) if match else None
+                # The commits in a log of release 0.1.0 have no position.
+                is_last = match is not None or content.rfind(b'"event":"commit"', 0, size) >= 0
+            file.truncate(size)
+        if is_last:
+            return position
+    return START_POSITION
 
 
 @contextlib.contextmanager

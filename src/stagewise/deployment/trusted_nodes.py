@@ -74,10 +74,14 @@ async def serve_coordinator(
                 credentials.run_id,
                 name,
                 output_directory,
+                directory,
                 coordinator.get_status,
             )
         )
-        await coordinator.run(on_record=monitor.publish_record, listen_address=listen_address)
+        await coordinator.run(
+            on_record=lambda record: monitor.publish_record(coordinator.ledger_length - 1, record),
+            listen_address=listen_address,
+        )
 
 
 async def serve_verifier(

@@ -15,6 +15,7 @@ from stagewise.protocol.records import AttemptId, Evidence
 
 PROTOCOL_VERSION = 1
 MAX_NAME_LENGTH = 64
+MAX_DOWNLOAD_RATE = 2**31 - 1
 MAX_PAYLOAD_COUNT = 1024
 
 
@@ -42,6 +43,8 @@ class Join(Message, frozen=True):
     signature: bytes
     ticket: bytes
     name: str
+    download_rate: Annotated[int, msgspec.Meta(gt=0, le=MAX_DOWNLOAD_RATE)] | None = None
+    """The volunteer's cap in bytes per second. Only the sender can prevent a burst above it."""
 
 
 class Admission(Message, frozen=True):

@@ -86,6 +86,8 @@ class Connection:
         None means `Done`, and `RequestError` means `Failure`. A notification has no reply, so
         refusing a worker's notification closes the connection.
         """
+        self.set_pacing_rate: Callable[[int], None] = lambda bytes_per_second: None
+        """Limits the rate at which the kernel sends. The network sets it, if it has sockets."""
         self.close_reason: str | None = None
         self.sent_byte_count = 0
         self.received_byte_count = 0

@@ -7,11 +7,9 @@ idle timeout and fairness allow.
 """
 
 import asyncio
-import contextlib
 import heapq
 import itertools
 import math
-import socket
 from collections import deque
 from collections.abc import Callable
 
@@ -28,10 +26,6 @@ _SHARED_SLICE_SECONDS = 0.002
 _MIN_SLICE_BYTES = 1024
 _FIRST_SLICE_BYTES = 64
 _MIN_RECEIVE_WINDOW_BYTES = 256 * 1024
-_MIN_CAPPED_BUFFER_BYTES = 32 * 1024
-_MAX_CAPPED_BUFFER_BYTES = 1 << 30
-# A capped connection still reaches its rate at this round-trip time. Linux doubles the buffer.
-_CAPPED_BUFFER_SECONDS = 0.15
 
 
 class LinkProfile(msgspec.Struct, frozen=True):
@@ -41,8 +35,6 @@ class LinkProfile(msgspec.Struct, frozen=True):
     downlink_bits_per_second: float = math.inf
     round_trip_seconds: float = 0.0
     """Half is added to each direction."""
-    is_cap: bool = False
-    """The rates must hold on the real network, and not only as the node observes them."""
 
     def __post_init__(self) -> None:
         if not (self.uplink_bits_per_second > 0 and self.downlink_bits_per_second > 0):
@@ -172,21 +164,6 @@ class ClosedTransport(asyncio.Transport):
         pass
 
 
-def _limit_receive_buffers(transport: asyncio.Transport, bytes_per_second: float) -> None:
-    """The kernel would otherwise accept several megabytes at the full rate of the line."""
-    size = max(bytes_per_second * _CAPPED_BUFFER_SECONDS, _MIN_CAPPED_BUFFER_BYTES)
-    if size > _MAX_CAPPED_BUFFER_BYTES:
-        return
-    # The TLS transports of asyncio and uvloop have this method.
-    transport.set_read_buffer_limits(_MIN_CAPPED_BUFFER_BYTES)  # type: ignore[attr-defined]
-    option = (socket.SOL_SOCKET, socket.SO_RCVBUF)
-    # The option irreversibly disables autotuning, so a truncated size would lower the rate.
-    with socket.socket() as probe, contextlib.suppress(OSError):
-        probe.setsockopt(*option, int(size))
-        if probe.getsockopt(*option) >= size:
-            transport.get_extra_info("socket").setsockopt(*option, int(size))
-
-
 class ShapedStream:
     """Passes the bytes between a transport and its connection through a `Link`."""
 
@@ -205,10 +182,6 @@ class ShapedStream:
         self._incoming = _Flow(self._deliver_incoming)
         self._is_open = True
         self._is_paused = False
-        self._min_window_bytes = _MIN_RECEIVE_WINDOW_BYTES
-        if link.profile.is_cap:
-            self._min_window_bytes = _MIN_CAPPED_BUFFER_BYTES
-            _limit_receive_buffers(transport, link.downlink.bytes_per_second)
         link.uplink.flow_count += 1
         link.downlink.flow_count += 1
 
@@ -244,7 +217,7 @@ class ShapedStream:
     def _is_window_full(self) -> bool:
         downlink = self._link.downlink
         window_bytes = downlink.bytes_per_second * (downlink.delay_seconds + _SLICE_SECONDS)
-        return self._incoming.queued_byte_count > max(window_bytes, self._min_window_bytes)
+        return self._incoming.queued_byte_count > max(window_bytes, _MIN_RECEIVE_WINDOW_BYTES)
 
     def _deliver_outgoing(self, data: memoryview) -> None:
         if self._is_open and not self._transport.is_closing():

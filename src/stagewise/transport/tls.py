@@ -10,6 +10,7 @@ import functools
 import logging
 import socket
 import ssl
+import sys
 import tempfile
 import time
 from collections import Counter, deque
@@ -30,6 +31,7 @@ MAX_ANONYMOUS_CONNECTIONS = 4096
 
 _PROTOCOL_NAME = "stagewise/1"
 _X509_V_FLAG_NO_CHECK_TIME = 0x200000
+_SO_MAX_PACING_RATE = 47
 _ACCEPT_RETRY_SECONDS = 0.1
 _NEXT_ADDRESS_DELAY_SECONDS = 0.25
 _BURST_GAP_SECONDS = 100e-6
@@ -93,6 +95,7 @@ class _Channel(asyncio.Protocol):
             )
         # The event loop's clock may have a resolution of 1 ms, too coarse for a rate estimate.
         self.connection = Connection(self._shaped_stream or self, peer_name, time.perf_counter)
+        self.connection.set_pacing_rate = self._set_pacing_rate
         if transport.get_extra_info("ssl_object").selected_alpn_protocol() != _PROTOCOL_NAME:
             self.connection.close(f"incompatible versions: one side requires {_PROTOCOL_NAME}")
         elif self._accept is not None:
@@ -146,6 +149,11 @@ class _Channel(asyncio.Protocol):
 
     def abort(self) -> None:
         self._transport.abort()
+
+    def _set_pacing_rate(self, bytes_per_second: int) -> None:
+        if sys.platform == "linux" and not self._transport.is_closing():
+            tcp_socket = self._transport.get_extra_info("socket")
+            tcp_socket.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, bytes_per_second)
 
     def _flush_burst(self) -> None:
         burst, self._burst = self._burst, bytearray()

@@ -71,6 +71,8 @@ class Admissions:
             admission = self._describe_admission(identity)
             if admission.eviction is None and admission.owner == self._name:
                 self._replace_admitted(identity.worker_id, connection)
+                if request.download_rate is not None:
+                    connection.set_pacing_rate(request.download_rate)
                 timer.cancel()
                 timer = loop.call_later(READY_TIMEOUT_SECONDS, connection.close, "no Ready arrived")
                 expected = Ready

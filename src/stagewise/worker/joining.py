@@ -2,9 +2,11 @@
 
 import asyncio
 import logging
+import math
 
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.worker import (
+    MAX_DOWNLOAD_RATE,
     MAX_NAME_LENGTH,
     PROTOCOL_VERSION,
     Admission,
@@ -31,12 +33,17 @@ MAX_JOIN_TIMEOUT_SECONDS = 30.0
 class Joiner:
     """Dials verifiers until one admits the worker to its stage."""
 
-    def __init__(self, host: Host, invitation: Invitation, key: WorkerKey, name: str) -> None:
+    def __init__(
+        self, host: Host, invitation: Invitation, key: WorkerKey, name: str, download_rate: float
+    ) -> None:
         self._host = host
         self._ticket = invitation.ticket
         self._addresses = dict(invitation.entry_points)
         self._key = key
         self._name = name[:MAX_NAME_LENGTH]
+        self._download_rate = (
+            math.ceil(download_rate) if download_rate < MAX_DOWNLOAD_RATE else None
+        )
         self.last_error: str | None = None
 
     async def join_owner(self, first_choice: str | None) -> tuple[Connection, Admission]:
@@ -90,7 +97,9 @@ class Joiner:
         try:
             challenge = await connection.call(Hello(PROTOCOL_VERSION), Challenge)
             signature = self._key.sign(create_join_statement(verifier, challenge.nonce))
-            request = Join(self._key.public_key, signature, self._ticket, self._name)
+            request = Join(
+                self._key.public_key, signature, self._ticket, self._name, self._download_rate
+            )
             admission = await connection.call(request, Admission)
             if admission.eviction is not None:
                 raise EvictedError(admission.eviction)

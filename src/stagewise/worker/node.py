@@ -1,6 +1,7 @@
 """The worker node: join the run, serve the stage's verifier, and rejoin after a failure."""
 
 import asyncio
+import math
 from collections.abc import Callable
 
 from stagewise.model.layout import create_layout
@@ -25,17 +26,18 @@ async def run_worker(
     create_executor: ExecutorFactory,
     *,
     name: str = "",
+    download_rate: float = math.inf,
     progress: WorkerProgress | None = None,
     on_admission: Callable[[Admission], None] | None = None,
     drain: asyncio.Event | None = None,
 ) -> None:
-    """Work until `drain` is set and the current attempt ends.
+    """Work until `drain` is set and the current attempt ends. `download_rate` is in bytes/s.
 
     Raises `EvictedError` after an eviction, and `WorkerError` on another permanent refusal.
     """
     progress = progress or WorkerProgress()
     drain = drain or asyncio.Event()
-    joiner = Joiner(host, invitation, key, name)
+    joiner = Joiner(host, invitation, key, name, download_rate)
     engine: Engine | None = None
     owner: str | None = None
     while not drain.is_set():
