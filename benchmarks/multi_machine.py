@@ -98,6 +98,11 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--port", type=int, default=9000)
     parser.add_argument("--spread-workers", type=int, default=0, metavar="N")
     parser.add_argument(
+        "--hook",
+        metavar="MODULE:FUNCTION",
+        help="runs first in each node process, such as step_cost:disable_checks",
+    )
+    parser.add_argument(
         "--linger-seconds",
         type=float,
         default=30.0,
@@ -119,7 +124,7 @@ def main() -> None:
         plan = extend_attack_plan(AttackPlan(), options.attack, config)
         write_attack_plan(run_directory, plan)
         specs = [
-            spec
+            replace(spec, hook=options.hook)
             for spec in create_node_specs(config, credentials, plan.attacks)
             if get_machine_index(spec, config, len(machines), options.spread_workers)
             == options.index
