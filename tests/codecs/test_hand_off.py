@@ -95,3 +95,32 @@ def test_is_finite_agrees_with_decode(name, count, value):
     tensors[0, 2, :count] = value
     payloads = codec.encode(tensors)
     assert codec.is_finite(payloads[0]) == bool(codec.decode(payloads).isfinite().all())
+
+
+@pytest.mark.parametrize("shape", [(32, 256), (7, 576), (5, 38), (1, 7)])
+@pytest.mark.parametrize("distribution", ["gaussian", "ties", "constant", "one_large_token"])
+def test_outliers_are_the_largest_values(shape, distribution):
+    tensors = create_tensors(*shape)
+    tensors = {
+        "gaussian": tensors,
+        "ties": tensors.round(),
+        "constant": torch.ones_like(tensors),
+        "one_large_token": tensors * torch.logspace(0, 20, shape[0])[:, None],
+    }[distribution]
+    codec = HandOffCodec("int8", *shape)
+    for payload, values in zip(codec.encode(tensors), tensors.flatten(1).numpy(), strict=True):
+        (record,) = np.frombuffer(payload, codec.record_type)
+        indices = record["outlier_indices"]
+        expected_indices = np.argsort(-np.abs(values), kind="stable")[: len(indices)]
+        assert indices.tolist() == sorted(expected_indices)
+        assert np.array_equal(record["outlier_values"], values[indices])
+        assert not record["levels"].ravel()[indices].any()
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_unaligned_payload_decodes(name):
+    codec = HandOffCodec(name, 32, 256)
+    payload = codec.encode(create_tensors())[0]
+    unaligned = memoryview(b"x" + payload)[1:]
+    assert codec.is_finite(unaligned)
+    assert torch.equal(codec.decode([unaligned]), codec.decode([payload]))

@@ -37,14 +37,6 @@ def allocate_floats(count: int, dtype: torch.dtype = torch.float32) -> Tensor:
     return torch.from_numpy(np.empty(count * dtype.itemsize, np.uint8)).view(dtype)
 
 
-def are_floats_finite(codes: np.ndarray) -> bool:
-    """Test the bit patterns of float32 (`<u4`) or bfloat16 (`<u2`) values, with no temporary."""
-    shift = 8 * codes.itemsize - 16
-    # The unsigned maximum is the most negative value, if any. The signed one is the most positive.
-    signed_codes = codes.view(f"<i{codes.itemsize}")
-    return bool(codes.max() < 0xFF80 << shift and signed_codes.max() < 0x7F80 << shift)
-
-
 def encode_floats(values: Tensor, name: str) -> bytes:
     """Round `values` to the nearest even value of the type `name` and serialize them."""
     return bytes(view_bytes(values.to(FLOAT_TYPES[name])))

@@ -12,20 +12,14 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from stagewise.codecs import hand_off_kernels as kernels
 from stagewise.codecs.blocks import select_block_size
 from stagewise.codecs.errors import check_payload_size
-from stagewise.codecs.floats import (
-    FLOAT_RELATIVE_ERRORS,
-    FLOAT_TYPES,
-    allocate_floats,
-    are_floats_finite,
-    view_bytes,
-)
+from stagewise.codecs.floats import FLOAT_RELATIVE_ERRORS, FLOAT_TYPES, view_bytes
 
 MAX_BLOCK_SIZE = 64
 ELEMENTS_PER_OUTLIER = 256
-MAX_LEVEL = 127
-INT8_RELATIVE_ERROR = 0.74 / MAX_LEVEL
+INT8_RELATIVE_ERROR = 0.74 / kernels.MAX_LEVEL
 
 
 class HandOffCodec:
@@ -48,7 +42,7 @@ class HandOffCodec:
         block_count = self._element_count // block_size
         self._block_shape = (block_count, block_size)
         self._outlier_count = max(self._element_count // ELEMENTS_PER_OUTLIER, 1)
-        self._record_type = np.dtype(
+        self.record_type = np.dtype(
             [
                 ("outlier_indices", "<u4", (self._outlier_count,)),
                 ("outlier_values", "<f4", (self._outlier_count,)),
@@ -57,7 +51,7 @@ class HandOffCodec:
             ]
         )
         self.relative_error = INT8_RELATIVE_ERROR
-        self.payload_size = self._record_type.itemsize
+        self.payload_size = self.record_type.itemsize
 
     def encode(self, tensors: Tensor) -> list[bytes]:
         """Return one payload of `payload_size` bytes for each microbatch in `tensors`."""
@@ -69,56 +63,34 @@ class HandOffCodec:
             data = view_bytes(tensors.to(FLOAT_TYPES[self.name]))
             starts = range(0, len(data), self.payload_size)
             return [bytes(data[start : start + self.payload_size]) for start in starts]
-        rows = tensors.detach().float().contiguous().view(-1, self._element_count).numpy()
-        with np.errstate(all="ignore"):
-            return [record.tobytes() for record in self._create_records(rows)]
+        batch = tensors.detach().float().contiguous().numpy().reshape(-1, *self._block_shape)
+        records = np.empty(len(batch), self.record_type)
+        fields = [records[name] for name in self.record_type.names or ()]
+        for blocks, *record in zip(batch, *fields, strict=True):
+            kernels.encode_int8(blocks, *record)
+        return [record.tobytes() for record in records.view(np.uint8).reshape(len(batch), -1)]
 
     def decode(self, payloads: Sequence[bytes]) -> Tensor:
         """Decode any payloads of `payload_size` bytes. The result can be non-finite."""
-        for payload in payloads:
+        batch = np.empty((len(payloads), self._element_count), np.float32)
+        for payload, values in zip(payloads, batch, strict=True):
             check_payload_size(f"the {self.name} hand-off", len(payload), self.payload_size)
-        if not payloads:
-            return torch.empty(0, *self._shape)
-        data = bytearray().join(payloads)
-        if self.name in FLOAT_TYPES:
-            floats = torch.frombuffer(data, dtype=FLOAT_TYPES[self.name])
-            if floats.dtype != torch.float32:
-                floats = allocate_floats(len(floats)).copy_(floats)
-            return floats.view(-1, *self._shape)
-        records = np.frombuffer(data, self._record_type)
-        scales = (records["scales"].astype(np.uint32) << 16).view(np.float32)
-        values = records["levels"].astype(np.float32)
-        output = torch.from_numpy(values).mul_(torch.from_numpy(scales[:, :, None]))
-        row_indices = np.arange(len(records))[:, None]
-        outlier_indices = records["outlier_indices"] % self._element_count
-        values.reshape(len(records), -1)[row_indices, outlier_indices] = records["outlier_values"]
-        return output.view(-1, *self._shape)
+            data = np.frombuffer(payload, np.uint8)
+            if self.name == "float32":
+                values.view(np.uint8)[:] = data
+            elif self.name == "bfloat16":
+                kernels.decode_bfloat16(data, values.view(np.uint32))
+            else:
+                kernels.decode_int8(data, self._outlier_count, values.reshape(self._block_shape))
+        return torch.from_numpy(batch.reshape(-1, *self._shape))
 
     def is_finite(self, payload: bytes) -> bool:
         """Return whether every float that `payload` stores is finite, without decoding it."""
-        if self.name in FLOAT_TYPES:
-            return are_floats_finite(np.frombuffer(payload, f"<u{FLOAT_TYPES[self.name].itemsize}"))
-        record = np.frombuffer(payload, self._record_type)
-        outlier_codes = record["outlier_values"].view("<u4")
-        return are_floats_finite(record["scales"]) and are_floats_finite(outlier_codes)
-
-    def _create_records(self, rows: np.ndarray) -> np.ndarray:
-        """Return one record for each row of [batch, elements]."""
-        # The bit patterns of non-negative floats order as integers, with NaN above infinity.
-        magnitudes = np.abs(rows).view(np.int32)
-        indices = np.argpartition(magnitudes, -self._outlier_count)[:, -self._outlier_count :]
-        outliers = (np.arange(len(rows))[:, None], indices)
-        magnitudes[outliers] = 0
-        blocks = torch.from_numpy(magnitudes.view(np.float32).reshape(-1, *self._block_shape))
-        maxima = blocks.amax(dim=2).numpy()
-        # Rounding a scale up to bfloat16 keeps every level within [-MAX_LEVEL, MAX_LEVEL].
-        scale_codes = ((maxima / MAX_LEVEL).view(np.uint32) + 0xFFFF) >> 16
-        scales = (np.maximum(scale_codes, 1) << 16).view(np.float32)
-        levels = rows.reshape(blocks.shape) / scales[:, :, None]
-        levels.reshape(rows.shape)[outliers] = 0
-        records = np.empty(len(rows), self._record_type)
-        records["outlier_indices"] = indices
-        records["outlier_values"] = rows[outliers]
-        records["scales"] = scale_codes
-        records["levels"] = np.rint(levels, out=levels)
-        return records
+        data = np.frombuffer(payload, np.uint8)
+        if self.name == "float32":
+            return kernels.is_float32_finite(data)
+        if self.name == "bfloat16":
+            return kernels.is_bfloat16_finite(data)
+        outlier_values = data[4 * self._outlier_count : 8 * self._outlier_count]
+        scales = data[8 * self._outlier_count : -self._element_count]
+        return kernels.is_float32_finite(outlier_values) and kernels.is_bfloat16_finite(scales)

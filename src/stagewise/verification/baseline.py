@@ -93,9 +93,9 @@ def fit_predictor(
     error_whitener = whiten(update_to_residual.T @ covariance @ update_to_residual)
     residual_matrix = np.concatenate((-coefficients - identity, identity))
     return Predictor(
-        update_whitener=whiten(covariance[size:, size:]).astype(np.float32),
-        reference_whitener=whiten(reference_moments).astype(np.float32),
-        residual_matrix=residual_matrix.astype(np.float32),
+        update_whitener=whiten(covariance[size:, size:]).astype(np.float32, order="C"),
+        reference_whitener=whiten(reference_moments).astype(np.float32, order="C"),
+        residual_matrix=residual_matrix.astype(np.float32, order="C"),
         error_matrix=(residual_matrix @ error_whitener).astype(np.float32),
         error_offset=(means @ update_to_residual @ error_whitener).astype(np.float32),
         error_floor=float(rounding_energy * np.square(error_whitener).sum() / size),

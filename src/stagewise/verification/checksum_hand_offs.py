@@ -12,12 +12,23 @@ from typing import NamedTuple
 
 import numpy as np
 import torch
+from numba import float32, float64, types
 from torch import Tensor
 
 from stagewise.codecs.blocks import select_block_size
 from stagewise.codecs.hand_off import MAX_BLOCK_SIZE
+from stagewise.codecs.hand_off_kernels import find_block_maxima
+from stagewise.jit import compile_kernel
 from stagewise.model.layout import StageLayout
-from stagewise.model.matmul import multiply_matrices
+from stagewise.verification.tile_matmul import (
+    VECTOR_MATH,
+    Matrix,
+    Vector,
+    accumulate_product,
+    get_array,
+    project_tokens,
+    sum_squares,
+)
 
 MAX_PROBE_COUNT = 64
 GAUSSIAN_PEAK_TO_RMS = 2.56
@@ -104,8 +115,28 @@ def sum_sketches(sketches: Sequence[BackwardSketch]) -> BackwardSketch:
     )
 
 
-def _stack_projections(projections: list[_Projection | None]) -> _Projection:
-    return _Projection(*map(np.array, zip(*filter(None, projections), strict=True)))
+@compile_kernel(
+    types.UniTuple(float64, 2)(Matrix, Vector, Matrix, float32, float64[::1]), fastmath=VECTOR_MATH
+)
+def _sum_token_terms(
+    result_rows: np.ndarray,
+    peak_squares: np.ndarray,
+    operand_rows: np.ndarray,
+    squared_probe_norm: np.float32,
+    common_error_row: np.ndarray,
+) -> tuple[float, float]:
+    """Return one product's `token_energy` and `rounding_energy`, and add to `common_error_row`."""
+    token_energy = rounding_energy = np.float32(0)
+    for token in range(len(result_rows)):
+        operand = operand_rows[token]
+        operand_energy = sum_squares(operand)
+        noise_energy = peak_squares[token] * squared_probe_norm
+        token_energy += sum_squares(result_rows[token]) * operand_energy
+        rounding_energy += noise_energy * operand_energy
+        noise = np.sqrt(noise_energy)
+        for probe in range(len(operand)):
+            common_error_row[probe] += noise * operand[probe]
+    return float(token_energy), float(rounding_energy)
 
 
 class Probes:
@@ -129,6 +160,9 @@ class Probes:
         self.channel_weights = (gains / limits).nan_to_num_(0.0).amin(0).clamp_(max=1)
         self.vectors = self.basis * self.channel_weights[:, None]
         self._squared_norm = self.vectors.square().sum().item()
+        self._weight_array, self._vector_array = map(
+            get_array, (self.channel_weights, self.vectors)
+        )
 
     @np.errstate(all="ignore")
     def sketch_forward(self, inputs: Tensor, outputs: Tensor) -> list[ForwardSketch]:
@@ -139,7 +173,7 @@ class Probes:
             map(
                 ForwardSketch,
                 missing if is_first else self._project_rows(inputs),
-                missing if is_last else map(_Projection, *self._project_results(outputs)),
+                missing if is_last else self._project_results(outputs),
                 inputs.numpy().copy() if is_first else missing,
                 self._compute_loss_bounds(outputs) if is_last else missing,
             )
@@ -153,45 +187,55 @@ class Probes:
         input_gradients: Tensor | None,
     ) -> list[BackwardSketch]:
         """Return one sketch for each microbatch of a batch."""
-        products = np.zeros((len(forward_sketches), 2, self.count, self.count), np.float32)
-        energies = np.zeros((2, len(forward_sketches)))
-        common_rows = np.zeros((len(forward_sketches), 2, self.count))
-        if output_gradients is not None:
-            outputs = _stack_projections([sketch.outputs for sketch in forward_sketches])
-            gradient_rows = self._project_rows(output_gradients)
-            np.matmul(outputs.rows.mT, gradient_rows, out=products[:, 0])
-            energies += self._compute_energies(outputs, gradient_rows)
-            common_rows[:, 0] = self._sum_weighted_rows(outputs, gradient_rows)
-        if input_gradients is not None:
-            input_rows = np.array([sketch.inputs for sketch in forward_sketches])
-            gradients = self._project_results(input_gradients)
-            np.matmul(input_rows.mT, gradients.rows, out=products[:, 1])
-            energies += self._compute_energies(gradients, input_rows)
-            common_rows[:, 1] = self._sum_weighted_rows(gradients, input_rows)
-        token_ids = [sketch.token_ids for sketch in forward_sketches]
-        loss_bounds = [sketch.loss_bounds for sketch in forward_sketches]
-        columns = (products, *energies.tolist(), common_rows, token_ids, loss_bounds)
-        return list(map(BackwardSketch._make, zip(*columns, strict=True)))
+        missing = [None] * len(forward_sketches)
+        return list(
+            map(
+                self._create_backward_sketch,
+                forward_sketches,
+                missing if output_gradients is None else self._project_rows(output_gradients),
+                missing if input_gradients is None else self._project_results(input_gradients),
+            )
+        )
+
+    def _create_backward_sketch(
+        self,
+        forward: ForwardSketch,
+        output_gradient: np.ndarray | None,
+        input_gradient: _Projection | None,
+    ) -> BackwardSketch:
+        products = np.zeros((2, self.count, self.count), np.float32)
+        common_rows = np.zeros((2, self.count))
+        output_terms = input_terms = (0.0, 0.0)
+        if output_gradient is not None and forward.outputs is not None:
+            accumulate_product(forward.outputs.rows.T, output_gradient, products[0])
+            output_terms = _sum_token_terms(
+                *forward.outputs, output_gradient, self._squared_norm, common_rows[0]
+            )
+        if input_gradient is not None and forward.inputs is not None:
+            accumulate_product(forward.inputs.T, input_gradient.rows, products[1])
+            input_terms = _sum_token_terms(
+                *input_gradient, forward.inputs, self._squared_norm, common_rows[1]
+            )
+        return BackwardSketch(
+            products,
+            output_terms[0] + input_terms[0],
+            output_terms[1] + input_terms[1],
+            common_rows,
+            forward.token_ids,
+            forward.loss_bounds,
+        )
 
     def _project_rows(self, hand_offs: Tensor) -> np.ndarray:
         if self._is_identity:
-            return (hand_offs * self.channel_weights).numpy()
-        rows = multiply_matrices(hand_offs.flatten(0, 1), self.vectors)
-        return rows.numpy().reshape(len(hand_offs), -1, self.count)
+            return get_array(hand_offs) * self._weight_array
+        return project_tokens(hand_offs.numpy(), self._vector_array)
 
-    def _project_results(self, hand_offs: Tensor) -> _Projection:
-        blocks = hand_offs.unflatten(2, (-1, self._block_size))
-        peaks = np.maximum(blocks.amax(3).numpy(), -blocks.amin(3).numpy())
+    def _project_results(self, hand_offs: Tensor) -> list[_Projection]:
+        values = get_array(hand_offs)
+        peaks = find_block_maxima(values.reshape(-1, self._block_size))
+        peaks = peaks.reshape(*values.shape[:2], -1)
         peak_squares = np.vecdot(peaks, peaks) / (peaks.shape[2] * GAUSSIAN_PEAK_TO_RMS**2)
-        return _Projection(self._project_rows(hand_offs), peak_squares)
-
-    def _compute_energies(self, results: _Projection, operand_rows: np.ndarray) -> np.ndarray:
-        """Return [2, batch]: the terms of `token_energy` and of `rounding_energy`."""
-        energies = np.vecdot(results.rows, results.rows), results.peak_squares * self._squared_norm
-        return np.vecdot(energies, np.vecdot(operand_rows, operand_rows))
-
-    def _sum_weighted_rows(self, results: _Projection, operand_rows: np.ndarray) -> np.ndarray:
-        return (np.sqrt(results.peak_squares * self._squared_norm)[:, None] @ operand_rows)[:, 0]
+        return list(map(_Projection, self._project_rows(hand_offs), peak_squares))
 
     def _compute_loss_bounds(self, token_losses: Tensor) -> list[LossBounds]:
         """Bound `<head, gradient>`, which equals the mean loss minus the mean softmax entropy.

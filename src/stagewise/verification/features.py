@@ -9,8 +9,18 @@ from enum import IntEnum
 from typing import NamedTuple
 
 import numpy as np
+from numba import float32, float64, types
 
+from stagewise.jit import compile_kernel
 from stagewise.verification.baseline import Predictor
+from stagewise.verification.tile_matmul import (
+    VECTOR_MATH,
+    Batch,
+    Matrix,
+    Vector,
+    compute_product,
+    sum_squares,
+)
 
 RETAINED_TOKEN_COUNT = 64
 TINY = np.float32(1e-36)
@@ -70,25 +80,35 @@ def measure_hand_offs(
     `originals` are the two tensors before sketching. If they are wider, their mean difference
     replaces the mean prediction error: a drift is easier to find in more dimensions.
     """
+    if references.shape != outputs.shape:
+        raise ValueError(f"outputs have shape {outputs.shape}, expected {references.shape}")
     batch_size, token_count, size = outputs.shape
-    token_weights = np.full(token_count, 1 / token_count, np.float32)
-    rows = np.concatenate((references, outputs), 2)
-    pairs = rows.reshape(batch_size, token_count, 2, size)
-    energies = np.vecdot(pairs, pairs)
-    energies += (predictor.token_floor * (energies[..., 0] @ token_weights) + TINY)[:, None, None]
-    scales = np.sqrt(2 / (energies[..., 0] + energies[..., 1]))
-    rows *= scales[..., None]
-    mean_rows = token_weights @ rows
-    if originals is None or originals[0].shape[2] == size:
-        mean_errors = mean_rows @ predictor.residual_matrix
+    width = size if originals is None else originals[0].shape[2]
+    features = np.zeros((batch_size, FEATURE_COUNT + width), np.float32)
+    rows = np.empty((batch_size, token_count, 2 * size), np.float32)
+    scales = np.empty((batch_size, token_count), np.float32)
+    _normalize_tokens(
+        references,
+        outputs,
+        predictor.token_floor,
+        predictor.rounding_energy,
+        rows,
+        scales,
+        features,
+    )
+    _measure_errors(
+        rows,
+        predictor.error_matrix,
+        predictor.error_offset,
+        predictor.reference_whitener,
+        predictor.error_floor,
+        features,
+    )
+    mean_rows = _measure_slopes(rows, predictor.update_whitener, predictor.error_floor, features)
+    if originals is None or width == size:
+        features[:, FEATURE_COUNT:] = compute_product(mean_rows, predictor.residual_matrix)
     else:
-        scales = scales[:, None] * (math.sqrt(size / originals[0].shape[2]) / token_count)
-        mean_errors = (scales @ originals[1] - scales @ originals[0])[:, 0]
-
-    features = np.zeros((batch_size, FEATURE_COUNT + mean_errors.shape[1]), np.float32)
-    features[:, FEATURE_COUNT:] = mean_errors
-    _measure_sizes(rows, energies, token_weights, predictor, features)
-    _measure_slopes(rows - mean_rows[:, None], predictor, features)
+        _add_mean_updates(*originals, scales, math.sqrt(size / width), features)
     return Measurements(features, select_retained_tokens(rows))
 
 
@@ -97,66 +117,180 @@ def select_retained_tokens(rows: np.ndarray) -> np.ndarray:
     return np.ascontiguousarray(rows[:, :: -(-rows.shape[1] // RETAINED_TOKEN_COUNT)])
 
 
+@compile_kernel(types.void(Matrix, Matrix, float32[::1]), fastmath=VECTOR_MATH)
 def measure_against_inputs(
-    input_rows: np.ndarray, gradient_rows: np.ndarray
-) -> tuple[np.ndarray, np.ndarray]:
-    """Return `RADIAL` and `INPUT_SIZE` of a backward task, from the retained tokens."""
-    _, token_count, size = input_rows.shape
-    norms = np.sqrt(np.vecdot(input_rows, input_rows) + TINY)
-    products = np.vecdot(input_rows, gradient_rows[..., size:] - gradient_rows[..., :size])
-    return (products / norms).sum(1) / token_count, np.log(norms).sum(1) / token_count
+    input_rows: np.ndarray, gradient_rows: np.ndarray, features: np.ndarray
+) -> None:
+    """Set `RADIAL` and `INPUT_SIZE` of one backward task, from the retained tokens."""
+    token_count, size = input_rows.shape
+    radial_sum = log_norm_sum = 0.0
+    for token in range(token_count):
+        inputs, reference, output = (
+            input_rows[token],
+            gradient_rows[token],
+            gradient_rows[token, size:],
+        )
+        product = np.float32(0)
+        for channel in range(size):
+            product += inputs[channel] * (output[channel] - reference[channel])
+        norm = np.sqrt(sum_squares(inputs) + TINY)
+        radial_sum += product / norm
+        log_norm_sum += np.log(norm)
+    features[Feature.RADIAL.value] = radial_sum / token_count
+    features[Feature.INPUT_SIZE.value] = log_norm_sum / token_count
 
 
-def _measure_sizes(
+@compile_kernel(float32(Vector, Vector, float32, float32[::1]), fastmath=VECTOR_MATH)
+def _scale_token(
+    reference: np.ndarray, output: np.ndarray, scale: np.float32, row: np.ndarray
+) -> np.float32:
+    """Write `[reference, output] * scale` to `row`, and return the energy of their difference."""
+    size, update_energy = len(output), np.float32(0)
+    output_half = row[size:]
+    for channel in range(size):
+        scaled_reference, scaled_output = reference[channel] * scale, output[channel] * scale
+        row[channel], output_half[channel] = scaled_reference, scaled_output
+        update_energy += (scaled_output - scaled_reference) * (scaled_output - scaled_reference)
+    return update_energy
+
+
+@compile_kernel(
+    types.void(
+        Batch, Batch, float64, float64, float32[:, :, ::1], float32[:, ::1], float32[:, ::1]
+    ),
+    fastmath=VECTOR_MATH,
+)
+def _normalize_tokens(
+    references: np.ndarray,
+    outputs: np.ndarray,
+    token_floor: float,
+    rounding_energy: float,
     rows: np.ndarray,
-    energies: np.ndarray,
-    token_weights: np.ndarray,
-    predictor: Predictor,
+    scales: np.ndarray,
     features: np.ndarray,
 ) -> None:
-    """Fill the logarithmic columns. `energies` [batch, tokens, 2] precede the normalization."""
-    size = rows.shape[2] // 2
-    errors = rows @ predictor.error_matrix
-    errors -= predictor.error_offset
-    error_energies = np.vecdot(errors, errors) + predictor.error_floor
-    total_energies = token_weights @ energies
-    update_energies = _sum_squares(rows[..., size:] - rows[..., :size]) / len(token_weights)
-    features[:, Feature.UPDATE_SIZE] = update_energies + predictor.rounding_energy
-    features[:, Feature.ERROR] = error_energies @ token_weights
-    features[:, Feature.WORST_ERROR] = error_energies.max(1)
-    features[:, Feature.TOTAL_GAIN] = total_energies[:, 1] / total_energies[:, 0]
-    logarithms = features[:, Feature.UPDATE_SIZE : Feature.TOTAL_GAIN + 1]
-    logarithms[:] = 0.5 * np.log(logarithms)
-    log_energies = token_weights @ np.log(energies)
-    features[:, Feature.GAIN] = 0.5 * (log_energies[:, 1] - log_energies[:, 0])
-    features[:, Feature.INPUT_SIZE] = 0.5 * log_energies[:, 0]
-    whitened_references = rows[..., :size] @ predictor.reference_whitener
-    features[:, Feature.NOVELTY] = 0.5 * np.log1p(_sum_squares(whitened_references))
+    """Fill `rows`, the `scales` of their tokens, and the features that compare norms."""
+    batch_size, token_count, _ = outputs.shape
+    reference_energies = np.empty(token_count, np.float32)
+    for index in range(batch_size):
+        reference_sum = output_sum = log_reference_sum = log_output_sum = update_sum = 0.0
+        for token in range(token_count):
+            reference_energies[token] = sum_squares(references[index, token])
+            reference_sum += reference_energies[token]
+        floor = np.float32(token_floor * reference_sum / token_count + TINY)
+        reference_sum += floor * np.float64(token_count)
+        for token in range(token_count):
+            reference, output = references[index, token], outputs[index, token]
+            reference_energy = reference_energies[token] + floor
+            output_energy = sum_squares(output) + floor
+            scale = np.sqrt(np.float32(2) / (reference_energy + output_energy))
+            scales[index, token] = scale
+            update_sum += _scale_token(reference, output, scale, rows[index, token])
+            output_sum += output_energy
+            log_reference_sum += np.log(reference_energy)
+            log_output_sum += np.log(output_energy)
+        row = features[index]
+        row[Feature.GAIN.value] = 0.5 * (log_output_sum - log_reference_sum) / token_count
+        row[Feature.UPDATE_SIZE.value] = 0.5 * np.log(update_sum / token_count + rounding_energy)
+        row[Feature.TOTAL_GAIN.value] = 0.5 * np.log(np.float32(output_sum / reference_sum))
+        row[Feature.INPUT_SIZE.value] = 0.5 * log_reference_sum / token_count
 
 
-def _sum_squares(matrices: np.ndarray) -> np.ndarray:
-    flat = matrices.reshape(len(matrices), -1)
-    return np.vecdot(flat, flat)
+@compile_kernel(
+    types.void(Batch, Matrix, Vector, Matrix, float64, float32[:, ::1]), fastmath=VECTOR_MATH
+)
+def _measure_errors(
+    rows: np.ndarray,
+    error_matrix: np.ndarray,
+    error_offset: np.ndarray,
+    reference_whitener: np.ndarray,
+    error_floor: float,
+    features: np.ndarray,
+) -> None:
+    """Fill `ERROR`, `WORST_ERROR` and `NOVELTY`."""
+    token_count, size = rows.shape[1], len(error_offset)
+    for index in range(len(rows)):
+        errors = compute_product(rows[index], error_matrix)
+        energy_sum = max_energy = 0.0
+        for token in range(token_count):
+            energy = np.float32(0)
+            for channel in range(size):
+                error = errors[token, channel] - error_offset[channel]
+                energy += error * error
+            energy_sum += float(energy)
+            max_energy = max(max_energy, float(energy))
+        whitened = compute_product(rows[index, :, :size], reference_whitener)
+        row = features[index]
+        row[Feature.ERROR.value] = 0.5 * np.log(energy_sum / token_count + error_floor)
+        row[Feature.WORST_ERROR.value] = 0.5 * np.log(max_energy + error_floor)
+        row[Feature.NOVELTY.value] = 0.5 * np.log1p(sum_squares(whitened.reshape(-1)))
 
 
-def _measure_slopes(centered: np.ndarray, predictor: Predictor, features: np.ndarray) -> None:
-    """Fill the slope columns from `[X'X, X'Y]`, with X and Y whitened by the update's covariance.
+@compile_kernel(float32[:, ::1](Matrix, float32[::1]), fastmath=VECTOR_MATH)
+def _center_rows(rows: np.ndarray, means: np.ndarray) -> np.ndarray:
+    """Return `rows` minus their mean, which is added to the zeros in `means`."""
+    token_count, width = rows.shape
+    weight = np.float32(1 / token_count)
+    for token in range(token_count):
+        for column in range(width):
+            means[column] += weight * rows[token, column]
+    centered = np.empty((token_count, width), np.float32)
+    for token in range(token_count):
+        for column in range(width):
+            centered[token, column] = rows[token, column] - means[column]
+    return centered
 
-    That whitening weighs the directions that the stage changes least, where the slope is nearest
-    to 1. The standard error is that of the trace of `X'(Y - slope X)` under a random rotation,
-    which stays valid when tokens repeat.
+
+@compile_kernel(float32[:, ::1](Batch, Matrix, float64, float32[:, ::1]), fastmath=VECTOR_MATH)
+def _measure_slopes(
+    rows: np.ndarray, update_whitener: np.ndarray, error_floor: float, features: np.ndarray
+) -> np.ndarray:
+    """Fill the slope columns from `[X'X, X'Y]`, and return the means of `rows` over the tokens.
+
+    X and Y are whitened by the update's covariance. That weighs the directions that the stage
+    changes least, where the slope is nearest to 1. The standard error is that of the trace of
+    `X'(Y - slope X)` under a random rotation, which stays valid when tokens repeat.
     """
-    batch_size, token_count, _ = centered.shape
-    size = len(predictor.update_whitener)
-    noise_energy = predictor.error_floor * token_count
-    whitened = centered.reshape(batch_size, -1, size) @ predictor.update_whitener
-    whitened = whitened.reshape(centered.shape)
-    products = whitened[..., :size].mT @ whitened
-    gram, cross = products[..., :size], products[..., size:]
-    prior_energy = SLOPE_PRIOR_FRACTION * noise_energy
-    energies = gram.trace(0, 1, 2) + prior_energy
-    slopes = (cross.trace(0, 1, 2) + prior_energy) / energies
-    deviations = cross - slopes[:, None, None] * gram
-    features[:, Feature.SLOPE] = slopes
-    features[:, Feature.SLOPE_ERROR] = np.sqrt(_sum_squares(deviations) / size) / energies
-    features[:, Feature.INVERSE_RANK] = (_sum_squares(gram) / energies + noise_energy) / energies
+    batch_size, token_count, width = rows.shape
+    size, noise_energy = width // 2, error_floor * token_count
+    means = np.zeros((batch_size, width), np.float32)
+    for index in range(batch_size):
+        centered = _center_rows(rows[index], means[index]).reshape(-1, size)
+        whitened = compute_product(centered, update_whitener).reshape(-1, width)
+        products = compute_product(whitened[:, :size].T, whitened)
+        energy = cross_energy = SLOPE_PRIOR_FRACTION * noise_energy
+        for channel in range(size):
+            energy += products[channel, channel]
+            cross_energy += products[channel, size + channel]
+        slope = np.float32(cross_energy / energy)
+        gram_energy = deviation_energy = np.float32(0)
+        for channel in range(size):
+            gram, cross = products[channel], products[channel, size:]
+            for column in range(size):
+                deviation = cross[column] - slope * gram[column]
+                deviation_energy += deviation * deviation
+                gram_energy += gram[column] * gram[column]
+        row = features[index]
+        row[Feature.SLOPE.value] = slope
+        row[Feature.SLOPE_ERROR.value] = np.sqrt(deviation_energy / size) / energy
+        row[Feature.INVERSE_RANK.value] = (gram_energy / energy + noise_energy) / energy
+    return means
+
+
+@compile_kernel(types.void(Batch, Batch, Matrix, float64, float32[:, ::1]), fastmath=VECTOR_MATH)
+def _add_mean_updates(
+    references: np.ndarray,
+    outputs: np.ndarray,
+    scales: np.ndarray,
+    factor: float,
+    features: np.ndarray,
+) -> None:
+    """Add `factor` times the mean of the scaled updates to the columns after `FEATURE_COUNT`."""
+    batch_size, token_count, width = outputs.shape
+    for index in range(batch_size):
+        means = features[index, FEATURE_COUNT:]
+        for token in range(token_count):
+            weight = np.float32(scales[index, token] * factor / token_count)
+            reference, output = references[index, token], outputs[index, token]
+            for channel in range(width):
+                means[channel] += weight * (output[channel] - reference[channel])

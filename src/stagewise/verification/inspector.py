@@ -13,7 +13,6 @@ from torch import Tensor
 from stagewise.model.layout import StageLayout
 from stagewise.verification.baseline import Predictor
 from stagewise.verification.features import (
-    Feature,
     Measurements,
     measure_against_inputs,
     measure_hand_offs,
@@ -22,6 +21,7 @@ from stagewise.verification.features import (
 from stagewise.verification.losses import find_impossible_losses, measure_losses
 from stagewise.verification.observation import Observation
 from stagewise.verification.sketch import Sketcher
+from stagewise.verification.tile_matmul import get_array
 from stagewise.verification.uploads import UploadInspector, UploadObservation
 
 LOSS_RESOLUTION = 1e-6
@@ -57,7 +57,7 @@ class Inspector:
         labels: Tensor | None,
     ) -> list[Observation]:
         """Measure a batch of activations, or of token losses at the last stage."""
-        references, results = inputs.numpy(), outputs.numpy()
+        references, results = get_array(inputs), get_array(outputs)
         # After the first stage, the last token depends on all the others.
         suffixes = references if self._layout.is_first else references[:, -1]
         observations = [
@@ -106,18 +106,17 @@ class Inspector:
         ]
         if input_gradients is None:
             return observations
-        results = self._sketcher.project_rows(input_gradients.numpy())
+        full_results = get_array(input_gradients)
+        results = self._sketcher.project_rows(full_results)
         if output_gradients is None:
             originals = None
             references = np.array([item.gradient_reference for item in forward])
         else:
-            originals = output_gradients.numpy(), input_gradients.numpy()
+            originals = get_array(output_gradients), full_results
             references = self._sketcher.project_rows(originals[0])
         measurements = measure_hand_offs(references, results, self._backward_predictor, originals)
-        input_rows = np.array([item.input_rows for item in forward])
-        radial_components, input_sizes = measure_against_inputs(input_rows, measurements.rows)
-        measurements.features[:, Feature.RADIAL] = radial_components
-        measurements.features[:, Feature.INPUT_SIZE] = input_sizes
+        for item, features, rows in zip(forward, *measurements, strict=True):
+            measure_against_inputs(item.input_rows, rows, features)
         _attach_hand_offs(observations, measurements, references, results)
         return observations
 

@@ -10,11 +10,10 @@ import math
 
 import blake3
 import numpy as np
-import torch
 from torch import Tensor
 
 from stagewise.model.layout import StageLayout
-from stagewise.model.matmul import multiply_matrices
+from stagewise.verification.tile_matmul import project_tokens
 
 MAX_SKETCH_SIZE = 64
 
@@ -53,11 +52,7 @@ class Sketcher:
 
     def project_rows(self, rows: np.ndarray) -> np.ndarray:
         """Map [batch, tokens, hidden] to [batch, tokens, sketch]. Non-finite rows stay so."""
-        if self._projection is None:
-            return rows
-        matrix = torch.from_numpy(rows.reshape(-1, rows.shape[2]))
-        sketches = multiply_matrices(matrix, torch.from_numpy(self._projection))
-        return sketches.numpy().reshape(*rows.shape[:2], -1)
+        return rows if self._projection is None else project_tokens(rows, self._projection)
 
     def get_embeddings(self, token_ids: np.ndarray) -> np.ndarray:
         return self._embedding[token_ids]
