@@ -7,6 +7,7 @@ import torch
 from torch import Tensor
 
 from stagewise.config import ModelConfig
+from stagewise.model import cpu_operations
 from stagewise.model.executor import StageExecutor
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import StageLayout, create_layout
@@ -15,11 +16,16 @@ from stagewise.model.reference import run_stage
 BATCH_SIZE = 5
 SHAPE = {"hidden_size": 32, "intermediate_size": 40, "vocabulary_size": 50, "sequence_length": 12}
 GROUPED_MODEL = ModelConfig(stage_count=3, layer_count=5, key_value_head_count=2, **SHAPE)
+UNALIGNED_MODEL = ModelConfig(
+    hidden_size=102, head_count=3, key_value_head_count=1, intermediate_size=7, sequence_length=35
+)
 LAYOUTS = {
     "first": create_layout(GROUPED_MODEL, 0),
     "middle": create_layout(GROUPED_MODEL, 1),
     "last": create_layout(GROUPED_MODEL, 2),
     "only": create_layout(ModelConfig(stage_count=1, layer_count=2, **SHAPE), 0),
+    "aligned": create_layout(ModelConfig(), 15),
+    "unaligned": create_layout(UNALIGNED_MODEL, 1),
 }
 DEVICES = [
     "cpu",
@@ -62,14 +68,22 @@ class Case:
         return outputs.detach(), inputs.grad, weights.grad
 
 
+@pytest.fixture(params=["cpu_kernels", "torch"], autouse=True)
+def select_cpu_operations(request, monkeypatch):
+    if request.param == "torch":
+        monkeypatch.setattr(cpu_operations, "MAX_MATRIX_SIZE", 0)
+
+
 @pytest.fixture(params=LAYOUTS)
 def case(request):
     layout = LAYOUTS[request.param]
+    model = layout.model
     generator = torch.Generator().manual_seed(0)
     weights = create_initial_weights(layout, 0)
     weights += 0.15 * torch.randn(weights.shape, generator=generator)
-    token_ids, labels = torch.randint(50, (2, BATCH_SIZE, 12), generator=generator)
-    hidden, gradients = torch.randn(2, BATCH_SIZE, 12, 32, generator=generator)
+    shape = (2, BATCH_SIZE, model.sequence_length)
+    token_ids, labels = torch.randint(model.vocabulary_size, shape, generator=generator)
+    hidden, gradients = torch.randn(*shape, model.hidden_size, generator=generator)
     return Case(layout, weights, token_ids if layout.is_first else hidden, labels, gradients)
 
 
@@ -95,9 +109,10 @@ def test_all_passes_match_autograd(case, device, dtype, tolerance):
         assert_close(actual[name], expected, tolerance)
 
 
-def test_accelerator_attention_path_matches_autograd_on_the_cpu(case):
+def test_accelerator_attention_path_matches_autograd_on_the_cpu(case, monkeypatch):
+    monkeypatch.setattr(cpu_operations, "MAX_MATRIX_SIZE", 0)
     executor = case.create_executor()
-    executor._attention._is_cpu = False
+    executor._operations._attention._is_cpu = False
     case.run_forward(executor, [0, 1, 2])
     _, input_gradients, weight_gradient = case.run_autograd([2, 0])
     assert_close(case.run_backward(executor, [2, 0]), input_gradients)

@@ -10,21 +10,36 @@ residual stream, the norms and the softmax of the loss are float32.
 """
 
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 import torch
 from torch import Tensor
-from torch.nn import functional
 
-from stagewise.model.attention import Attention
-from stagewise.model.layout import LayerTensors, StageLayout, StageTensors
-from stagewise.model.matmul import multiply_any_shape, multiply_matrices
-from stagewise.model.tensor_store import TensorStore
+from stagewise.model.cpu_operations import CpuOperations, is_model_small
+from stagewise.model.layout import LayerTensors, StageLayout
+from stagewise.model.operations import Operations, TorchOperations
+from stagewise.model.tensor_store import Array, TensorStore
 
 CHUNK_ROWS_PER_CHANNEL = 6
 """The weight gradient is summed over chunks of this many rows for each hidden channel. The rows of
 a narrow model then stay in the cache, and a wide model makes few passes over its gradient."""
 
-_run_silu_backward = torch.ops.aten.silu_backward.grad_input
+
+class _StageArrays(NamedTuple):
+    """`StageTensors` after `Operations.import_tensor`."""
+
+    embedding: Array
+    layers: list[LayerTensors]
+    final_norm: Array
+    head: Array
+
+
+def select_operations(
+    layout: StageLayout, device: torch.device, dtype: torch.dtype
+) -> Operations[Array]:
+    if device.type == "cpu" and is_model_small(layout.model):
+        return CpuOperations(layout, dtype)
+    return TorchOperations(layout, device, dtype)
 
 
 class StageExecutor:
@@ -51,18 +66,17 @@ class StageExecutor:
         self.dtype = dtype
         self.step = 0
         self.attempt_number = 0
-        self._weights: StageTensors | None = None
-        self._attention = Attention(layout, layout.model.sequence_length, self.device, dtype)
-        self._epsilon = torch.tensor(layout.model.norm_epsilon, device=self.device)
+        self._weights: _StageArrays | None = None
+        self._operations = select_operations(layout, self.device, dtype)
         # Both passes append to their lists in execution order. Forward lists are stored reversed,
         # so that every reader iterates from the stage's output to its input.
-        self._activations = TensorStore("forward")
-        self._matrix_inputs = TensorStore("forward")
-        self._gradients = TensorStore("backward")
+        self._activations = TensorStore("forward", self._operations.concatenate_rows)
+        self._matrix_inputs = TensorStore("forward", self._operations.concatenate_rows)
+        self._gradients = TensorStore("backward", self._operations.concatenate_rows)
 
     def load_weights(self, flat: Tensor) -> None:
         """Use `flat` for later passes. A float32 CPU executor does not copy it."""
-        self._weights = self.layout.split_fused(flat.detach().to(self.device, self.dtype))
+        self._weights = self._import_stage(flat.detach().to(self.device, self.dtype))
 
     def begin_attempt(self, step: int, attempt_number: int) -> None:
         self.step = step
@@ -80,30 +94,32 @@ class StageExecutor:
 
         `inputs` are activations, or token ids [batch, tokens] at the first stage.
         """
-        weights = self._get_weights()
+        operations, weights = self._operations, self._get_weights()
         batch_shape = (len(keys), self.layout.model.sequence_length)
-        activations: list[Tensor] = []
-        matrix_inputs: list[Tensor] = []
-        if weights.embedding is not None:
+        activations: list[Array] = []
+        matrix_inputs: list[Array] = []
+        if self.layout.is_first:
             token_ids = self._import_rows("inputs", inputs, batch_shape)
             matrix_inputs.append(token_ids)
-            hidden = weights.embedding.index_select(0, token_ids).float()
+            hidden = operations.select_embeddings(weights.embedding, token_ids)
         else:
             hidden = self._import_rows("inputs", inputs, self._get_hidden_shape(keys))
         for layer in weights.layers:
             hidden = self._run_layer_forward(layer, hidden, activations, matrix_inputs)
-        if weights.head is not None and weights.final_norm is not None:
+        if self.layout.is_last:
             label_rows = self._import_rows("labels", labels, batch_shape)
-            normalized = self._run_norm_forward(hidden, weights.final_norm, activations)
+            normalized = operations.run_norm_forward(hidden, weights.final_norm, activations)
             matrix_inputs.append(normalized)
-            logits = multiply_matrices(normalized, weights.head.t())
-            outputs = self._run_loss_forward(logits, label_rows, activations).view(batch_shape)
+            logits = operations.run_linear_forward(normalized, weights.head)
+            losses, logit_gradient = operations.compute_losses(logits, label_rows)
+            activations.append(logit_gradient)
+            outputs = losses.reshape(batch_shape)
         else:
-            outputs = hidden.view(*batch_shape, -1)
+            outputs = hidden.reshape(*batch_shape, -1)
         self._activations.save_tensors(keys, activations[::-1])
         self._matrix_inputs.save_tensors(keys, matrix_inputs[::-1])
         self._gradients.discard_keys(keys)
-        return outputs.cpu()
+        return operations.export_tensor(outputs).cpu()
 
     def run_backward(self, keys: Sequence[int], output_gradients: Tensor | None) -> Tensor | None:
         """Return the input gradients of `keys`, or None at the first stage.
@@ -113,8 +129,8 @@ class StageExecutor:
         weights = self._get_weights()
         hidden_shape = self._get_hidden_shape(keys)
         activations = self._activations.gather_tensors(keys)
-        gradients: list[Tensor] = []
-        if weights.head is not None and weights.final_norm is not None:
+        gradients: list[Array] = []
+        if self.layout.is_last:
             gradient = self._run_projection_backward(
                 next(activations), weights.head, weights.final_norm, None, activations, gradients
             )
@@ -125,80 +141,76 @@ class StageExecutor:
         if self.layout.is_first:
             gradients.append(gradient)
         self._gradients.save_tensors(keys, gradients)
-        return None if self.layout.is_first else gradient.view(hidden_shape).cpu()
+        if self.layout.is_first:
+            return None
+        return self._operations.export_tensor(gradient.reshape(hidden_shape)).cpu()
 
     def compute_weight_gradient(self, keys: Sequence[int]) -> Tensor:
         """Return the flat gradient summed over `keys`, which must have had a backward pass."""
         flat = torch.zeros(self.layout.parameter_count, device=self.device)
-        targets = self.layout.split_fused(flat)
+        totals = self._import_stage(flat)
         model = self.layout.model
         chunk_size = -(-CHUNK_ROWS_PER_CHANNEL * model.hidden_size // model.sequence_length)
         for start in range(0, len(keys), chunk_size):
-            self._add_weight_gradient(keys[start : start + chunk_size], targets)
+            self._add_weight_gradient(keys[start : start + chunk_size], totals)
         return flat.cpu()
 
-    def _add_weight_gradient(self, keys: Sequence[int], totals: StageTensors) -> None:
+    def _add_weight_gradient(self, keys: Sequence[int], totals: _StageArrays) -> None:
+        operations = self._operations
         gradients = self._gradients.gather_tensors(keys)
         matrix_inputs = self._matrix_inputs.gather_tensors(keys)
-        embedding, layers, final_norm, head = totals
-        targets = [tensor for layer in layers for tensor in layer]
-        if head is not None and final_norm is not None:
-            targets += (final_norm, head)
-        # These products avoid multiply_matrices, which would cache a kernel for each share size.
+        targets: list[Array] = [array for layer in totals.layers for array in layer]
+        if self.layout.is_last:
+            targets += (totals.final_norm, totals.head)
         for target in reversed(targets):
             if target.ndim == 1:
-                target.add_(next(gradients).sum(0))
-            elif self.dtype == torch.float32:
-                target.addmm_(next(gradients).t(), next(matrix_inputs))
+                target += next(gradients).sum(0)
             else:
-                target.add_(multiply_any_shape(next(gradients).t(), next(matrix_inputs)))
-        if embedding is not None:
-            embedding.index_add_(0, next(matrix_inputs), next(gradients))
+                operations.add_matrix_gradient(target, next(gradients), next(matrix_inputs))
+        if self.layout.is_first:
+            operands = (totals.embedding, next(matrix_inputs), next(gradients))
+            embedding, token_ids, gradient = map(operations.export_tensor, operands)
+            embedding.index_add_(0, token_ids, gradient)
 
     def _run_layer_forward(
         self,
         layer: LayerTensors,
-        hidden: Tensor,
-        activations: list[Tensor],
-        matrix_inputs: list[Tensor],
-    ) -> Tensor:
-        attention_input = self._run_norm_forward(hidden, layer.attention_norm, activations)
-        projected = multiply_matrices(attention_input, layer.query_key_value.t())
-        attended = self._attention.run_forward(projected, activations)
-        hidden = multiply_matrices(attended, layer.attention_output.t()).float().add_(hidden)
+        hidden: Array,
+        activations: list[Array],
+        matrix_inputs: list[Array],
+    ) -> Array:
+        operations = self._operations
+        attention_input = operations.run_norm_forward(hidden, layer.attention_norm, activations)
+        projected = operations.run_linear_forward(attention_input, layer.query_key_value)
+        attended = operations.run_attention_forward(projected, activations)
+        hidden = operations.run_linear_forward(attended, layer.attention_output, hidden)
 
-        mlp_input = self._run_norm_forward(hidden, layer.mlp_norm, activations)
-        gate_up = multiply_matrices(mlp_input, layer.gate_up.t())
-        gate, up = gate_up.chunk(2, 1)
-        gated = functional.silu(gate).mul_(up)
+        mlp_input = operations.run_norm_forward(hidden, layer.mlp_norm, activations)
+        gate_up = operations.run_linear_forward(mlp_input, layer.gate_up)
+        gated = operations.run_swiglu_forward(gate_up)
         activations.append(gate_up)
         matrix_inputs += (attention_input, attended, mlp_input, gated)
-        return multiply_matrices(gated, layer.down.t()).float().add_(hidden)
+        return operations.run_linear_forward(gated, layer.down, hidden)
 
     def _run_layer_backward(
         self,
         layer: LayerTensors,
-        gradient: Tensor,
-        activations: Iterator[Tensor],
-        gradients: list[Tensor],
-    ) -> Tensor:
-        gradients.append(gradient.to(self.dtype))
-        gated_gradient = multiply_matrices(gradients[-1], layer.down)
-        gate_up = next(activations)
-        gate, up = gate_up.chunk(2, 1)
-        gate_up_gradient = torch.empty_like(gate_up)
-        gate_gradient, up_gradient = gate_up_gradient.chunk(2, 1)
-        torch.mul(functional.silu(gate), gated_gradient, out=up_gradient)
-        _run_silu_backward(gated_gradient.mul_(up), gate, grad_input=gate_gradient)
+        gradient: Array,
+        activations: Iterator[Array],
+        gradients: list[Array],
+    ) -> Array:
+        operations = self._operations
+        gradients.append(operations.round_rows(gradient))
+        gated_gradient = operations.run_linear_backward(gradients[-1], layer.down)
+        gate_up_gradient = operations.run_swiglu_backward(gated_gradient, next(activations))
         gradient = self._run_projection_backward(
             gate_up_gradient, layer.gate_up, layer.mlp_norm, gradient, activations, gradients
         )
 
-        gradients.append(gradient.to(self.dtype))
-        attended_gradient = multiply_matrices(gradients[-1], layer.attention_output)
-        projected_gradient = self._attention.run_backward(attended_gradient, activations)
+        gradients.append(operations.round_rows(gradient))
+        attended_gradient = operations.run_linear_backward(gradients[-1], layer.attention_output)
         return self._run_projection_backward(
-            projected_gradient,
+            operations.run_attention_backward(attended_gradient, activations),
             layer.query_key_value,
             layer.attention_norm,
             gradient,
@@ -206,44 +218,32 @@ class StageExecutor:
             gradients,
         )
 
-    def _run_norm_forward(self, hidden: Tensor, gain: Tensor, activations: list[Tensor]) -> Tensor:
-        norms = torch.linalg.vector_norm(hidden, dim=1, keepdim=True)
-        inverse_rms = torch.addcmul(self._epsilon, norms, norms, value=1 / hidden.shape[1]).rsqrt_()
-        unit = hidden * inverse_rms
-        activations += (inverse_rms, unit)
-        return (unit * gain).to(self.dtype)
-
     def _run_projection_backward(
         self,
-        output_gradient: Tensor,
-        matrix: Tensor,
-        gain: Tensor,
-        residual_gradient: Tensor | None,
-        activations: Iterator[Tensor],
-        gradients: list[Tensor],
-    ) -> Tensor:
+        output_gradient: Array,
+        matrix: Array,
+        gain: Array,
+        residual_gradient: Array | None,
+        activations: Iterator[Array],
+        gradients: list[Array],
+    ) -> Array:
         """Differentiate a norm followed by `matrix`, and add the residual branch's gradient."""
-        unit, inverse_rms = next(activations), next(activations)
-        gradient = multiply_matrices(output_gradient, matrix).float()
-        sequences = (gradient * unit).view(-1, self.layout.model.sequence_length, unit.shape[1])
-        gradients += (output_gradient, sequences.sum(1))
-        radial_components = torch.linalg.vecdot(gradient.mul_(gain), unit).unsqueeze_(1)
-        gradient.addcmul_(unit, radial_components, value=-1 / unit.shape[1]).mul_(inverse_rms)
-        return gradient if residual_gradient is None else gradient.add_(residual_gradient)
+        gradient = self._operations.run_linear_backward(output_gradient, matrix)
+        gradient, gain_gradients = self._operations.run_norm_backward(
+            gradient, gain, residual_gradient, activations
+        )
+        gradients += (output_gradient, gain_gradients)
+        return gradient
 
-    def _run_loss_forward(
-        self, logits: Tensor, labels: Tensor, activations: list[Tensor]
-    ) -> Tensor:
-        """Return the token losses, and save the gradient of `logits`."""
-        log_probabilities = torch.log_softmax(logits, 1, dtype=torch.float32)
-        label_column = labels.unsqueeze(1)
-        label_log_probabilities = log_probabilities.gather(1, label_column)
-        gradient = log_probabilities.exp_()
-        gradient.scatter_(1, label_column, label_log_probabilities.expm1())
-        activations.append(gradient.div_(self.layout.model.sequence_length).to(self.dtype))
-        return label_log_probabilities.neg_()
+    def _import_stage(self, flat: Tensor) -> _StageArrays:
+        def import_view(view: Tensor | None) -> Array:
+            return None if view is None else self._operations.import_tensor(view)
 
-    def _get_weights(self) -> StageTensors:
+        embedding, layers, final_norm, head = self.layout.split_fused(flat)
+        layers = [LayerTensors._make(map(import_view, layer)) for layer in layers]
+        return _StageArrays(import_view(embedding), layers, *map(import_view, (final_norm, head)))
+
+    def _get_weights(self) -> _StageArrays:
         if self._weights is None:
             raise RuntimeError("load_weights must be called before the first pass")
         return self._weights
@@ -251,9 +251,9 @@ class StageExecutor:
     def _get_hidden_shape(self, keys: Sequence[int]) -> tuple[int, int, int]:
         return len(keys), self.layout.model.sequence_length, self.layout.model.hidden_size
 
-    def _import_rows(self, name: str, tensor: Tensor | None, shape: tuple[int, ...]) -> Tensor:
+    def _import_rows(self, name: str, tensor: Tensor | None, shape: tuple[int, ...]) -> Array:
         """Check the shape of an argument, and return it on the device with one row per token."""
         if tensor is None or tensor.shape != shape:
             actual = None if tensor is None else tuple(tensor.shape)
             raise ValueError(f"{name} must have shape {shape}, got {actual}")
-        return tensor.detach().to(self.device).flatten(0, 1)
+        return self._operations.import_tensor(tensor).reshape(-1, *shape[2:])

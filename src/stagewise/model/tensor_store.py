@@ -1,15 +1,15 @@
 """Saved tensors, written by batch and read back for any sequence of microbatch keys."""
 
-from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, NamedTuple
 
-import torch
-from torch import Tensor
+Array = Any
+"""A tensor or a NumPy array."""
 
 
 class _Batch(NamedTuple):
     key_count: int
-    tensors: Sequence[Tensor]
+    tensors: Sequence[Array]
 
 
 class _Range(NamedTuple):
@@ -19,7 +19,7 @@ class _Range(NamedTuple):
     start: int
     stop: int
 
-    def select_rows(self, tensor_index: int) -> Tensor:
+    def select_rows(self, tensor_index: int) -> Array:
         tensor = self.batch.tensors[tensor_index]
         if self.stop - self.start == self.batch.key_count:
             return tensor
@@ -30,17 +30,18 @@ class _Range(NamedTuple):
 class TensorStore:
     """Holds lists of tensors whose first dimension is divided equally among a batch's keys."""
 
-    def __init__(self, pass_name: str) -> None:
+    def __init__(self, pass_name: str, concatenate: Callable[[list[Array]], Array]) -> None:
+        self._concatenate = concatenate
         self._pass_name = pass_name
         self._positions: dict[int, tuple[_Batch, int]] = {}
 
-    def save_tensors(self, keys: Sequence[int], tensors: Sequence[Tensor]) -> None:
+    def save_tensors(self, keys: Sequence[int], tensors: Sequence[Array]) -> None:
         """Store `tensors` by reference, replacing earlier entries of `keys`."""
         batch = _Batch(len(keys), tensors)
         for index, key in enumerate(keys):
             self._positions[key] = (batch, index)
 
-    def gather_tensors(self, keys: Sequence[int]) -> Iterator[Tensor]:
+    def gather_tensors(self, keys: Sequence[int]) -> Iterator[Array]:
         """Iterate over the saved tensors, each with exactly the rows of `keys`, in that order.
 
         Keys that are adjacent in one batch need no copy. Other selections are concatenated one
@@ -50,7 +51,7 @@ class TensorStore:
         batch = ranges[0].batch
         tensor_indices = range(len(batch.tensors))
         if len(ranges) > 1:
-            return (torch.cat([part.select_rows(i) for part in ranges]) for i in tensor_indices)
+            return (self._concatenate([part.select_rows(i) for part in ranges]) for i in tensor_indices)
         if len(keys) == batch.key_count:
             return iter(batch.tensors)
         return map(ranges[0].select_rows, tensor_indices)

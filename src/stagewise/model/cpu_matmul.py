@@ -1,0 +1,164 @@
+"""Single-threaded products of small matrices, callable from Python and from numba kernels.
+
+On such matrices MKL and OpenBLAS spend a third of their time on copies, and neither uses AVX-512
+on AMD processors. Here only the right operand is copied, one panel of columns at a time. That copy
+also transposes it, pads it and converts it from bfloat16. Sums are float32.
+"""
+
+from typing import Any
+
+import numpy as np
+from llvmlite import ir
+from numba import config, njit, types
+from numba.core import cgutils
+from numba.core.codegen import get_host_cpu_features
+from numba.extending import intrinsic
+
+from stagewise.model.vectors import (
+    FLOATS,
+    LANE_COUNT,
+    VECTOR,
+    emit_address,
+    emit_broadcast,
+    emit_load,
+    emit_store,
+    emit_transposition,
+    load_vector,
+    store_vector,
+)
+
+# The sums of one tile fill half of the vector registers.
+_HAS_AVX512 = "+avx512f" in (config.CPU_FEATURES or get_host_cpu_features())
+TILE_ROW_COUNT = 8 if _HAS_AVX512 else 4
+_PANEL_WIDTH = LANE_COUNT * (2 if _HAS_AVX512 else 1)
+_CACHE_LINE_BYTES = 64
+
+
+def _emit_row_indices(builder: ir.IRBuilder, first: ir.Value, stop: ir.Value, count: int) -> list:
+    """Return `count` consecutive indices. Those from `stop` on repeat `stop - 1`."""
+    rows = [builder.add(first, first.type(offset)) for offset in range(count)]
+    last = builder.sub(stop, stop.type(1))
+    return [builder.select(builder.icmp_signed("<", row, stop), row, last) for row in rows]
+
+
+def _create_tile_product(vector_count: int) -> Any:
+    result_type = types.UniTuple(VECTOR, TILE_ROW_COUNT * vector_count)
+
+    def emit(context: Any, builder: ir.IRBuilder, signature: Any, arguments: Any) -> ir.Value:
+        left, right, first_row, first_column, start, stop = arguments
+        left_type, right_type = signature.args[:2]
+        shape = context.make_array(left_type)(context, builder, left).shape
+        rows = _emit_row_indices(builder, first_row, builder.extract_value(shape, 0), TILE_ROW_COUNT)
+        sums = [cgutils.alloca_once_value(builder, FLOATS(0.0)) for _ in result_type]
+        with cgutils.for_range(builder, stop, start) as loop:
+            address = emit_address(context, builder, right_type, right, loop.index, first_column)
+            addresses = [cgutils.gep(builder, address, LANE_COUNT * i) for i in range(vector_count)]
+            vectors = [emit_load(builder, item, start.type(LANE_COUNT)) for item in addresses]
+            totals = iter(sums)
+            for row in rows:
+                address = emit_address(context, builder, left_type, left, row, loop.index)
+                factor = emit_broadcast(builder, builder.load(address))
+                for vector, total in zip(vectors, totals, strict=False):
+                    product = builder.fmul(factor, vector, flags=("contract",))
+                    builder.store(
+                        builder.fadd(builder.load(total), product, flags=("contract",)), total
+                    )
+        return context.make_tuple(builder, result_type, [builder.load(total) for total in sums])
+
+    def infer_type(_: Any, left: Any, right: Any, row: Any, column: Any, start: Any, stop: Any) -> Any:
+        return result_type(left, right, *[types.intp] * 4), emit
+
+    return intrinsic(infer_type)
+
+
+multiply_tile = _create_tile_product(1)
+"""`multiply_tile(left, right, row, column, start, stop)` returns, as one vector for each row,
+`left[row : row + TILE_ROW_COUNT, start:stop] @ right[start:stop, column : column + LANE_COUNT]`.
+`left` is float32 with any strides. `right` must have all these columns."""
+_multiply_panel_tile = _create_tile_product(_PANEL_WIDTH // LANE_COUNT)
+
+
+@intrinsic
+def _transpose_block(_: Any, target: Any, source: Any, row: Any, column: Any, offset: Any) -> Any:
+    """Copy the 16 x 16 block at `source[row, column]` to `target[column, offset]`, transposed."""
+
+    def emit(context: Any, builder: ir.IRBuilder, _: Any, arguments: Any) -> ir.Value:
+        target_value, source_value, row, column, offset = arguments
+        shape = context.make_array(source)(context, builder, source_value).shape
+        row_count, column_count = cgutils.unpack_tuple(builder, shape)
+        count = builder.sub(column_count, column)
+        vectors = [
+            emit_load(
+                builder, emit_address(context, builder, source, source_value, index, column), count
+            )
+            for index in _emit_row_indices(builder, row, row_count, LANE_COUNT)
+        ]
+        for index, vector in enumerate(emit_transposition(builder, vectors)):
+            target_row = builder.add(column, column.type(index))
+            address = emit_address(context, builder, target, target_value, target_row, offset)
+            emit_store(builder, address, count.type(LANE_COUNT), vector)
+        return context.get_dummy_value()
+
+    return types.none(target, source, *[types.intp] * 3), emit
+
+
+@njit(nogil=True, cache=True)
+def allocate_padded(row_count: int, column_count: int) -> np.ndarray:
+    """Return aligned float32 zeros, with both dimensions rounded up to whole vectors."""
+    shape = (row_count + -row_count % LANE_COUNT, column_count + -column_count % LANE_COUNT)
+    size = shape[0] * shape[1]
+    buffer = np.zeros(size + LANE_COUNT, np.float32)
+    start = -np.intp(buffer.ctypes.data) % _CACHE_LINE_BYTES // buffer.itemsize
+    return buffer[start : start + size].reshape(shape)
+
+
+@njit(nogil=True, cache=True)
+def copy_transposed(target: np.ndarray, source: np.ndarray, first_row: int) -> None:
+    """Fill the columns of the padded `target` with the rows of `source` from `first_row` on."""
+    for offset in range(0, target.shape[1], LANE_COUNT):
+        for column in range(0, source.shape[1], LANE_COUNT):
+            _transpose_block(target, source, first_row + offset, column, offset)
+
+
+@njit(nogil=True, cache=True)
+def copy_columns(target: np.ndarray, source: np.ndarray, first_column: int) -> None:
+    """Copy the columns of `source` from `first_column` on that fit, and convert their dtype."""
+    width = min(target.shape[1], source.shape[1] - first_column)
+    for row in range(len(source)):
+        for column in range(0, width, LANE_COUNT):
+            vector = load_vector(source, row, first_column + column, width - column)
+            store_vector(target, row, column, width - column, vector)
+
+
+@njit(nogil=True, cache=True)
+def multiply_into(
+    output: np.ndarray,
+    left: np.ndarray,
+    right: np.ndarray,
+    is_left_transposed: bool,
+    is_right_transposed: bool,
+    accumulates: bool,
+) -> None:
+    """Assign or add the product to `output`. All arrays are C-contiguous, and `left` is float32."""
+    factors = left.T if is_left_transposed else left
+    row_count, column_count = output.shape
+    depth = factors.shape[1]
+    right_shape = (column_count, depth) if is_right_transposed else (depth, column_count)
+    if len(factors) != row_count or right.shape != right_shape:
+        raise ValueError("the shapes of output, left and right do not match")
+    panel = allocate_padded(depth, _PANEL_WIDTH)
+    for first_column in range(0, column_count, _PANEL_WIDTH):
+        if is_right_transposed:
+            copy_transposed(panel, right, first_column)
+        else:
+            copy_columns(panel, right, first_column)
+        for first_row in range(0, row_count, TILE_ROW_COUNT):
+            tile = _multiply_panel_tile(factors, panel, first_row, 0, 0, depth)
+            for index in range(len(tile)):
+                row = first_row + index * LANE_COUNT // _PANEL_WIDTH
+                column = first_column + index * LANE_COUNT % _PANEL_WIDTH
+                if row < row_count:
+                    vector, count = tile[index], column_count - column
+                    if accumulates:
+                        vector += load_vector(output, row, column, count)
+                    store_vector(output, row, column, count, vector)

@@ -1,0 +1,165 @@
+"""The operations of which the executor composes a stage, and their implementation in PyTorch."""
+
+from collections.abc import Iterator, Sequence
+from typing import Protocol, TypeVar
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from stagewise.model.attention import Attention
+from stagewise.model.layout import StageLayout
+from stagewise.model.matmul import multiply_any_shape, multiply_matrices
+
+Array = TypeVar("Array")
+
+_run_silu_backward = torch.ops.aten.silu_backward.grad_input
+
+
+class Operations(Protocol[Array]):
+    """Operations on matrices with one row for each token, on one device.
+
+    The residual stream and its gradient are float32. Other matrices have the executor's dtype. A
+    forward method appends to `saved` what its backward method reads from `saved` in reverse order.
+    """
+
+    def import_tensor(self, tensor: Tensor) -> Array:
+        """Return `tensor` on the device, without a copy if possible."""
+
+    def export_tensor(self, array: Array) -> Tensor:
+        """The inverse of `import_tensor`, except for bfloat16. The result stays on the device."""
+
+    def concatenate_rows(self, parts: Sequence[Array]) -> Array: ...
+
+    def round_rows(self, rows: Array) -> Array:
+        """Convert float32 `rows` to the executor's dtype."""
+
+    def select_embeddings(self, embedding: Array, token_ids: Array) -> Array: ...
+
+    def run_linear_forward(
+        self, inputs: Array, matrix: Array, residual: Array | None = None
+    ) -> Array:
+        """Return `inputs @ matrix.T`, plus `residual`."""
+
+    def run_linear_backward(self, gradient: Array, matrix: Array) -> Array: ...
+
+    def add_matrix_gradient(self, total: Array, gradient: Array, inputs: Array) -> None:
+        """Add `gradient.T @ inputs` to the float32 `total`."""
+
+    def run_norm_forward(self, hidden: Array, gain: Array, saved: list[Array]) -> Array:
+        """May save `hidden` by reference."""
+
+    def run_norm_backward(
+        self, gradient: Array, gain: Array, residual_gradient: Array | None, saved: Iterator[Array]
+    ) -> tuple[Array, Array]:
+        """Return the input gradient plus `residual_gradient`, and each sequence's gain gradient.
+
+        May overwrite `gradient`.
+        """
+
+    def run_attention_forward(self, projected: Array, saved: list[Array]) -> Array:
+        """May overwrite `projected`, the output of the fused query/key/value projection."""
+
+    def run_attention_backward(self, gradient: Array, saved: Iterator[Array]) -> Array: ...
+
+    def run_swiglu_forward(self, gate_up: Array) -> Array: ...
+
+    def run_swiglu_backward(self, gradient: Array, gate_up: Array) -> Array:
+        """May overwrite `gradient`."""
+
+    def compute_losses(self, logits: Array, labels: Array) -> tuple[Array, Array]:
+        """Return the token losses, and the logits' gradient for each sequence's mean loss.
+
+        May overwrite `logits`.
+        """
+
+
+class TorchOperations:
+    """The `Operations` of accelerators, and of large models on the CPU."""
+
+    def __init__(self, layout: StageLayout, device: torch.device, dtype: torch.dtype) -> None:
+        self._token_count = layout.model.sequence_length
+        self._device = device
+        self._dtype = dtype
+        self._epsilon = torch.tensor(layout.model.norm_epsilon, device=device)
+        self._attention = Attention(layout, self._token_count, device, dtype)
+
+    def import_tensor(self, tensor: Tensor) -> Tensor:
+        return tensor.detach().to(self._device)
+
+    def export_tensor(self, array: Tensor) -> Tensor:
+        return array
+
+    def concatenate_rows(self, parts: Sequence[Tensor]) -> Tensor:
+        return torch.cat(list(parts))
+
+    def round_rows(self, rows: Tensor) -> Tensor:
+        return rows.to(self._dtype)
+
+    def select_embeddings(self, embedding: Tensor, token_ids: Tensor) -> Tensor:
+        return embedding.index_select(0, token_ids).float()
+
+    def run_linear_forward(
+        self, inputs: Tensor, matrix: Tensor, residual: Tensor | None = None
+    ) -> Tensor:
+        output = multiply_matrices(inputs, matrix.t())
+        return output if residual is None else output.float().add_(residual)
+
+    def run_linear_backward(self, gradient: Tensor, matrix: Tensor) -> Tensor:
+        return multiply_matrices(gradient, matrix)
+
+    def add_matrix_gradient(self, total: Tensor, gradient: Tensor, inputs: Tensor) -> None:
+        # These products avoid multiply_matrices, which would cache a kernel for each share size.
+        if self._dtype == torch.float32:
+            total.addmm_(gradient.t(), inputs)
+        else:
+            total.add_(multiply_any_shape(gradient.t(), inputs))
+
+    def run_norm_forward(self, hidden: Tensor, gain: Tensor, saved: list[Tensor]) -> Tensor:
+        norms = torch.linalg.vector_norm(hidden, dim=1, keepdim=True)
+        inverse_rms = torch.addcmul(self._epsilon, norms, norms, value=1 / hidden.shape[1]).rsqrt_()
+        unit = hidden * inverse_rms
+        saved += (inverse_rms, unit)
+        return (unit * gain).to(self._dtype)
+
+    def run_norm_backward(
+        self,
+        gradient: Tensor,
+        gain: Tensor,
+        residual_gradient: Tensor | None,
+        saved: Iterator[Tensor],
+    ) -> tuple[Tensor, Tensor]:
+        unit, inverse_rms = next(saved), next(saved)
+        gradient = gradient.float()
+        gain_gradients = (gradient * unit).view(-1, self._token_count, unit.shape[1]).sum(1)
+        radial_components = torch.linalg.vecdot(gradient.mul_(gain), unit).unsqueeze_(1)
+        gradient.addcmul_(unit, radial_components, value=-1 / unit.shape[1]).mul_(inverse_rms)
+        if residual_gradient is not None:
+            gradient.add_(residual_gradient)
+        return gradient, gain_gradients
+
+    def run_attention_forward(self, projected: Tensor, saved: list[Tensor]) -> Tensor:
+        return self._attention.run_forward(projected, saved)
+
+    def run_attention_backward(self, gradient: Tensor, saved: Iterator[Tensor]) -> Tensor:
+        return self._attention.run_backward(gradient, saved)
+
+    def run_swiglu_forward(self, gate_up: Tensor) -> Tensor:
+        gate, up = gate_up.chunk(2, 1)
+        return functional.silu(gate).mul_(up)
+
+    def run_swiglu_backward(self, gradient: Tensor, gate_up: Tensor) -> Tensor:
+        gate, up = gate_up.chunk(2, 1)
+        gate_up_gradient = torch.empty_like(gate_up)
+        gate_gradient, up_gradient = gate_up_gradient.chunk(2, 1)
+        torch.mul(functional.silu(gate), gradient, out=up_gradient)
+        _run_silu_backward(gradient.mul_(up), gate, grad_input=gate_gradient)
+        return gate_up_gradient
+
+    def compute_losses(self, logits: Tensor, labels: Tensor) -> tuple[Tensor, Tensor]:
+        log_probabilities = torch.log_softmax(logits, 1, dtype=torch.float32)
+        label_column = labels.unsqueeze(1)
+        label_log_probabilities = log_probabilities.gather(1, label_column)
+        gradient = log_probabilities.exp_()
+        gradient.scatter_(1, label_column, label_log_probabilities.expm1())
+        return label_log_probabilities.neg_(), gradient.div_(self._token_count).to(self._dtype)

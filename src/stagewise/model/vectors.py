@@ -1,0 +1,240 @@
+"""A SIMD vector of 16 float32 lanes for numba kernels.
+
+LLVM's auto-vectorizer does not keep a matrix tile in registers, does not vectorize `exp`, and
+leaves short rows to a scalar loop. Explicit vectors are portable: LLVM maps one to one AVX-512
+register, two AVX2 registers or four NEON registers. Products and sums may be fused, so results
+differ between processors in the last bit.
+
+Arrays are two-dimensional, with contiguous rows. A uint16 array holds bfloat16 values. Indices are
+not checked. numba's cache does not track this file: delete `__pycache__` after changing it.
+"""
+
+import operator
+from collections.abc import Callable
+from typing import Any
+
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
+
+LANE_COUNT = 16
+
+FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
+_INTEGERS = ir.VectorType(ir.IntType(32), LANE_COUNT)
+_LANE_INDICES = ir.Constant(_INTEGERS, list(range(LANE_COUNT)))
+_FLAGS = ("contract",)
+
+
+class _VectorType(types.Type):
+    pass
+
+
+@register_model(_VectorType)
+class _VectorModel(models.PrimitiveModel):
+    def __init__(self, manager: Any, numba_type: _VectorType) -> None:
+        super().__init__(manager, numba_type, FLOATS)
+
+
+VECTOR = _VectorType("float32x16")
+
+
+def emit_broadcast(builder: ir.IRBuilder, scalar: ir.Value) -> ir.Value:
+    """Return a vector with `scalar` in every lane."""
+    empty = ir.Constant(ir.VectorType(scalar.type, LANE_COUNT), None)
+    first = builder.insert_element(empty, scalar, cgutils.int32_t(0))
+    return builder.shuffle_vector(first, empty, ir.Constant(_INTEGERS, None))
+
+
+def _emit_cast(context: Any, builder: ir.IRBuilder, value: ir.Value, value_type: Any) -> ir.Value:
+    if value_type == VECTOR:
+        return value
+    return emit_broadcast(builder, context.cast(builder, value, value_type, types.float32))
+
+
+def _emit_call(builder: ir.IRBuilder, name: str, result: ir.Type, *arguments: ir.Value) -> ir.Value:
+    function_type = ir.FunctionType(result, [argument.type for argument in arguments])
+    return builder.call(
+        cgutils.get_or_insert_function(builder.module, function_type, name), arguments
+    )
+
+
+def _register_operator(function: Callable[..., Any], instruction: str) -> None:
+    @type_callable(function)
+    def infer_type(_: Any) -> Callable[[Any, Any], Any]:
+        return lambda left, right: VECTOR if VECTOR in (left, right) else None
+
+    @lower_builtin(function, VECTOR, VECTOR)
+    @lower_builtin(function, VECTOR, types.Number)
+    @lower_builtin(function, types.Number, VECTOR)
+    def emit(context: Any, builder: ir.IRBuilder, signature: Any, arguments: Any) -> ir.Value:
+        pairs = zip(arguments, signature.args, strict=True)
+        operands = [_emit_cast(context, builder, *pair) for pair in pairs]
+        return getattr(builder, instruction)(*operands, flags=_FLAGS)
+
+
+for _name, _instruction in {"add": "fadd", "sub": "fsub", "mul": "fmul", "truediv": "fdiv"}.items():
+    _register_operator(getattr(operator, _name), _instruction)
+    _register_operator(getattr(operator, f"i{_name}"), _instruction)
+
+
+@intrinsic
+def broadcast_scalar(_: Any, scalar: Any) -> Any:
+    """Return a vector with `scalar` in every lane."""
+    return VECTOR(scalar), lambda context, builder, _, arguments: _emit_cast(
+        context, builder, arguments[0], scalar
+    )
+
+
+@intrinsic
+def get_lane_indices(_: Any) -> Any:
+    """Return the vector 0, 1, ... 15."""
+    return VECTOR(), lambda _, builder, *__: builder.sitofp(_LANE_INDICES, FLOATS)
+
+
+@intrinsic
+def select_if_less(_: Any, left: Any, right: Any, if_less: Any, otherwise: Any) -> Any:
+    """Return `if_less` in the lanes where `left < right`. Any argument may be a scalar."""
+
+    def emit(context: Any, builder: ir.IRBuilder, signature: Any, arguments: Any) -> ir.Value:
+        pairs = zip(arguments, signature.args, strict=True)
+        values = [_emit_cast(context, builder, *pair) for pair in pairs]
+        return builder.select(builder.fcmp_ordered("<", *values[:2]), *values[2:])
+
+    return VECTOR(left, right, if_less, otherwise), emit
+
+
+def _create_reduction(combine: Callable[[ir.IRBuilder, ir.Value, ir.Value], ir.Value]) -> Any:
+    def emit(_: Any, builder: ir.IRBuilder, __: Any, arguments: Any) -> ir.Value:
+        value = arguments[0]
+        for distance in (8, 4, 2, 1):
+            order = ir.Constant(_INTEGERS, [lane ^ distance for lane in range(LANE_COUNT)])
+            value = combine(builder, value, builder.shuffle_vector(value, value, order))
+        return builder.extract_element(value, cgutils.int32_t(0))
+
+    return intrinsic(lambda _, vector: (types.float32(VECTOR), emit))
+
+
+sum_lanes = _create_reduction(ir.IRBuilder.fadd)
+find_max_lane = _create_reduction(
+    lambda builder, left, right: builder.select(builder.fcmp_ordered("<", left, right), right, left)
+)
+
+
+@intrinsic
+def compute_exp(_: Any, vector: Any) -> Any:
+    """Return `exp(vector)` within 2 ulp: 0 below -87, `exp(88)` above 88, and NaN for NaN."""
+
+    def emit(_: Any, builder: ir.IRBuilder, __: Any, arguments: Any) -> ir.Value:
+        def multiply_add(*operands: ir.Value | float) -> ir.Value:
+            vectors = [FLOATS(item) if isinstance(item, float) else item for item in operands]
+            return _emit_call(builder, "llvm.fmuladd.v16f32", FLOATS, *vectors)
+
+        is_large = builder.fcmp_ordered(">", arguments[0], FLOATS(88.0))
+        value = builder.select(is_large, FLOATS(88.0), arguments[0])
+        # Adding 1.5 * 2**23 rounds to an integer, and leaves it in the low bits with its bias.
+        rounding_offset = 1.5 * 2**23 + 127
+        shifted = multiply_add(value, 1.4426950408889634, rounding_offset)
+        exponent = builder.fsub(shifted, FLOATS(rounding_offset))
+        remainder = multiply_add(exponent, -0.693359375, value)  # ln 2, in two parts.
+        remainder = multiply_add(exponent, 2.12194440e-4, remainder)
+        series = FLOATS(1 / 5040)
+        for factorial in (720, 120, 24, 6, 2, 1, 1):
+            series = multiply_add(series, remainder, 1 / factorial)
+        scale = builder.shl(builder.bitcast(shifted, _INTEGERS), _INTEGERS(23))
+        result = builder.fmul(series, builder.bitcast(scale, FLOATS))
+        return builder.select(builder.fcmp_ordered("<", value, FLOATS(-87.0)), FLOATS(0.0), result)
+
+    return VECTOR(VECTOR), emit
+
+
+def emit_transposition(builder: ir.IRBuilder, rows: list[ir.Value]) -> list[ir.Value]:
+    """Return the columns of a 16 x 16 block. Each round exchanges one bit of row and lane."""
+    for bit in (1, 2, 4, 8):
+        lanes = range(LANE_COUNT)
+        lower = _INTEGERS([lane + (LANE_COUNT - bit if lane & bit else 0) for lane in lanes])
+        upper = _INTEGERS([lane + (LANE_COUNT if lane & bit else bit) for lane in lanes])
+        rows = [
+            builder.shuffle_vector(rows[row & ~bit], rows[row | bit], upper if row & bit else lower)
+            for row in lanes
+        ]
+    return rows
+
+
+def emit_address(
+    context: Any, builder: ir.IRBuilder, array_type: Any, array: ir.Value, *indices: ir.Value
+) -> ir.Value:
+    """Return a pointer to one element of an array."""
+    structure = context.make_array(array_type)(context, builder, array)
+    return cgutils.get_item_pointer(context, builder, array_type, structure, indices)
+
+
+def _emit_mask(builder: ir.IRBuilder, count: ir.Value) -> ir.Value:
+    counts = emit_broadcast(builder, builder.trunc(count, cgutils.int32_t))
+    return builder.icmp_signed("<", _LANE_INDICES, counts)
+
+
+def emit_load(builder: ir.IRBuilder, address: ir.Value, count: ir.Value) -> ir.Value:
+    """Return up to `count` float32 or bfloat16 values at `address`, padded with zeros."""
+    stored_type = ir.VectorType(address.type.pointee, LANE_COUNT)
+    pointer = builder.bitcast(address, stored_type.as_pointer())
+    slot = cgutils.alloca_once(builder, stored_type)
+    is_full = builder.icmp_signed(">=", count, count.type(LANE_COUNT))
+    # Masked accesses are slow without AVX-512.
+    with builder.if_else(is_full, likely=True) as (full, partial):
+        with full:
+            builder.store(builder.load(pointer, align=2), slot)
+        with partial:
+            name = f"llvm.masked.load.v16{stored_type.element.intrinsic_name}.p0"
+            arguments = (pointer, cgutils.int32_t(2), _emit_mask(builder, count), stored_type(None))
+            builder.store(_emit_call(builder, name, stored_type, *arguments), slot)
+    value = builder.load(slot)
+    if stored_type == FLOATS:
+        return value
+    return builder.bitcast(builder.shl(builder.zext(value, _INTEGERS), _INTEGERS(16)), FLOATS)
+
+
+def _emit_bfloat16(builder: ir.IRBuilder, value: ir.Value) -> ir.Value:
+    """Round to the nearest bfloat16 value, with ties to even."""
+    bits = builder.bitcast(value, _INTEGERS)
+    is_odd = builder.and_(builder.lshr(bits, _INTEGERS(16)), _INTEGERS(1))
+    codes = builder.lshr(builder.add(builder.add(bits, _INTEGERS(0x7FFF)), is_odd), _INTEGERS(16))
+    codes = builder.select(builder.fcmp_unordered("uno", value, value), _INTEGERS(0x7FC0), codes)
+    return builder.trunc(codes, ir.VectorType(ir.IntType(16), LANE_COUNT))
+
+
+def emit_store(builder: ir.IRBuilder, address: ir.Value, count: ir.Value, value: ir.Value) -> None:
+    """Store up to `count` lanes of `value` at `address`, as float32 or bfloat16."""
+    if address.type.pointee != FLOATS.element:
+        value = _emit_bfloat16(builder, value)
+    pointer = builder.bitcast(address, value.type.as_pointer())
+    is_full = builder.icmp_signed(">=", count, count.type(LANE_COUNT))
+    with builder.if_else(is_full, likely=True) as (full, partial):
+        with full:
+            builder.store(value, pointer, align=2)
+        with partial:
+            name = f"llvm.masked.store.v16{value.type.element.intrinsic_name}.p0"
+            arguments = (value, pointer, cgutils.int32_t(2), _emit_mask(builder, count))
+            _emit_call(builder, name, ir.VoidType(), *arguments)
+
+
+@intrinsic
+def load_vector(_: Any, array: Any, row: Any, column: Any, count: Any) -> Any:
+    """Return `array[row, column : column + min(count, LANE_COUNT)]`, padded with zeros."""
+
+    def emit(context: Any, builder: ir.IRBuilder, _: Any, arguments: Any) -> ir.Value:
+        address = emit_address(context, builder, array, *arguments[:3])
+        return emit_load(builder, address, arguments[3])
+
+    return VECTOR(array, types.intp, types.intp, types.intp), emit
+
+
+@intrinsic
+def store_vector(_: Any, array: Any, row: Any, column: Any, count: Any, vector: Any) -> Any:
+    """Assign `vector` to `array[row, column : column + min(count, LANE_COUNT)]`."""
+
+    def emit(context: Any, builder: ir.IRBuilder, _: Any, arguments: Any) -> ir.Value:
+        emit_store(builder, emit_address(context, builder, array, *arguments[:3]), *arguments[3:])
+        return context.get_dummy_value()
+
+    return types.none(array, types.intp, types.intp, types.intp, VECTOR), emit
