@@ -183,7 +183,9 @@ def run_attention(
                     _differentiate_causal_softmax(score_gradients, probabilities)
                     _add_over_queries(key_gradients, score_gradients, queries)
                     _sum_over_keys(query_results, score_gradients, keys)
-                    _rotate_head(output, start, query_results, _SCRATCH, cosines, sines, -1.0, scale)
+                    _rotate_head(
+                        output, start, query_results, _SCRATCH, cosines, sines, -1.0, scale
+                    )
             if attended_gradient is not None:
                 _rotate_head(output, key_start, key_gradients, _SCRATCH, cosines, sines, -1.0, 1.0)
                 _copy_head(output, value_start, value_gradients, _SCRATCH, shape)

@@ -48,7 +48,9 @@ def _create_tile_product(vector_count: int) -> Any:
         left, right, first_row, first_column, start, stop = arguments
         left_type, right_type = signature.args[:2]
         shape = context.make_array(left_type)(context, builder, left).shape
-        rows = _emit_row_indices(builder, first_row, builder.extract_value(shape, 0), TILE_ROW_COUNT)
+        rows = _emit_row_indices(
+            builder, first_row, builder.extract_value(shape, 0), TILE_ROW_COUNT
+        )
         sums = [cgutils.alloca_once_value(builder, FLOATS(0.0)) for _ in result_type]
         with cgutils.for_range(builder, stop, start) as loop:
             address = emit_address(context, builder, right_type, right, loop.index, first_column)
@@ -65,7 +67,9 @@ def _create_tile_product(vector_count: int) -> Any:
                     )
         return context.make_tuple(builder, result_type, [builder.load(total) for total in sums])
 
-    def infer_type(_: Any, left: Any, right: Any, row: Any, column: Any, start: Any, stop: Any) -> Any:
+    def infer_type(
+        _: Any, left: Any, right: Any, row: Any, column: Any, start: Any, stop: Any
+    ) -> Any:
         return result_type(left, right, *[types.intp] * 4), emit
 
     return intrinsic(infer_type)

@@ -51,7 +51,9 @@ class TensorStore:
         batch = ranges[0].batch
         tensor_indices = range(len(batch.tensors))
         if len(ranges) > 1:
-            return (self._concatenate([part.select_rows(i) for part in ranges]) for i in tensor_indices)
+            return (
+                self._concatenate([part.select_rows(i) for part in ranges]) for i in tensor_indices
+            )
         if len(keys) == batch.key_count:
             return iter(batch.tensors)
         return map(ranges[0].select_rows, tensor_indices)
