@@ -19,9 +19,12 @@ def create_input_type(element_type: types.Type, dimension_count: int = 1) -> typ
 
 
 def compile_kernel(*signatures: Any, **options: Any) -> Callable[[Callable[..., Any]], Any]:
-    """Like `numba.njit`. The kernel releases the interpreter lock, and divides as IEEE 754 does."""
+    """Like `numba.njit`. The kernel releases the interpreter lock, and divides as IEEE 754 does.
+
+    Without `signatures`, each combination of argument types is compiled at its first call.
+    """
     compile_function = functools.partial(
-        numba.njit, list(signatures), nogil=True, error_model="numpy", **options
+        numba.njit, list(signatures) or None, nogil=True, error_model="numpy", **options
     )
 
     def decorate(function: Callable[..., Any]) -> Any:

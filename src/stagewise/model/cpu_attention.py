@@ -6,8 +6,8 @@ pass recomputes the probabilities. `cosines` and `sines` are [tokens, head_size 
 """
 
 import numpy as np
-from numba import njit
 
+from stagewise.jit import compile_kernel
 from stagewise.model.cpu_matmul import (
     TILE_ROW_COUNT,
     allocate_padded,
@@ -29,7 +29,7 @@ Position = tuple[int, int]
 _SCRATCH = (0, 0)
 
 
-@njit(nogil=True, cache=True)
+@compile_kernel()
 def _rotate_head(
     target: np.ndarray,
     target_start: Position,
@@ -54,7 +54,7 @@ def _rotate_head(
             store_vector(target, row, start + half_size, count, second * cosine + first * sine)
 
 
-@njit(nogil=True, cache=True)
+@compile_kernel()
 def _copy_head(
     target: np.ndarray,
     target_start: Position,
@@ -69,7 +69,7 @@ def _copy_head(
             store_vector(target, target_start[0] + token, target_start[1] + column, count, vector)
 
 
-@njit(nogil=True, cache=True)
+@compile_kernel()
 def _compute_causal_products(
     products: np.ndarray, key_rows: np.ndarray, query_rows: np.ndarray, transposed: np.ndarray
 ) -> None:
@@ -82,7 +82,7 @@ def _compute_causal_products(
                 store_vector(products, key + index, query, LANE_COUNT, tile[index])
 
 
-@njit(nogil=True, cache=True)
+@compile_kernel()
 def _apply_causal_softmax(scores: np.ndarray) -> None:
     for query in range(0, len(scores), LANE_COUNT):
         key_count = query + LANE_COUNT
@@ -105,7 +105,7 @@ def _apply_causal_softmax(scores: np.ndarray) -> None:
             store_vector(scores, key, query, LANE_COUNT, vector)
 
 
-@njit(nogil=True, cache=True)
+@compile_kernel()
 def _differentiate_causal_softmax(gradients: np.ndarray, probabilities: np.ndarray) -> None:
     """Replace the gradients of the probabilities with those of the scores."""
     for query in range(0, len(gradients), LANE_COUNT):
@@ -119,7 +119,7 @@ def _differentiate_causal_softmax(gradients: np.ndarray, probabilities: np.ndarr
             store_vector(gradients, key, query, LANE_COUNT, vector)
 
 
-@njit(nogil=True, cache=True)
+@compile_kernel()
 def _sum_over_keys(query_rows: np.ndarray, weights: np.ndarray, key_rows: np.ndarray) -> None:
     """Assign `weights.T @ key_rows` to `query_rows`."""
     transposed = weights.T
@@ -130,7 +130,7 @@ def _sum_over_keys(query_rows: np.ndarray, weights: np.ndarray, key_rows: np.nda
                 store_vector(query_rows, query + index, column, LANE_COUNT, tile[index])
 
 
-@njit(nogil=True, cache=True)
+@compile_kernel()
 def _add_over_queries(key_rows: np.ndarray, weights: np.ndarray, query_rows: np.ndarray) -> None:
     """Add `weights @ query_rows` to `key_rows`."""
     for key in range(0, len(weights), TILE_ROW_COUNT):
@@ -141,7 +141,7 @@ def _add_over_queries(key_rows: np.ndarray, weights: np.ndarray, query_rows: np.
                 store_vector(key_rows, key + index, column, LANE_COUNT, total)
 
 
-@njit(nogil=True, cache=True)
+@compile_kernel()
 def run_attention(
     output: np.ndarray,
     projected: np.ndarray,

@@ -9,15 +9,16 @@ from typing import Any
 
 import numpy as np
 from llvmlite import ir
-from numba import config, njit, types
+from numba import types
 from numba.core import cgutils
-from numba.core.codegen import get_host_cpu_features
-from numba.extending import intrinsic
+from numba.core.registry import cpu_target
 
+from stagewise.jit import compile_kernel
 from stagewise.model.vectors import (
     FLOATS,
     LANE_COUNT,
     VECTOR,
+    define_intrinsic,
     emit_address,
     emit_broadcast,
     emit_load,
@@ -28,7 +29,7 @@ from stagewise.model.vectors import (
 )
 
 # The sums of one tile fill half of the vector registers.
-_HAS_AVX512 = "+avx512f" in (config.CPU_FEATURES or get_host_cpu_features())
+_HAS_AVX512 = "+avx512f" in cpu_target.target_context.codegen().magic_tuple()[2]
 TILE_ROW_COUNT = 8 if _HAS_AVX512 else 4
 _PANEL_WIDTH = LANE_COUNT * (2 if _HAS_AVX512 else 1)
 _CACHE_LINE_BYTES = 64
@@ -72,7 +73,7 @@ def _create_tile_product(vector_count: int) -> Any:
     ) -> Any:
         return result_type(left, right, *[types.intp] * 4), emit
 
-    return intrinsic(infer_type)
+    return define_intrinsic(infer_type)
 
 
 multiply_tile = _create_tile_product(1)
@@ -82,7 +83,7 @@ multiply_tile = _create_tile_product(1)
 _multiply_panel_tile = _create_tile_product(_PANEL_WIDTH // LANE_COUNT)
 
 
-@intrinsic
+@define_intrinsic
 def _transpose_block(_: Any, target: Any, source: Any, row: Any, column: Any, offset: Any) -> Any:
     """Copy the 16 x 16 block at `source[row, column]` to `target[column, offset]`, transposed."""
 
@@ -106,7 +107,7 @@ def _transpose_block(_: Any, target: Any, source: Any, row: Any, column: Any, of
     return types.none(target, source, *[types.intp] * 3), emit
 
 
-@njit(nogil=True, cache=True)
+@compile_kernel()
 def allocate_padded(row_count: int, column_count: int) -> np.ndarray:
     """Return aligned float32 zeros, with both dimensions rounded up to whole vectors."""
     shape = (row_count + -row_count % LANE_COUNT, column_count + -column_count % LANE_COUNT)
@@ -116,7 +117,7 @@ def allocate_padded(row_count: int, column_count: int) -> np.ndarray:
     return buffer[start : start + size].reshape(shape)
 
 
-@njit(nogil=True, cache=True)
+@compile_kernel()
 def copy_transposed(target: np.ndarray, source: np.ndarray, first_row: int) -> None:
     """Fill the columns of the padded `target` with the rows of `source` from `first_row` on."""
     for offset in range(0, target.shape[1], LANE_COUNT):
@@ -124,7 +125,7 @@ def copy_transposed(target: np.ndarray, source: np.ndarray, first_row: int) -> N
             _transpose_block(target, source, first_row + offset, column, offset)
 
 
-@njit(nogil=True, cache=True)
+@compile_kernel()
 def copy_columns(target: np.ndarray, source: np.ndarray, first_column: int) -> None:
     """Copy the columns of `source` from `first_column` on that fit, and convert their dtype."""
     width = min(target.shape[1], source.shape[1] - first_column)
@@ -134,7 +135,7 @@ def copy_columns(target: np.ndarray, source: np.ndarray, first_column: int) -> N
             store_vector(target, row, column, width - column, vector)
 
 
-@njit(nogil=True, cache=True)
+@compile_kernel()
 def multiply_into(
     output: np.ndarray,
     left: np.ndarray,

@@ -6,8 +6,8 @@ Matrices are C-contiguous, and float32 or bfloat16. A gain is a matrix of one ro
 import math
 
 import numpy as np
-from numba import njit
 
+from stagewise.jit import compile_kernel
 from stagewise.model.vectors import (
     LANE_COUNT,
     broadcast_scalar,
@@ -21,7 +21,7 @@ from stagewise.model.vectors import (
 )
 
 
-@njit(nogil=True, cache=True, error_model="numpy")
+@compile_kernel()
 def normalize_rows(
     normalized: np.ndarray, hidden: np.ndarray, gain: np.ndarray, epsilon: float
 ) -> np.ndarray:
@@ -44,7 +44,7 @@ def normalize_rows(
     return inverse_rms
 
 
-@njit(nogil=True, cache=True, error_model="numpy")
+@compile_kernel()
 def add_norm_gradient(
     input_gradient: np.ndarray,
     gain_gradients: np.ndarray,
@@ -75,7 +75,7 @@ def add_norm_gradient(
             store_vector(input_gradient, row, column, count, vector)
 
 
-@njit(nogil=True, cache=True)
+@compile_kernel()
 def run_swiglu(output: np.ndarray, gate_up: np.ndarray, gradient: np.ndarray | None) -> None:
     """Write `silu(gate) * up` to `output`, or with its `gradient`, the gradient of `gate_up`."""
     width = gate_up.shape[1] // 2
@@ -95,7 +95,7 @@ def run_swiglu(output: np.ndarray, gate_up: np.ndarray, gradient: np.ndarray | N
                 store_vector(output, row, width + column, count, vector * activation)
 
 
-@njit(nogil=True, cache=True, error_model="numpy")
+@compile_kernel()
 def compute_cross_entropy(logits: np.ndarray, labels: np.ndarray, scale: float) -> np.ndarray:
     """Return each row's loss, and replace `logits` with `scale` times their gradient."""
     row_count, width = logits.shape

@@ -20,6 +20,9 @@ from numba.extending import intrinsic, lower_builtin, models, register_model, ty
 
 LANE_COUNT = 16
 
+define_intrinsic: Callable[[Callable[..., Any]], Any] = intrinsic
+"""The first parameter of the decorated function is numba's typing context. Callers omit it."""
+
 FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
 _INTEGERS = ir.VectorType(ir.IntType(32), LANE_COUNT)
 _LANE_INDICES = ir.Constant(_INTEGERS, list(range(LANE_COUNT)))
@@ -78,7 +81,7 @@ for _name, _instruction in {"add": "fadd", "sub": "fsub", "mul": "fmul", "truedi
     _register_operator(getattr(operator, f"i{_name}"), _instruction)
 
 
-@intrinsic
+@define_intrinsic
 def broadcast_scalar(_: Any, scalar: Any) -> Any:
     """Return a vector with `scalar` in every lane."""
     return VECTOR(scalar), lambda context, builder, _, arguments: _emit_cast(
@@ -86,13 +89,13 @@ def broadcast_scalar(_: Any, scalar: Any) -> Any:
     )
 
 
-@intrinsic
+@define_intrinsic
 def get_lane_indices(_: Any) -> Any:
     """Return the vector 0, 1, ... 15."""
     return VECTOR(), lambda _, builder, *__: builder.sitofp(_LANE_INDICES, FLOATS)
 
 
-@intrinsic
+@define_intrinsic
 def select_if_less(_: Any, left: Any, right: Any, if_less: Any, otherwise: Any) -> Any:
     """Return `if_less` in the lanes where `left < right`. Any argument may be a scalar."""
 
@@ -112,7 +115,7 @@ def _create_reduction(combine: Callable[[ir.IRBuilder, ir.Value, ir.Value], ir.V
             value = combine(builder, value, builder.shuffle_vector(value, value, order))
         return builder.extract_element(value, cgutils.int32_t(0))
 
-    return intrinsic(lambda _, vector: (types.float32(VECTOR), emit))
+    return define_intrinsic(lambda _, vector: (types.float32(VECTOR), emit))
 
 
 sum_lanes = _create_reduction(ir.IRBuilder.fadd)
@@ -121,7 +124,7 @@ find_max_lane = _create_reduction(
 )
 
 
-@intrinsic
+@define_intrinsic
 def compute_exp(_: Any, vector: Any) -> Any:
     """Return `exp(vector)` within 2 ulp: 0 below -87, `exp(88)` above 88, and NaN for NaN."""
 
@@ -218,7 +221,7 @@ def emit_store(builder: ir.IRBuilder, address: ir.Value, count: ir.Value, value:
             _emit_call(builder, name, ir.VoidType(), *arguments)
 
 
-@intrinsic
+@define_intrinsic
 def load_vector(_: Any, array: Any, row: Any, column: Any, count: Any) -> Any:
     """Return `array[row, column : column + min(count, LANE_COUNT)]`, padded with zeros."""
 
@@ -229,7 +232,7 @@ def load_vector(_: Any, array: Any, row: Any, column: Any, count: Any) -> Any:
     return VECTOR(array, types.intp, types.intp, types.intp), emit
 
 
-@intrinsic
+@define_intrinsic
 def store_vector(_: Any, array: Any, row: Any, column: Any, count: Any, vector: Any) -> Any:
     """Assign `vector` to `array[row, column : column + min(count, LANE_COUNT)]`."""
 
