@@ -28,6 +28,7 @@ from stagewise.testing.harness.workload import Workload
 from stagewise.training import optimizer
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.detector import StageDetector
+from stagewise.verification.uploads import UploadObservation, UploadVerdict
 from stagewise.verifier.link import WorkerLink
 from stagewise.verifier.pool import FREE_UPLOAD_SECONDS, WorkerPool
 
@@ -171,6 +172,7 @@ class VerifierObserver:
         observe_calls(StageDetector, "begin_attempt", self._begin_attempt)
         observe_calls(StageDetector, "end_attempt", self._record_peaks)
         observe_calls(StageDetector, "judge_shadow", self._count_shadow_share)
+        observe_calls(StageDetector, "seal_uploads", self._count_rejections)
         observe_calls(WorkerPool, "choose_gradient_codec", self._count_codec)
         observe_calls(WorkerLink, "abandon_requests", self._count_lost_share)
 
@@ -188,6 +190,18 @@ class VerifierObserver:
 
     def _count_shadow_share(self, has_passed: bool, *arguments: Any) -> None:
         self._counts["shadow_shares/passed" if has_passed else "shadow_shares/failed"] += 1
+
+    def _count_rejections(
+        self,
+        verdicts: list[UploadVerdict],
+        detector: StageDetector,
+        uploads: list[UploadObservation],
+    ) -> None:
+        for upload, verdict in zip(uploads, verdicts, strict=True):
+            if not verdict.is_accepted:
+                cause = "hand-off filter" if upload.is_accepted else "unconfirmed checksum"
+                cause = (upload.violation or cause).partition(" is ")[0]
+                self._counts[f"rejected_uploads/{cause}"] += 1
 
     def _count_codec(self, codec_name: str, *arguments: Any) -> None:
         self._counts[f"gradient_codecs/{codec_name}"] += 1
