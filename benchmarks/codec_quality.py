@@ -2,20 +2,18 @@
 
 Usage: python benchmarks/codec_quality.py '{"beta1": 0.8}' '{"gradient": "auto", "replica": "int1"}'
 
-Each argument is an `Experiment` as JSON. The model, sampler, schedule, gradient quantizer and
-replica quantizer are the production code. The differences from a cluster are: matrix products run
-in bfloat16 on a GPU; all stages have the same shares; hand-offs are rounded without the outlier
-list; gradient scales are not rounded; the optimizer is `torch.optim.AdamW`. The `home` shape
-needs a GPU to finish in minutes. The CUDA path has not been run yet.
+Each argument is an `Experiment` as JSON. The model, sampler, schedule, gradient codec and replica
+codec are the production code. The differences from a cluster are: matrix products run in bfloat16
+on a GPU; all stages have the same shares; hand-offs are rounded without the outlier list; the
+optimizer is `torch.optim.AdamW`. The codecs run on the CPU. The CUDA path has not been run yet.
 """
 
 import argparse
 import itertools
 import json
-import math
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from statistics import NormalDist
 
 import msgspec
@@ -27,12 +25,11 @@ from torch.nn import functional
 from stagewise.codecs import gradient as gradient_codec
 from stagewise.codecs import hand_off as hand_off_codec
 from stagewise.codecs import replica as replica_codec
-from stagewise.codecs.blocks import BlockPacking, select_block_size
-from stagewise.codecs.quantizer import dequantize_blocks, quantize_blocks
+from stagewise.codecs.blocks import select_block_size
 from stagewise.config import ModelConfig, OptimizerConfig, RunConfig, TrainingConfig
 from stagewise.data.sampler import Sampler
 from stagewise.model.initialization import create_initial_weights
-from stagewise.model.layout import create_layout
+from stagewise.model.layout import StageLayout, create_layout
 from stagewise.model.reference import compute_validation_loss, run_stage
 from stagewise.training.schedule import compute_learning_rate
 
@@ -60,13 +57,6 @@ class Experiment(OptimizerConfig, frozen=True, kw_only=True):
     min_bit_count: float = 1.0
     """The bits of the slowest worker under `auto`."""
     replica_gain: float = replica_codec.SIGN_GAIN
-
-
-class UnchunkedPacking(BlockPacking):
-    """Processes a tensor in one chunk, which suits a GPU."""
-
-    def iterate_chunks(self, chunk_count: int = 1) -> Iterator[slice]:
-        yield slice(0, self.block_count)
 
 
 def plan_uploads(experiment: Experiment) -> list[tuple[slice, float | None]]:
@@ -174,24 +164,17 @@ def capture_graph(function: Callable[[], None]) -> Callable[[], None]:
     return graph.replay
 
 
-def quantize_upload(gradient: Tensor, block_size: int, bit_count: float, seed: int) -> None:
-    code_count = math.ceil(block_size * min(bit_count, 1))
-    packing = UnchunkedPacking(len(gradient) // block_size, code_count, math.ceil(bit_count))
-    dequantize_blocks(*quantize_blocks(gradient, packing, seed), packing, seed, gradient)
+def quantize_upload(gradient: Tensor, layout: StageLayout, bit_count: float, seed: int) -> None:
+    codec = gradient_codec.GradientCodec(layout, f"int{bit_count:g}")
+    gradient.copy_(codec.decode(codec.encode(gradient, seed), seed))
 
 
-def update_replica(experiment: Experiment, weights: Tensor, replica: Tensor) -> None:
-    if experiment.replica == "float32":
-        replica.copy_(weights)
-        return
-    bit_count = replica_codec.BIT_COUNTS[experiment.replica]
-    size = select_block_size(SHAPES[experiment.shape].hidden_size, replica_codec.MAX_BLOCK_SIZE)
-    difference = (weights - replica).view(-1, size)
-    codes, scales = replica_codec.quantize_difference(
-        difference, bit_count, experiment.replica_gain
-    )
-    scales = scales.bfloat16().float()
-    replica += ((2.0 * codes - (2**bit_count - 1)) * scales[:, None]).view(-1)
+def update_replica(
+    experiment: Experiment, layout: StageLayout, weights: Tensor, replica: Tensor
+) -> None:
+    codec = replica_codec.ReplicaCodec(layout, experiment.replica)
+    delta = codec.encode_delta(weights.cpu(), replica.cpu(), experiment.replica_gain)
+    replica.copy_(codec.apply_delta(replica.cpu(), delta))
 
 
 def run_experiment(experiment: Experiment) -> dict[str, float]:
@@ -210,19 +193,19 @@ def run_experiment(experiment: Experiment) -> dict[str, float]:
     )
     betas, decay = (experiment.beta1, experiment.beta2), experiment.weight_decay
     optimizer = torch.optim.AdamW([weights], 0.0, betas, experiment.epsilon, decay, fused=True)
-    block_size = select_block_size(model.hidden_size, gradient_codec.MAX_BLOCK_SIZE)
+    whole_layout = create_layout(msgspec.structs.replace(model, stage_count=1), 0)
     seeds = itertools.count(experiment.seed << 32)
     for step, batch in enumerate(batches.to(DEVICE).split(batch_size)):
         samples.copy_(batch)
         compute_uploads()
         for upload, bit_count in zip(uploads, bit_counts, strict=True):
             if bit_count is not None:
-                quantize_upload(upload, block_size, bit_count, next(seeds))
+                quantize_upload(upload, whole_layout, bit_count, next(seeds))
         weights.grad = uploads.sum(0).div_(batch_size)
         torch.nn.utils.clip_grad_norm_([weights], experiment.max_gradient_norm)
         optimizer.param_groups[0]["lr"] = compute_learning_rate(experiment, step)
         optimizer.step()
-        update_replica(experiment, weights, replica)
+        update_replica(experiment, whole_layout, weights, replica)
     validation = sampler.get_validation_samples(experiment.validation_count)
     sizes = [layout.parameter_count for layout in layouts]
     return {

@@ -2,7 +2,6 @@ import numpy as np
 import pytest
 import torch
 
-from stagewise.codecs import quantizer
 from stagewise.codecs.errors import CodecError
 from stagewise.codecs.gradient import INTEGER_CODECS, GradientCodec
 from stagewise.config import ModelConfig
@@ -96,16 +95,27 @@ def test_arbitrary_bytes_decode_and_a_wrong_size_is_refused(name):
             codec.decode(bytes(size), 0)
 
 
-def test_payload_decodes_with_another_thread_count_and_kernel(monkeypatch):
-    layout = create_layout(ModelConfig(hidden_size=256), 1)
-    codec, gradient = GradientCodec(layout, "int4"), create_gradient(layout)
-    thread_count = torch.get_num_threads()
-    try:
-        torch.set_num_threads(1)
-        payload = codec.encode(gradient, 3)
-        expected = codec.decode(payload, 3)
-        torch.set_num_threads(2)
-        monkeypatch.setattr(quantizer, "_has_integer_kernel", False)
-        assert compute_relative_error(codec.decode(payload, 3), expected) < 0.015
-    finally:
-        torch.set_num_threads(thread_count)
+@pytest.mark.parametrize("name", ALL_CODECS)
+@pytest.mark.parametrize("hidden_size", [8, 72, 136, 200])
+def test_ranges_decode_and_sum_to_the_values_of_the_whole_payload(name, hidden_size):
+    layout = create_layout(ModelConfig(hidden_size=hidden_size), 1)
+    codec, gradient = GradientCodec(layout, name), create_gradient(layout)
+    payload = codec.encode(gradient, 3)
+    expected = codec.decode(payload, 3)
+    assert compute_relative_error(expected, gradient) <= 1.2 * codec.relative_error
+    decoder = codec.create_decoder(payload, 3)
+    actual, total = torch.empty_like(gradient), gradient.clone()
+    for start in range(0, len(gradient), 37 * hidden_size):
+        decoder.decode_range(start, actual[start : start + 37 * hidden_size].numpy(), total.numpy())
+    assert torch.equal(actual, expected)
+    assert torch.equal(total, gradient + expected)
+
+
+@pytest.mark.parametrize(
+    ("start", "count"), [(1, 64), (0, 65), (-64, 64), (LAYOUT.parameter_count, 64)]
+)
+def test_invalid_range_is_refused(start, count):
+    codec = GradientCodec(LAYOUT, "int2")
+    decoder = codec.create_decoder(bytes(codec.payload_size), 0)
+    with pytest.raises(ValueError, match="is not a range of blocks of 64 values"):
+        decoder.decode_range(start, np.empty(count, np.float32))

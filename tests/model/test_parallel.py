@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 import torch
 
-from stagewise.codecs import blocks
 from stagewise.codecs.gradient import GradientCodec
 from stagewise.config import ModelConfig, RunConfig
 from stagewise.model import parallel
@@ -33,7 +32,6 @@ def test_task_threads_give_the_results_of_one_thread(monkeypatch):
 
     monkeypatch.setattr(parallel, "PARALLEL_MIN_ELEMENTS", 0)
     monkeypatch.setattr(parallel, "_task_thread_count", 3)
-    monkeypatch.setattr(blocks, "TASK_CHUNK_COUNT", 2)
     assert bytes(apply_gradient(state, layout, config, gradient, 1.0, 3).log) == bytes(log)
     assert (codec.decode(payload, seed=0) - gradient).norm() < 0.01 * gradient.norm()
     for matrix in (right, right.t()):

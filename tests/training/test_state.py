@@ -10,7 +10,6 @@ from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.config import CompressionConfig, ModelConfig, OptimizerConfig, RunConfig
 from stagewise.model import parallel
 from stagewise.model.layout import create_layout
-from stagewise.training import optimizer
 from stagewise.training.state import (
     StateError,
     apply_gradient,
@@ -79,7 +78,6 @@ def test_parallel_optimizer_gives_the_same_bits(monkeypatch):
     expected = run_steps(RunConfig())[1][-1].state
     monkeypatch.setattr(parallel, "PARALLEL_MIN_ELEMENTS", 0)
     monkeypatch.setattr(torch, "get_num_threads", lambda: 3)
-    monkeypatch.setattr(optimizer, "CHUNK_SIZE", 333)
     assert encode_snapshot(run_steps(RunConfig())[1][-1].state) == encode_snapshot(expected)
 
 

@@ -5,34 +5,27 @@ hidden size therefore never puts two tensors, or two embedding rows, into one bl
 
 Codes are packed in groups of `GROUP_SIZE`. A group is split into `8 / bit_count` equal planes, and
 plane `p` occupies bits `p * bit_count` and up of the group's bytes. Packing and unpacking are then
-vector shifts on contiguous memory, on any device. Code `c` is the level `2 * c - max_code`.
+vector shifts on contiguous memory. Code `c` is the level `2 * c - max_code`.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
 
-import torch
-from torch import Tensor
+import numpy as np
+from numba import types
 
-from stagewise.model.parallel import get_task_thread_count, map_tasks
+from stagewise.jit import compile_kernel, create_input_type
+from stagewise.model.parallel import map_index_ranges
 
 GROUP_SIZE = 1024
-CHUNK_BLOCK_COUNT = GROUP_SIZE
-"""Blocks per thread in one chunk. A chunk holds whole groups, and fits in the L2 cache."""
-TASK_CHUNK_COUNT = 24
-"""Chunks in the task of a thread. Smaller tasks contend for the interpreter lock."""
 BYTE_REPLICATOR = 0x0101010101010101
+CHUNK_BLOCK_COUNT = GROUP_SIZE
+"""Blocks in one chunk. A chunk holds whole groups, whatever the block size."""
 
 
 def select_block_size(hidden_size: int, max_block_size: int) -> int:
     """Return the largest divisor of `hidden_size` that does not exceed `max_block_size`."""
     return next(size for size in range(max_block_size, 0, -1) if hidden_size % size == 0)
-
-
-def encode_signs(values: Tensor) -> Tensor:
-    """Return int8 codes of float32 `values`: 0 if the sign bit is set, otherwise 1."""
-    # Comparisons that produce bool tensors are not vectorized, and are 3 times slower.
-    return (values.view(torch.int32) >> 31).to(torch.int8).add_(1)
 
 
 @dataclass(frozen=True)
@@ -46,51 +39,50 @@ class BlockPacking:
     @property
     def packed_size(self) -> int:
         """The number of bytes in all groups. The last group is padded with zeros."""
-        return self.get_byte_range(slice(0, self.block_count)).stop
+        group_count = -(-self.block_count * self.block_size // GROUP_SIZE)
+        return group_count * GROUP_SIZE * self.bit_count // 8
 
-    @property
-    def _plane_size(self) -> int:
-        return GROUP_SIZE * self.bit_count // 8
+    def process_blocks(self, function: Callable[[int, int], None]) -> None:
+        """Call `function(start, stop)` on ranges of whole chunks, possibly on several threads."""
+        map_index_ranges(function, self.block_count, self.block_size, CHUNK_BLOCK_COUNT)
 
-    def get_byte_range(self, blocks: slice) -> slice:
-        """Return the packed bytes of a chunk."""
-        first_group = blocks.start * self.block_size // GROUP_SIZE
-        end_group = -(-blocks.stop * self.block_size // GROUP_SIZE)
-        return slice(first_group * self._plane_size, end_group * self._plane_size)
 
-    def iterate_chunks(self, chunk_count: int = 1) -> Iterator[slice]:
-        """Yield consecutive ranges of blocks. The thread count does not affect the format."""
-        stride = chunk_count * CHUNK_BLOCK_COUNT * torch.get_num_threads()
-        for start in range(0, self.block_count, stride):
-            yield slice(start, min(start + stride, self.block_count))
+@compile_kernel("void(u1[::1], i8, i8, i8, u1[::1])")
+def pack_codes(
+    codes: np.ndarray, start: int, stop: int, bit_count: int, packed: np.ndarray
+) -> None:
+    """Store `codes` as the codes [start, stop) of `packed`. `start` must begin a group.
 
-    def process_chunks(self, function: Callable[[slice], None]) -> None:
-        """Call `function` on all ranges of blocks, possibly on several threads."""
-        thread_count = get_task_thread_count(self.block_count * self.block_size)
-        chunks = self.iterate_chunks(1 if thread_count == 1 else TASK_CHUNK_COUNT)
-        map_tasks(function, [(blocks,) for blocks in chunks], thread_count)
+    `codes` must have room for the padding of the last group.
+    """
+    for index in range(stop - start, stop - start + -stop % GROUP_SIZE):
+        codes[index] = 0
+    word_count = GROUP_SIZE * bit_count // 64
+    for group_start in range(start, stop, GROUP_SIZE):
+        words = packed[group_start * bit_count // 8 :][: 8 * word_count].view(np.int64)
+        planes = codes[group_start - start :][:GROUP_SIZE].view(np.int64)
+        for index in range(word_count):
+            words[index] = planes[index]
+        for plane_index in range(1, 8 // bit_count):
+            plane = planes[plane_index * word_count :]
+            for index in range(word_count):
+                words[index] |= plane[index] << plane_index * bit_count
 
-    def pack_codes(self, codes: Tensor) -> Tensor:
-        """Pack the `codes` of a chunk, one in each byte, into a flat uint8 tensor."""
-        codes = codes.view(-1)
-        if padding := -len(codes) % GROUP_SIZE:
-            codes = torch.nn.functional.pad(codes, (0, padding))
-        planes = codes.view(-1, 8 // self.bit_count, self._plane_size).view(torch.int64)
-        width = self.bit_count
-        while width < 8:
-            planes = torch.add(planes[:, 0::2], planes[:, 1::2], alpha=1 << width)
-            width *= 2
-        return planes.view(-1).view(torch.uint8)
 
-    def unpack_levels(self, packed: Tensor, blocks: slice) -> Tensor:
-        """Return the levels [blocks, block_size] of a chunk: int16 for 8 bits, otherwise int8."""
-        max_code = (1 << self.bit_count) - 1
-        packed = packed[self.get_byte_range(blocks)]
-        if self.bit_count == 8:
-            codes = packed.to(torch.int16)
-        else:
-            words = packed.view(torch.int64).view(-1, 1, self._plane_size // 8)
-            shifts = torch.arange(0, 8, self.bit_count, device=packed.device)[:, None]
-            codes = (words >> shifts).bitwise_and_(max_code * BYTE_REPLICATOR).view(torch.int8)
-        levels = codes.add_(codes).sub_(max_code).view(-1)
-        return levels[: (blocks.stop - blocks.start) * self.block_size].view(-1, self.block_size)
+@compile_kernel(
+    types.uint8[::1](create_input_type(types.uint8), *[types.int64] * 3, types.uint8[::1])
+)
+def unpack_codes(
+    packed: np.ndarray, start: int, stop: int, bit_count: int, buffer: np.ndarray
+) -> np.ndarray:
+    """Return the codes [start, stop) in `buffer`, which needs room for two more groups."""
+    word_count, mask = GROUP_SIZE * bit_count // 64, ((1 << bit_count) - 1) * BYTE_REPLICATOR
+    first = start - start % GROUP_SIZE
+    for group_start in range(first, stop, GROUP_SIZE):
+        words = packed[group_start * bit_count // 8 :][: 8 * word_count].view(np.int64)
+        planes = buffer[group_start - first :][:GROUP_SIZE].view(np.int64)
+        for plane_index in range(8 // bit_count):
+            plane = planes[plane_index * word_count :]
+            for index in range(word_count):
+                plane[index] = words[index] >> plane_index * bit_count & mask
+    return buffer[start - first : stop - first]

@@ -6,6 +6,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from stagewise.model.parallel import map_row_ranges
 from stagewise.protocol.parts import Buffer
 
 FLOAT_TYPES = {"float32": torch.float32, "bfloat16": torch.bfloat16}
@@ -25,7 +26,12 @@ def copy_to_tensor(payload: Buffer, dtype: torch.dtype) -> Tensor:
 
 def concatenate_buffers(buffers: Iterable[Buffer]) -> memoryview:
     """Like `bytes.join`, but other threads run during the copy."""
-    return np.concatenate([np.frombuffer(buffer, np.uint8) for buffer in buffers]).data
+    parts = [np.frombuffer(buffer, np.uint8) for buffer in buffers]
+    result, offset = np.empty(sum(map(len, parts)), np.uint8), 0
+    for part in parts:
+        map_row_ranges(np.copyto, result[offset : offset + len(part)], part)
+        offset += len(part)
+    return result.data
 
 
 def allocate_floats(count: int, dtype: torch.dtype = torch.float32) -> Tensor:

@@ -7,9 +7,9 @@ is the scale 0, so a block of zeros decodes to exact zeros.
 """
 
 import math
+from typing import Protocol
 
 import numpy as np
-import torch
 from torch import Tensor
 
 from stagewise.codecs.blocks import BlockPacking, select_block_size
@@ -18,13 +18,12 @@ from stagewise.codecs.floats import (
     FLOAT_RELATIVE_ERRORS,
     FLOAT_TYPES,
     allocate_floats,
-    copy_to_tensor,
     decode_floats,
     encode_floats,
-    view_bytes,
 )
-from stagewise.codecs.quantizer import dequantize_blocks, quantize_blocks
+from stagewise.codecs.quantizer import Dequantizer, quantize_blocks
 from stagewise.model.layout import StageLayout
+from stagewise.model.parallel import map_index_ranges
 from stagewise.protocol.parts import Buffer
 
 INTEGER_CODECS = ("int0.5", "int1", "int2", "int4", "int8")
@@ -54,6 +53,29 @@ def _decode_scales(data: memoryview, code_type: np.dtype) -> np.ndarray:
     return (patterns * (codes != 0)).view(np.float32)
 
 
+class GradientDecoder(Protocol):
+    """One payload, which any number of threads can decode in parts that stay in their caches."""
+
+    def decode_range(self, start: int, output: np.ndarray, total: np.ndarray | None = None) -> None:
+        """Write the values from index `start` to the float32 `output`: whole blocks only.
+
+        If the flat gradient `total` is given, also add the values to its elements from `start`.
+        """
+
+
+class _FloatDecoder:
+    def __init__(self, payload: Buffer, name: str) -> None:
+        self._payload, self._name = memoryview(payload), name
+
+    @np.errstate(all="ignore")
+    def decode_range(self, start: int, output: np.ndarray, total: np.ndarray | None = None) -> None:
+        stop, item_size = start + len(output), FLOAT_TYPES[self._name].itemsize
+        part = self._payload[start * item_size : stop * item_size]
+        output[:] = decode_floats(part, self._name).numpy()
+        if total is not None:
+            total[start:stop] += output
+
+
 class GradientCodec:
     """Encodes the flat gradient of one stage. Instances are immutable and thread-safe.
 
@@ -64,6 +86,7 @@ class GradientCodec:
     def __init__(self, layout: StageLayout, name: str) -> None:
         self.name = name
         self._parameter_count = layout.parameter_count
+        self._block_size = select_block_size(layout.model.hidden_size, MAX_BLOCK_SIZE)
         if name in FLOAT_TYPES:
             self.relative_error = FLOAT_RELATIVE_ERRORS[name]
             self.payload_size = self._parameter_count * FLOAT_TYPES[name].itemsize
@@ -71,10 +94,9 @@ class GradientCodec:
         if name not in INTEGER_CODECS:
             raise ValueError(f"unknown gradient codec {name!r}")
         bit_count = float(name.removeprefix("int"))
-        block_size = select_block_size(layout.model.hidden_size, MAX_BLOCK_SIZE)
         self.packing = BlockPacking(
-            block_count=self._parameter_count // block_size,
-            block_size=math.ceil(block_size * min(bit_count, 1)),
+            block_count=self._parameter_count // self._block_size,
+            block_size=math.ceil(self._block_size * min(bit_count, 1)),
             bit_count=math.ceil(bit_count),
         )
         self._scale_type = np.dtype("<u1" if bit_count <= 2 else "<u2")
@@ -86,20 +108,27 @@ class GradientCodec:
         """Encode a float32 gradient. The decoder needs the same `seed`."""
         if self.name in FLOAT_TYPES:
             return encode_floats(flat, self.name)
-        packed, scales = quantize_blocks(flat.detach(), self.packing, seed)
-        return _encode_scales(scales.cpu().numpy(), self._scale_type, seed) + view_bytes(packed)
+        values = flat.detach().cpu().contiguous().numpy().reshape(self._parameter_count)
+        packed, scales = quantize_blocks(values, self.packing, seed)
+        return _encode_scales(scales, self._scale_type, seed) + packed.data
 
-    def decode(self, payload: Buffer, seed: int, spare: Tensor | None = None) -> Tensor:
-        """Decode any payload of `payload_size` bytes. The result can be non-finite.
-
-        The result may reuse the memory of `spare`, an earlier result.
-        """
+    def create_decoder(self, payload: Buffer, seed: int) -> GradientDecoder:
+        """Accept any payload of `payload_size` bytes. The values can be non-finite."""
         check_payload_size(f"the {self.name} gradient", len(payload), self.payload_size)
         if self.name in FLOAT_TYPES:
-            return decode_floats(payload, self.name)
-        data = memoryview(payload)
-        scales = torch.from_numpy(_decode_scales(data[: self._scales_size], self._scale_type))
-        packed = copy_to_tensor(data[self._scales_size :], torch.uint8)
+            return _FloatDecoder(payload, self.name)
+        scales = _decode_scales(memoryview(payload)[: self._scales_size], self._scale_type)
+        packed = np.frombuffer(payload, np.uint8, offset=self._scales_size)
+        return Dequantizer(packed, scales, self.packing, self._block_size, seed)
+
+    def decode(self, payload: Buffer, seed: int, spare: Tensor | None = None) -> Tensor:
+        """Decode a whole payload. The result may reuse the memory of `spare`, an earlier result."""
+        decoder, size = self.create_decoder(payload, seed), self._block_size
         output = allocate_floats(self._parameter_count) if spare is None else spare
-        dequantize_blocks(packed, scales, self.packing, seed, output)
+        values = output.numpy()
+        map_index_ranges(
+            lambda start, stop: decoder.decode_range(start, values[start:stop]),
+            len(values),
+            alignment=size,
+        )
         return output

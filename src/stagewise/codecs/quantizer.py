@@ -5,93 +5,206 @@ to optimal and the noise level is known in advance. The scale `|y|^2 / <y, level
 orthogonal to the block, and the random rotation makes its expectation zero. No random number is
 drawn per element. If a block has fewer codes than values, only that many rotated coordinates are
 kept, and the same scale keeps the estimate unbiased. See journal/gradient-codec.md.
+
+The rotation runs in int16, on tiles of blocks that stay in the L1 cache. Its rounding adds an error
+of 0.02%, against the 0.9% of the finest levels.
 """
 
 import functools
+import math
 
-import torch
-from torch import Tensor
+import numpy as np
+from numba import types
 
-from stagewise.codecs.blocks import CHUNK_BLOCK_COUNT, BlockPacking, encode_signs
+from stagewise.codecs.blocks import (
+    CHUNK_BLOCK_COUNT,
+    GROUP_SIZE,
+    BlockPacking,
+    pack_codes,
+    unpack_codes,
+)
+from stagewise.codecs.integer_matmul import multiply_rows, pack_matrix
 from stagewise.codecs.rotation import create_rotation, create_signs
-from stagewise.model.matmul import multiply_matrices
+from stagewise.jit import compile_kernel, create_input_type
 
-GAUSSIAN_STEPS = {2: 0.9957, 4: 0.3352, 8: 0.0308}
+GAUSSIAN_STEPS = {1: 1.0, 2: 0.9957, 4: 0.3352, 8: 0.0308}
 """The level spacing with the least mean squared error on a unit Gaussian, by bit count."""
+TILE_BLOCK_COUNT = 32
+BLOCK_NORM = 2.0**14
+ROTATION_NORM = 2.0**15 - 1
+"""The norms of a block and of a row of the rotation as int16. Their product fits in int32."""
 
-_has_integer_kernel = torch.cpu.get_capabilities().get("avx512_vnni", False)
+_SUM_IN_ANY_ORDER = {"reassoc", "nsz", "contract"}
+_FLOATS = types.float32[::1]
+_SIGNS = types.int8[:, ::1]
+_ROTATION = types.int16[:, :, ::1]
 
 
 @functools.lru_cache(maxsize=8)
-def _create_block_signs(block_size: int, period_count: int, device: torch.device) -> Tensor:
-    signs = create_signs("blocks", CHUNK_BLOCK_COUNT * block_size).view(-1, block_size)
-    return signs.repeat(period_count, 1).to(device)
-
-
-def _get_block_signs(chunk: Tensor) -> Tensor:
+def _create_block_signs(value_count: int) -> np.ndarray:
     """Return fixed signs that decorrelate the errors of parallel rows of a low-rank gradient."""
-    block_count, block_size = chunk.shape
-    period_count = -(-block_count // CHUNK_BLOCK_COUNT)
-    return _create_block_signs(block_size, period_count, chunk.device)[:block_count]
+    signs = create_signs("blocks", CHUNK_BLOCK_COUNT * value_count)
+    return signs.numpy().astype(np.int8).reshape(-1, value_count)
 
 
-def _create_projection(blocks: Tensor, packing: BlockPacking, seed: int) -> Tensor:
+def _create_projection(value_count: int, packing: BlockPacking, seed: int) -> np.ndarray:
     """Return the [codes, values] rows of the rotation that map a block to its kept coordinates."""
-    rotation = create_rotation(blocks.shape[1], seed)
-    return rotation[: packing.block_size].to(blocks.device, non_blocking=True)
+    return np.rint(create_rotation(value_count, seed).numpy()[: packing.block_size] * ROTATION_NORM)
 
 
-def _quantize_rotated(rotated: Tensor, norms: Tensor, bit_count: int) -> tuple[Tensor, Tensor]:
-    """Return the codes and the scales of blocks with the given `norms`. Overwrites `rotated`."""
-    if bit_count == 1:
-        codes = encode_signs(rotated)
-        products = rotated.abs_().sum(dim=1)
-    else:
-        half_range = 1 << (bit_count - 1)
-        inverse_steps = rotated.shape[1] ** 0.5 / GAUSSIAN_STEPS[bit_count] / norms
-        levels = (rotated * inverse_steps[:, None]).floor_().clamp_(-half_range, half_range - 1)
-        # The mask keeps the undefined conversion of NaN from affecting other codes of its byte.
-        codes = levels.to(torch.int8).view(torch.uint8).add_(half_range)
-        codes.bitwise_and_(2 * half_range - 1)
-        products = rotated.mul_(levels.add_(0.5)).sum(dim=1).mul_(2)
-    return codes, torch.where(norms == 0, 0.0, norms / products * norms)
+@compile_kernel("f4(f4[::1])", fastmath=_SUM_IN_ANY_ORDER)
+def _compute_norm(values: np.ndarray) -> float:
+    energy = np.float32(0)
+    for index in range(len(values)):
+        energy += values[index] * values[index]
+    return math.sqrt(energy)
 
 
-def quantize_blocks(values: Tensor, packing: BlockPacking, seed: int) -> tuple[Tensor, Tensor]:
-    """Return the packed codes and the float32 scale of each block, on the device of `values`."""
-    values = values.reshape(packing.block_count, -1)
-    rotation = _create_projection(values, packing, seed)
-    packed = values.new_empty(packing.packed_size, dtype=torch.uint8)
-    scales = values.new_empty(packing.block_count)
-    for blocks in packing.iterate_chunks():
-        chunk = values[blocks]
-        rotated = multiply_matrices(chunk * _get_block_signs(chunk), rotation.T)
-        norms = torch.linalg.vector_norm(chunk, dim=1)
-        codes, scales[blocks] = _quantize_rotated(rotated, norms, packing.bit_count)
-        packed[packing.get_byte_range(blocks)] = packing.pack_codes(codes)
+@compile_kernel("f4(f4[::1], i1[::1], i2[::1])")
+def _normalize_block(values: np.ndarray, signs: np.ndarray, output: np.ndarray) -> float:
+    """Write `values * signs` to `output` with the norm `BLOCK_NORM`. Return the original norm."""
+    norm = _compute_norm(values[: len(signs)])
+    if 0 < norm < math.inf:
+        factor = np.float32(BLOCK_NORM) / norm
+        for index in range(len(signs)):
+            value = values[index] * np.float32(signs[index]) * factor
+            output[index] = np.int32(np.floor(value + np.float32(0.5)))
+    return norm
+
+
+@compile_kernel("f4(i4[::1], i8, i8, f4, u1[::1])", fastmath=_SUM_IN_ANY_ORDER)
+def _quantize_rotated(
+    rotated: np.ndarray, code_count: int, bit_count: int, inverse_step: float, codes: np.ndarray
+) -> float:
+    """Write the codes of a rotated block. Return the block's inner product with their levels."""
+    half_range, product = np.float32(1 << bit_count - 1), np.float32(0)
+    for index in range(code_count):
+        value = np.float32(rotated[index])
+        level = min(max(np.floor(value * inverse_step), -half_range), half_range - np.float32(1))
+        codes[index] = np.int32(level + half_range)
+        product += value * (level + level + np.float32(1))
+    return product
+
+
+@compile_kernel("void(f4[::1], i1[:, ::1], i2[:, :, ::1], i8, i8, f4, u1[::1], f4[::1], i8, i8)")
+def _quantize_range(
+    values: np.ndarray,
+    signs: np.ndarray,
+    rotation: np.ndarray,
+    code_count: int,
+    bit_count: int,
+    inverse_step: float,
+    packed: np.ndarray,
+    scales: np.ndarray,
+    start: int,
+    stop: int,
+) -> None:
+    value_count = signs.shape[1]
+    tile = np.empty(TILE_BLOCK_COUNT * value_count + 1, np.int16)
+    rotated = np.empty((TILE_BLOCK_COUNT, rotation.shape[1]), np.int32)
+    codes = np.empty(CHUNK_BLOCK_COUNT * code_count, np.uint8)
+    for first in range(start, stop, TILE_BLOCK_COUNT):
+        row_count, first_row = min(TILE_BLOCK_COUNT, stop - first), first % CHUNK_BLOCK_COUNT
+        for row in range(row_count):
+            block = values[(first + row) * value_count :]
+            row_signs, output = signs[first_row + row], tile[row * value_count :]
+            scales[first + row] = _normalize_block(block, row_signs, output)
+        multiply_rows(tile, value_count, rotation, rotated)
+        for row in range(row_count):
+            output = codes[(first_row + row) * code_count :]
+            # A block of zeros or of non-finite values keeps its norm as its scale.
+            if 0 < scales[first + row] < math.inf:
+                product = _quantize_rotated(
+                    rotated[row], code_count, bit_count, inverse_step, output
+                )
+                scales[first + row] *= BLOCK_NORM * ROTATION_NORM / product
+            else:
+                for index in range(code_count):
+                    output[index] = 0
+        if first_row + row_count == CHUNK_BLOCK_COUNT or first + row_count == stop:
+            code_range = ((first - first_row) * code_count, (first + row_count) * code_count)
+            pack_codes(codes, *code_range, bit_count, packed)
+
+
+def quantize_blocks(
+    values: np.ndarray, packing: BlockPacking, seed: int
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the packed codes and the float32 scale of each block of the flat `values`."""
+    value_count = len(values) // packing.block_count
+    rotation = pack_matrix(_create_projection(value_count, packing, seed).T)
+    step = BLOCK_NORM * ROTATION_NORM * GAUSSIAN_STEPS[packing.bit_count] / math.sqrt(value_count)
+    packed = np.empty(packing.packed_size, np.uint8)
+    scales = np.empty(packing.block_count, np.float32)
+    signs, sizes = _create_block_signs(value_count), (packing.block_size, packing.bit_count)
+    operands = (values, signs, rotation, *sizes, 1 / step, packed, scales)
+    packing.process_blocks(functools.partial(_quantize_range, *operands))
     return packed, scales
 
 
-def dequantize_blocks(
-    packed: Tensor, scales: Tensor, packing: BlockPacking, seed: int, output: Tensor
+@compile_kernel(
+    types.void(
+        create_input_type(types.uint8),
+        *(_FLOATS, _SIGNS, _ROTATION, types.int64, types.int64, types.int64, _FLOATS, _FLOATS),
+    )
+)
+def _dequantize_range(
+    packed: np.ndarray,
+    scales: np.ndarray,
+    signs: np.ndarray,
+    rotation: np.ndarray,
+    code_count: int,
+    bit_count: int,
+    start: int,
+    output: np.ndarray,
+    total: np.ndarray,
 ) -> None:
-    """Write the estimate of the values that `quantize_blocks` encoded to the flat `output`."""
-    output = output.view(packing.block_count, -1)
-    rotation = _create_projection(output, packing, seed)
-    # An int8 product is 4 times faster. Rounding the rotation adds 1% of zero-mean noise, which is
-    # negligible beside the noise of 4 bits or fewer.
-    uses_integers = _has_integer_kernel and output.is_cpu and packing.bit_count < 8
-    if uses_integers:
-        rotation_scale = rotation.abs().max() / 127
-        rotation = rotation.div_(rotation_scale).round_().to(torch.int8)
-        scales = scales * rotation_scale
+    value_count = signs.shape[1]
+    stop = start + len(output) // value_count
+    buffer = np.empty(TILE_BLOCK_COUNT * code_count + 2 * GROUP_SIZE, np.uint8)
+    levels = np.empty(TILE_BLOCK_COUNT * code_count + 1, np.int16)
+    rotated = np.empty((TILE_BLOCK_COUNT, rotation.shape[1]), np.int32)
+    for first in range(start, stop, TILE_BLOCK_COUNT):
+        last = min(first + TILE_BLOCK_COUNT, stop)
+        codes = unpack_codes(packed, first * code_count, last * code_count, bit_count, buffer)
+        for index in range(len(codes)):
+            levels[index] = 2 * codes[index] - ((1 << bit_count) - 1)
+        multiply_rows(levels, code_count, rotation, rotated)
+        for block in range(first, last):
+            row, row_signs = rotated[block - first], signs[block % CHUNK_BLOCK_COUNT]
+            values = output[(block - start) * value_count :]
+            scale = scales[block] / np.float32(ROTATION_NORM)
+            for index in range(value_count):
+                values[index] = np.float32(row[index]) * np.float32(row_signs[index]) * scale
+        if len(total):
+            values, sums = (
+                output[(first - start) * value_count :],
+                total[(first - start) * value_count :],
+            )
+            for index in range((last - first) * value_count):
+                sums[index] += values[index]
 
-    def decode_chunk(blocks: slice) -> None:
-        levels, chunk = packing.unpack_levels(packed, blocks), output[blocks]
-        if uses_integers:
-            chunk.copy_(torch._int_mm(levels, rotation))
-        else:
-            chunk.copy_(multiply_matrices(levels.float(), rotation))
-        chunk.mul_(scales[blocks, None]).mul_(_get_block_signs(chunk))
 
-    packing.process_chunks(decode_chunk)
+class Dequantizer:
+    """Estimates the values that `quantize_blocks` encoded. Immutable and thread-safe."""
+
+    def __init__(
+        self,
+        packed: np.ndarray,
+        scales: np.ndarray,
+        packing: BlockPacking,
+        value_count: int,
+        seed: int,
+    ) -> None:
+        """`value_count` is the number of values in a block."""
+        rotation = pack_matrix(_create_projection(value_count, packing, seed))
+        signs = _create_block_signs(value_count)
+        self._operands = (packed, scales, signs, rotation, packing.block_size, packing.bit_count)
+        self._value_count, self._block_count = value_count, packing.block_count
+
+    def decode_range(self, start: int, output: np.ndarray, total: np.ndarray | None = None) -> None:
+        """Write the values from index `start` to `output`, and add them to the same of `total`."""
+        size, stop = self._value_count, start + len(output)
+        if start % size or stop % size or not 0 <= start <= stop <= size * self._block_count:
+            raise ValueError(f"[{start}, {stop}) is not a range of blocks of {size} values")
+        sums = output[:0] if total is None else total[start:stop].reshape(output.shape)
+        _dequantize_range(*self._operands, start // size, output, sums)

@@ -6,19 +6,26 @@ is one bfloat16 scale for each block, then the packed codes. Applying it compute
 result has one IEEE 754 rounding and is identical on every CPU, with or without fused multiply-add.
 """
 
+import functools
+import math
+
 import blake3
+import numpy as np
 import torch
+from numba import types
 from torch import Tensor
 
-from stagewise.codecs.blocks import BlockPacking, encode_signs, select_block_size
-from stagewise.codecs.errors import check_payload_size
-from stagewise.codecs.floats import (
-    allocate_floats,
-    concatenate_buffers,
-    copy_to_tensor,
-    decode_floats,
-    view_bytes,
+from stagewise.codecs.blocks import (
+    CHUNK_BLOCK_COUNT,
+    GROUP_SIZE,
+    BlockPacking,
+    pack_codes,
+    select_block_size,
+    unpack_codes,
 )
+from stagewise.codecs.errors import check_payload_size
+from stagewise.codecs.floats import allocate_floats, concatenate_buffers, decode_floats, view_bytes
+from stagewise.jit import compile_kernel, create_input_type
 from stagewise.model.layout import StageLayout
 from stagewise.model.parallel import get_thread_count
 from stagewise.protocol.parts import Buffer
@@ -31,6 +38,7 @@ The value 1 is best for one step, but lags a moving master. See journal/replica-
 MIN_SCALE = 1e-30
 """Smaller scales become 0, so that a product is never subnormal."""
 PARALLEL_HASH_MIN_BYTES = 1 << 26
+TILE_BLOCK_COUNT = 16
 
 
 def hash_weights(flat: Tensor) -> str:
@@ -40,16 +48,78 @@ def hash_weights(flat: Tensor) -> str:
     return blake3.blake3(data, max_threads=thread_count).hexdigest()
 
 
-def quantize_difference(
-    difference: Tensor, bit_count: int, sign_gain: float = SIGN_GAIN
-) -> tuple[Tensor, Tensor]:
-    """Return the int8 codes and the scales of [blocks, block_size]. Overwrites `difference`."""
+@compile_kernel("f4(f4[::1], f4[::1], i8, f4, u1[::1])", fastmath={"reassoc", "nsz"})
+def _quantize_difference(
+    weights: np.ndarray, replica: np.ndarray, bit_count: int, sign_gain: float, codes: np.ndarray
+) -> float:
+    """Write the codes of one block of `weights - replica`, and return its scale."""
+    total, size = np.float32(0), len(weights)
     if bit_count == 1:
-        codes = encode_signs(difference)
-        return codes, difference.abs_().mean(dim=1).mul_(sign_gain)
-    steps = torch.linalg.vector_norm(difference, dim=1) / difference.shape[1] ** 0.5
-    levels = difference.div_(steps[:, None].clamp_min(MIN_SCALE)).floor_().clamp_(-2, 1)
-    return levels.to(torch.int8).add_(2), steps / 2
+        for index in range(size):
+            total += abs(weights[index] - replica[index])
+            codes[index] = weights[index] >= replica[index]
+        return sign_gain * total / size
+    for index in range(size):
+        total += (weights[index] - replica[index]) ** 2
+    step = np.float32(math.sqrt(total / size))
+    for index in range(size):
+        difference = weights[index] - replica[index]
+        codes[index] = (difference >= -step) + (difference >= 0) + (difference >= step)
+    return step / 2
+
+
+@compile_kernel("void(f4[:, ::1], f4[:, ::1], i8, f4, u1[::1], f4[::1], i8, i8)")
+def _encode_range(
+    weights: np.ndarray,
+    replica: np.ndarray,
+    bit_count: int,
+    sign_gain: float,
+    packed: np.ndarray,
+    scales: np.ndarray,
+    start: int,
+    stop: int,
+) -> None:
+    size = weights.shape[1]
+    codes = np.empty(CHUNK_BLOCK_COUNT * size, np.uint8)
+    for first in range(start, stop, CHUNK_BLOCK_COUNT):
+        last = min(first + CHUNK_BLOCK_COUNT, stop)
+        for block in range(first, last):
+            scale = _quantize_difference(
+                weights[block],
+                replica[block],
+                bit_count,
+                sign_gain,
+                codes[(block - first) * size :],
+            )
+            scales[block] = 0 if scale <= MIN_SCALE else scale
+        pack_codes(codes, first * size, last * size, bit_count, packed)
+
+
+@compile_kernel(
+    types.void(
+        create_input_type(types.uint8),
+        *(types.float32[::1], types.int64, *[types.float32[:, ::1]] * 2, types.int64, types.int64),
+    )
+)
+def _apply_range(
+    packed: np.ndarray,
+    scales: np.ndarray,
+    bit_count: int,
+    replica: np.ndarray,
+    output: np.ndarray,
+    start: int,
+    stop: int,
+) -> None:
+    size, max_code = replica.shape[1], np.float32((1 << bit_count) - 1)
+    buffer = np.empty(TILE_BLOCK_COUNT * size + 2 * GROUP_SIZE, np.uint8)
+    for first in range(start, stop, TILE_BLOCK_COUNT):
+        last = min(first + TILE_BLOCK_COUNT, stop)
+        tile = unpack_codes(packed, first * size, last * size, bit_count, buffer)
+        for block in range(first, last):
+            codes, scale = tile[(block - first) * size :], scales[block]
+            for index in range(size):
+                level = np.float32(2) * np.float32(codes[index]) - max_code
+                output[block, index] = replica[block, index] + scale * level
 
 
 class ReplicaCodec:
@@ -85,39 +155,31 @@ class ReplicaCodec:
         check_payload_size("the full replica", len(payload), self.full_size)
         return decode_floats(payload, "float32")
 
-    def encode_delta(self, weights: Tensor, replica: Tensor) -> memoryview:
+    def encode_delta(
+        self, weights: Tensor, replica: Tensor, sign_gain: float = SIGN_GAIN
+    ) -> memoryview:
         """Return a delta that moves `replica` towards `weights`."""
         if self.name == "float32":
             return self.encode_full(weights)
-        packing = self.packing
-        weights, replica = (flat.view(packing.block_count, -1) for flat in (weights, replica))
-        packed = weights.new_empty(packing.packed_size, dtype=torch.uint8)
-        scales = weights.new_empty(packing.block_count)
-
-        def encode_chunk(blocks: slice) -> None:
-            difference = weights[blocks] - replica[blocks]
-            codes, scales[blocks] = quantize_difference(difference, packing.bit_count)
-            packed[packing.get_byte_range(blocks)] = packing.pack_codes(codes)
-
-        packing.process_chunks(encode_chunk)
-        torch.threshold_(scales, MIN_SCALE, 0.0)
-        return concatenate_buffers((view_bytes(scales.bfloat16()), view_bytes(packed)))
+        packed = np.empty(self.packing.packed_size, np.uint8)
+        scales = torch.empty(self.packing.block_count)
+        blocks = (self._view_blocks(weights), self._view_blocks(replica))
+        operands = (*blocks, self.packing.bit_count, sign_gain, packed, scales.numpy())
+        self.packing.process_blocks(functools.partial(_encode_range, *operands))
+        return concatenate_buffers((view_bytes(scales.bfloat16()), packed.data))
 
     def apply_delta(self, replica: Tensor, delta: Buffer) -> Tensor:
         """Return the next replica as a new tensor."""
         check_payload_size(f"the {self.name} replica delta", len(delta), self.delta_size)
         if self.name == "float32":
             return decode_floats(delta, "float32")
-        packing = self.packing
-        data = memoryview(delta)
-        scales = decode_floats(data[: self._scales_size], "bfloat16")[:, None]
-        packed = copy_to_tensor(data[self._scales_size :], torch.uint8)
-        replica = replica.view(packing.block_count, -1)
-        output = allocate_floats(self._parameter_count).view_as(replica)
+        scales = decode_floats(memoryview(delta)[: self._scales_size], "bfloat16").numpy()
+        packed = np.frombuffer(delta, np.uint8, offset=self._scales_size)
+        output = allocate_floats(self._parameter_count)
+        blocks = (self._view_blocks(replica), self._view_blocks(output))
+        operands = (packed, scales, self.packing.bit_count, *blocks)
+        self.packing.process_blocks(functools.partial(_apply_range, *operands))
+        return output
 
-        def apply_chunk(blocks: slice) -> None:
-            chunk = output[blocks].copy_(packing.unpack_levels(packed, blocks))
-            torch.addcmul(replica[blocks], chunk, scales[blocks], out=chunk)
-
-        packing.process_chunks(apply_chunk)
-        return output.view(-1)
+    def _view_blocks(self, flat: Tensor) -> np.ndarray:
+        return flat.numpy().reshape(self.packing.block_count, self.packing.block_size)

@@ -6,6 +6,7 @@ therefore limits those libraries to one thread, and splits a large operation int
 """
 
 import contextvars
+import math
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
@@ -14,8 +15,8 @@ import numpy as np
 import torch
 
 PARALLEL_MIN_ELEMENTS = 1 << 22
-MAX_TASK_THREAD_COUNT = 6
-"""For one operation. More threads mostly contend for the interpreter lock."""
+TASKS_PER_THREAD = 4
+"""With more than one, a thread that shares its core does not delay the whole operation."""
 
 Result = TypeVar("Result")
 
@@ -25,7 +26,7 @@ _task_thread_count = 1
 def set_task_thread_count(thread_count: int) -> None:
     """Split large torch operations too. The process must have limited torch to one thread."""
     global _task_thread_count
-    _task_thread_count = min(thread_count, MAX_TASK_THREAD_COUNT)
+    _task_thread_count = thread_count
 
 
 def get_task_thread_count(element_count: int) -> int:
@@ -49,12 +50,27 @@ def map_tasks(
     return [call.result() for call in calls]
 
 
+def map_index_ranges(
+    function: Callable[[int, int], Result], count: int, item_size: int = 1, alignment: int = 1
+) -> list[Result]:
+    """Call `function(start, stop)` on a partition of `count` items of `item_size` elements.
+
+    Each `start` is a multiple of `alignment`. `function` should release the interpreter lock.
+    """
+    if count * item_size < PARALLEL_MIN_ELEMENTS or (thread_count := get_thread_count()) == 1:
+        return [function(0, count)]
+    stride = -(-count // (TASKS_PER_THREAD * thread_count * alignment)) * alignment
+    ranges = [(start, min(start + stride, count)) for start in range(0, count, stride)]
+    return map_tasks(function, ranges, thread_count)
+
+
 def map_row_ranges(function: Callable[..., Result], *arrays: np.ndarray) -> list[Result]:
-    """Call `function` on views of corresponding rows of `arrays`, one range for each thread."""
-    if arrays[0].size < PARALLEL_MIN_ELEMENTS or (thread_count := get_thread_count()) == 1:
-        return [function(*arrays)]
-    ranges = zip(*(np.array_split(array, thread_count) for array in arrays), strict=True)
-    return map_tasks(function, list(ranges), thread_count)
+    """Call `function` on views of corresponding rows of `arrays`, possibly on several threads."""
+    return map_index_ranges(
+        lambda start, stop: function(*(array[start:stop] for array in arrays)),
+        len(arrays[0]),
+        math.prod(arrays[0].shape[1:]),
+    )
 
 
 def compute_row_products(left: np.ndarray, right: np.ndarray) -> np.ndarray:

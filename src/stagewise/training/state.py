@@ -26,9 +26,8 @@ from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.config import RunConfig
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import StageLayout
-from stagewise.model.parallel import get_task_thread_count, get_thread_count, map_tasks
 from stagewise.protocol.parts import Buffer, encode_parts
-from stagewise.training.optimizer import CHUNK_SIZE, AdamScalars, compute_scalars, run_adam_step
+from stagewise.training.optimizer import AdamScalars, compute_mean, compute_scalars, run_adam_step
 
 Record = TypeVar("Record")
 
@@ -104,17 +103,8 @@ def _run_optimizer(
     expected_size = len(state.weights) * FLOAT_TYPES[gradient_type].itemsize
     if len(gradient) != expected_size:
         raise StateError(f"the gradient has {len(gradient)} bytes, expected {expected_size}")
-    values = np.frombuffer(gradient, np.float32 if gradient_type == "float32" else np.uint16)
+    values = np.frombuffer(gradient, np.uint32 if gradient_type == "float32" else np.uint16)
     return run_adam_step(scalars, values, (state.weights, state.first_moment, state.second_moment))
-
-
-def _encode_mean(gradient_sum: Tensor, microbatch_count: int, gradient_type: str) -> memoryview:
-    mean = allocate_floats(len(gradient_sum), FLOAT_TYPES[gradient_type])
-    thread_count = get_task_thread_count(len(mean))
-    chunk_size = CHUNK_SIZE * get_thread_count() * thread_count
-    chunks = list(zip(gradient_sum.split(chunk_size), mean.split(chunk_size), strict=True))
-    map_tasks(lambda total, output: output.copy_(total / microbatch_count), chunks, thread_count)
-    return view_bytes(mean)
 
 
 def create_initial_state(layout: StageLayout, config: RunConfig) -> StageState:
@@ -143,7 +133,7 @@ def apply_gradient(
     gradient_type: Literal["float32", "bfloat16"] = (
         "float32" if config.compression.weight_gradient == "float32" else "bfloat16"
     )
-    gradient = _encode_mean(gradient_sum, microbatch_count, gradient_type)
+    gradient = view_bytes(compute_mean(gradient_sum, microbatch_count, FLOAT_TYPES[gradient_type]))
     scalars = compute_scalars(config.optimizer, state.version, float(global_norm))
     weights, first_moment, second_moment = _run_optimizer(state, scalars, gradient, gradient_type)
     codec = ReplicaCodec(layout, config.compression.weights)
