@@ -12,9 +12,9 @@ import torch
 from llvmlite import binding, ir
 from numba import types
 from numba.core import cgutils
-from numba.extending import intrinsic
 
 from stagewise.jit import compile_kernel
+from stagewise.model.vectors import define_intrinsic
 
 ROW_MULTIPLE = 4
 COLUMN_MULTIPLE = 64
@@ -86,7 +86,7 @@ def _emit_tile(context: Any, builder: ir.IRBuilder, signature: Any, arguments: A
             builder.store(builder.load(total), pointer, align=4)
 
 
-@intrinsic
+@define_intrinsic
 def _multiply_tile(
     typing_context: Any, left: Any, right: Any, output: Any, row_size: Any, row: Any, column: Any
 ) -> Any:

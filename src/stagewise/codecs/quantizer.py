@@ -75,7 +75,7 @@ def _normalize_block(values: np.ndarray, signs: np.ndarray, output: np.ndarray) 
 @compile_kernel("f4(i4[::1], i8, i8, f4, u1[::1])", fastmath=_SUM_IN_ANY_ORDER)
 def _quantize_rotated(
     rotated: np.ndarray, code_count: int, bit_count: int, inverse_step: float, codes: np.ndarray
-) -> float:
+) -> np.floating:
     """Write the codes of a rotated block. Return the block's inner product with their levels."""
     half_range, product = np.float32(1 << bit_count - 1), np.float32(0)
     for index in range(code_count):

@@ -51,7 +51,7 @@ def hash_weights(flat: Tensor) -> str:
 @compile_kernel("f4(f4[::1], f4[::1], i8, f4, u1[::1])", fastmath={"reassoc", "nsz"})
 def _quantize_difference(
     weights: np.ndarray, replica: np.ndarray, bit_count: int, sign_gain: float, codes: np.ndarray
-) -> float:
+) -> np.floating:
     """Write the codes of one block of `weights - replica`, and return its scale."""
     total, size = np.float32(0), len(weights)
     if bit_count == 1:
