@@ -33,6 +33,8 @@ def summarize_run(harness: Harness, elapsed_seconds: float) -> dict[str, Any]:
         "identity_count": len(records),
         "evictions": [record for record in records if record.evidence],
         "flag_rate": totals.false_flag_rate,
+        "second_opinions_per_microbatch_and_stage": sum(r.second_opinion_count for r in records)
+        / max(sum(record.committed_count for record in records), 1),
         "flags": dict(totals.false_flags.most_common()),
         "committed_fractions": {
             kind: count / (count + totals.dropped_by_kind[kind])

@@ -78,6 +78,10 @@ class StageExecutor:
         """Use `flat` for later passes. A float32 CPU executor does not copy it."""
         self._weights = self._import_stage(flat.detach().to(self.device, self.dtype))
 
+    def create_temporary(self, dtype: torch.dtype) -> "StageExecutor":
+        """Return a new executor on the same device that computes in `dtype`, without weights."""
+        return StageExecutor(self.layout, self.device, dtype)
+
     def begin_attempt(self, step: int, attempt_number: int) -> None:
         self.step = step
         self.attempt_number = attempt_number

@@ -13,7 +13,7 @@ from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import AttemptId, Evidence
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 MAX_NAME_LENGTH = 64
 MAX_DOWNLOAD_RATE = 2**31 - 1
 MAX_PAYLOAD_COUNT = 1024
@@ -159,6 +159,29 @@ class Tensors(Message, frozen=True):
         return sum(map(len, self.payloads))
 
 
+class Repeat(Message, frozen=True):
+    """Give a second opinion: repeat one pass of another worker's microbatch in both precisions."""
+
+    replica_hash: str
+    is_forward: bool
+    input: bytes
+    labels: bytes
+    output_gradient: bytes
+    """Empty if `is_forward`, and at the last stage."""
+
+    def get_payload_size(self) -> int:
+        return len(self.input) + len(self.output_gradient)
+
+
+class Repetition(Message, frozen=True):
+    """The reply to `Repeat`: the output or the input gradient, in float32 and in bfloat16."""
+
+    payloads: tuple[bytes, bytes]
+
+    def get_payload_size(self) -> int:
+        return sum(map(len, self.payloads))
+
+
 class Upload(Message, frozen=True):
     """Compute the weight gradient of exactly `microbatches`."""
 
@@ -177,5 +200,5 @@ class WeightGradient(Message, frozen=True):
         return len(self.payload)
 
 
-WORKER_MESSAGES = (Hello, Join, Ready, Drain, LinkSample, Tensors, WeightGradient)
+WORKER_MESSAGES = (Hello, Join, Ready, Drain, LinkSample, Tensors, Repetition, WeightGradient)
 """All that a worker may send. None has an unbounded list, which is slow and large when decoded."""

@@ -3,6 +3,7 @@
 The worker treats it as any other executor, so no product code knows of attacks.
 """
 
+import copy
 import time
 from collections.abc import Callable, Sequence
 
@@ -31,6 +32,7 @@ class AttackingExecutor(StageExecutor):
         sleep: Callable[[float], None] = time.sleep,
     ) -> None:
         self.spec = spec
+        self._seed = seed
         self.corrupted_keys: set[int] = set()
         """The keys of this attempt for which an operand or a hand-off was altered."""
         self.is_gradient_corrupted = False
@@ -52,6 +54,21 @@ class AttackingExecutor(StageExecutor):
         super().load_weights(flat)
         self._honest_weights = flat
         self._are_weights_corrupted = False
+
+    def create_temporary(self, dtype: torch.dtype) -> StageExecutor:
+        """Return an executor that attacks too, so that second opinions are as wrong as results."""
+        temporary = AttackingExecutor(
+            self.layout,
+            str(self.device),
+            dtype,
+            self.spec,
+            self._seed,
+            self._report_attack,
+            self._sleep,
+        )
+        temporary.begin_attempt(self.step, self.attempt_number)
+        temporary._adversary = copy.deepcopy(self._adversary)
+        return temporary
 
     def clear(self) -> None:
         super().clear()

@@ -3,13 +3,16 @@
     inspector = detector.begin_attempt(context)   # measures results as they arrive, on any thread
     detector.seal_forward(observations)           # once, on the untainted cohort
     detector.seal_backward(observations)
+    detector.open_disputes(passed, capacities)    # then `settle_dispute` for each
     detector.seal_uploads(uploads)                # once for each round of the reduction
     detector.end_attempt(clean_microbatches)
     detector.encode_state()                       # named by the attempt's ledger record
 
-The detector does no I/O and draws no random numbers. docs/verification.md describes the method.
+The detector does no I/O, and its randomness derives from `secret`. docs/verification.md describes
+the method.
 """
 
+from collections.abc import Container, Mapping
 from typing import Any
 
 import msgspec
@@ -21,6 +24,7 @@ from stagewise.model.layout import StageLayout
 from stagewise.protocol.records import Conviction
 from stagewise.verification.baseline import fit_predictor
 from stagewise.verification.context import AttemptContext
+from stagewise.verification.disputes import Dispute
 from stagewise.verification.evidence import EvidenceLog
 from stagewise.verification.hand_offs import (
     ACTIVATION_LIMITS,
@@ -33,8 +37,8 @@ from stagewise.verification.judge import DirectionJudge, JudgeState
 from stagewise.verification.losses import LossFences
 from stagewise.verification.observation import Observation
 from stagewise.verification.sketch import MAX_SKETCH_SIZE, Sketcher, create_projection
-from stagewise.verification.slope_filter import find_scaled_rows
 from stagewise.verification.strikes import Tally
+from stagewise.verification.suspicion import find_doubted_gradients, find_doubted_losses
 from stagewise.verification.uploads import UploadJudge, UploadObservation, UploadVerdict
 
 FORMAT_VERSION = 1
@@ -94,6 +98,8 @@ class StageDetector:
             self._backward.strikes,
             self._forward.drift,
             self._backward.drift,
+            self._forward.disputes,
+            self._backward.disputes,
             self._uploads,
         )
         self._context: AttemptContext | None = None
@@ -125,6 +131,26 @@ class StageDetector:
     def seal_backward(self, observations: list[Observation]) -> set[int]:
         """Return the flagged microbatches among the attempt's untainted backward results."""
         return self._backward.seal_cohort(observations, self._get_context(), self._is_untrained())
+
+    def open_disputes(
+        self, microbatches: Container[int], capacities: Mapping[int, float]
+    ) -> list[Dispute]:
+        """Return the disputes about the results of `microbatches`, once both seals are done.
+
+        `capacities` holds the relative speed of each worker that can give a second opinion.
+        """
+        context = self._get_context()
+        convicted = {conviction.worker_id for conviction in self.get_convictions()}
+        capacities = {key: value for key, value in capacities.items() if key not in convicted}
+        return [
+            *self._forward.open_disputes(microbatches, capacities, context, is_forward=True),
+            *self._backward.open_disputes(microbatches, capacities, context, is_forward=False),
+        ]
+
+    def settle_dispute(self, dispute: Dispute) -> list[int]:
+        """Add the evidence of a finished dispute, and return the microbatches to drop."""
+        judge = self._forward if dispute.is_forward else self._backward
+        return judge.disputes.settle_dispute(dispute, self._get_context().step)
 
     def seal_uploads(self, uploads: list[UploadObservation]) -> list[UploadVerdict]:
         """Judge all current uploads. One that was passed before adds no more evidence."""
@@ -193,14 +219,16 @@ class StageDetector:
             loss_fences = LossFences(layout.model)
             gradient_fences = HandOffFences(END_STAGE_LIMITS, self._rounding_energy)
             return (
-                DirectionJudge("loss", loss_fences, True, secret, state.forward),
+                DirectionJudge(
+                    "loss", loss_fences, True, secret, state.forward, find_doubted_losses
+                ),
                 DirectionJudge(
                     "input gradient",
                     gradient_fences,
                     True,
                     secret,
                     state.backward,
-                    find_scaled_rows,
+                    find_doubted_gradients,
                 ),
             )
         limits = END_STAGE_LIMITS if layout.is_first else ACTIVATION_LIMITS

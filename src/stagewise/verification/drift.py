@@ -21,6 +21,7 @@ from stagewise.verification.ranks import (
     count_higher_scores,
 )
 from stagewise.verification.sketch import MAX_SKETCH_SIZE
+from stagewise.verification.suspicion import SuspicionLog
 
 THRESHOLD = 23.0
 MIN_WORKER_COUNT = 3
@@ -71,6 +72,7 @@ class DriftLog(EvidenceLog):
     def __init__(
         self, result_name: str, feature_names: Sequence[str], is_randomized: bool, state: DriftState
     ) -> None:
+        self.suspicions = SuspicionLog()
         self._drift_state = state
         self._bets = RANDOMIZED_BETS if is_randomized else TARGETABLE_BETS
         names = [f"{side} {name}" for side in ("high", "low") for name in feature_names]
@@ -99,6 +101,7 @@ class DriftLog(EvidenceLog):
                 self._rank_directions(errors, tolerances.direction, cohort),
             )
         )
+        self.suspicions.add_cohort(cohort, higher_counts)
         enrolled_count = len(context.worker_ids)
         log_e_values = compute_rank_evidence(cohort, higher_counts, enrolled_count, self._bets)
 
@@ -114,6 +117,7 @@ class DriftLog(EvidenceLog):
     def forget_worker(self, worker_id: int) -> None:
         super().forget_worker(worker_id)
         self._drift_state.directions.pop(worker_id, None)
+        self.suspicions.forget_worker(worker_id)
 
     def _rank_directions(self, errors: np.ndarray, tolerance: float, cohort: Cohort) -> np.ndarray:
         """Rank along the directions of earlier attempts, then update those directions."""

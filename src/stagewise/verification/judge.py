@@ -1,7 +1,8 @@
 """The verdicts, the evidence and the baseline of one direction of a stage."""
 
+import random
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Container, Mapping
 
 import blake3
 import msgspec
@@ -9,7 +10,9 @@ import numpy as np
 
 from stagewise.verification.baseline import Moments, update_moments
 from stagewise.verification.context import AttemptContext
+from stagewise.verification.disputes import Dispute, DisputeLog
 from stagewise.verification.drift import DriftLog, DriftState
+from stagewise.verification.evidence import EvidenceState
 from stagewise.verification.fences import (
     Fences,
     Flag,
@@ -23,8 +26,8 @@ from stagewise.verification.strikes import StrikeLog, StrikeState, Tally
 
 MAX_BASELINE_MICROBATCHES = 24
 
-RowFilter = Callable[[np.ndarray, Cohort, Statistics], list[int]]
-"""Maps the features, the cohort and the baseline to the rows to drop without evidence."""
+DoubtFinder = Callable[[np.ndarray, Cohort], list[int]]
+"""Maps the features of a cohort to one row of each share that needs a second opinion."""
 
 
 class JudgeState(msgspec.Struct, array_like=True):
@@ -34,6 +37,7 @@ class JudgeState(msgspec.Struct, array_like=True):
     statistics: Statistics | None = None
     strikes: StrikeState = msgspec.field(default_factory=StrikeState)
     drift: DriftState = msgspec.field(default_factory=DriftState)
+    disputes: EvidenceState = msgspec.field(default_factory=EvidenceState)
 
 
 def _select_measured(observations: list[Observation]) -> list[Observation]:
@@ -69,16 +73,17 @@ class DirectionJudge:
         is_randomized: bool,
         secret: bytes,
         state: JudgeState,
-        row_filter: RowFilter | None = None,
+        find_doubted_rows: DoubtFinder | None = None,
     ) -> None:
         """`is_randomized`: whether the worker is drawn after its task's inputs are fixed."""
         self.strikes = StrikeLog(result_name, is_randomized, state.strikes)
         self.drift = DriftLog(result_name, fences.ranked_names, is_randomized, state.drift)
+        self.disputes = DisputeLog(result_name, state.disputes)
         self.filtered_microbatches: set[int] = set()
-        """What the last cohort drops without evidence: the rows that `row_filter` selected, and
-        the rest of each mostly or repeatedly flagged share. The seal does not flag these."""
+        """What the last cohort drops without evidence: the rest of each mostly or repeatedly
+        flagged share. The seal does not flag these."""
         self._fences = fences
-        self._row_filter = row_filter
+        self._find_doubted_rows = find_doubted_rows
         self._secret = secret
         self._state = state
         self._passed: list[Observation] = []
@@ -100,11 +105,46 @@ class DirectionJudge:
         }
         if tallies:
             self.strikes.add_cohort(tallies, context.step)
-        self.filtered_microbatches = self._apply_filter(measured).union(
+        self.filtered_microbatches = {
             item.microbatch for item in measured if item.worker_id in distrusted
-        )
+        }
         self._passed = [item for item in measured if item not in flags]
         return {item.microbatch for item in observations if item.violation or item in flags}
+
+    def open_disputes(
+        self,
+        microbatches: Container[int],
+        capacities: Mapping[int, float],
+        context: AttemptContext,
+        is_forward: bool,
+    ) -> list[Dispute]:
+        """Return the disputes about the last cohort's passed results among `microbatches`."""
+        results = [
+            item
+            for item in self._passed
+            if item.microbatch in microbatches and item.microbatch not in self.filtered_microbatches
+        ]
+        doubted = []
+        if results and self._find_doubted_rows is not None:
+            cohort = create_cohort([item.worker_id for item in results])
+            doubted = [
+                results[row]
+                for row in self._find_doubted_rows(self._stack_scalars(results), cohort)
+            ]
+        shares = defaultdict(list)
+        for item in dict.fromkeys(doubted + results):
+            shares[item.worker_id].append(item.microbatch)
+        return self.disputes.open_disputes(
+            is_forward,
+            shares,
+            {item.worker_id for item in doubted},
+            self.drift.suspicions.take_suspects(shares),
+            capacities,
+            len(context.worker_ids),
+            random.Random(
+                b"reviewers %d %d " % (context.attempt_number, is_forward) + self._secret
+            ),
+        )
 
     @np.errstate(over="ignore")
     def judge_shadow(self, observations: list[Observation], step: int) -> bool:
@@ -170,14 +210,6 @@ class DirectionJudge:
         tolerances = self._fences.get_rank_tolerances(current)
         self.drift.add_cohort(scalars[rows], tolerances, errors[rows], cohort, context)
         return flags | violations
-
-    def _apply_filter(self, measured: list[Observation]) -> set[int]:
-        baseline = self._state.statistics
-        if self._row_filter is None or baseline is None or not measured:
-            return set()
-        cohort = create_cohort([item.worker_id for item in measured])
-        rows = self._row_filter(self._stack_scalars(measured), cohort, baseline)
-        return {measured[row].microbatch for row in rows}
 
     def _apply_fences(
         self, measured: list[Observation], scalars: np.ndarray, is_untrained: bool

@@ -28,6 +28,7 @@ class RequestKind(enum.IntEnum):
     WEIGHTS = 0
     HAND_OFF = 1
     UPLOAD = 2
+    SECOND_OPINION = 3
 
 
 @dataclass

@@ -62,6 +62,7 @@ class WorkerPool:
         self.active: dict[int, WorkerLink] = {}
         """The workers that the current attempt can still use."""
         self.flow_seconds = 0.0
+        self.second_opinion_count = 0
         self._upload_budget_seconds = 0.0
         self._attempt_number = 0
         self._min_active_count = 0

@@ -8,7 +8,9 @@ that this stage expects the coordinator to admit.
 
 import asyncio
 import operator
+from collections.abc import Coroutine
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from torch import Tensor
@@ -56,6 +58,7 @@ class Reduction:
         self._running_sum: Tensor | None = None
         """The sum of all contributions, added on arrival. None once one has been discarded."""
         self._early_collection: asyncio.Task[None] | None = None
+        self._disputes: asyncio.Task[list[int]] | None = None
         self.admitted: list[int] = []
         self.gradient_sum: Tensor | None = None
         """The sum over `admitted`, if the last round rejected nothing."""
@@ -64,7 +67,13 @@ class Reduction:
         """Start the uploads for `expected`, while the backward pass is still at earlier stages."""
         self._early_collection = asyncio.create_task(self._collect_uploads(expected, spare_seconds))
 
+    def reject_later(self, disputes: Coroutine[Any, Any, list[int]]) -> None:
+        """Start `disputes`. Every round waits for them, and rejects what they return."""
+        self._disputes = asyncio.create_task(disputes)
+
     def cancel(self) -> None:
+        if self._disputes is not None:
+            self._disputes.cancel()
         if self._early_collection is not None:
             self._early_collection.cancel()
             self._early_collection.add_done_callback(
@@ -78,6 +87,8 @@ class Reduction:
         self._rejected = sorted(set(self._rejected).intersection(admitted))
         await self._collect_uploads(self._discard_outdated(admitted), spare_seconds=0.0)
         self._spare_gradients.clear()
+        if self._disputes is not None:
+            self._rejected += sorted(set(await self._disputes).intersection(admitted))
         scales = self._judge_contributions()
         squared_norm = loss_sum = 0.0
         if not self._rejected:

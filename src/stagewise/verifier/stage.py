@@ -28,6 +28,7 @@ from stagewise.verification.detector import StageDetector
 from stagewise.verifier.durability import StageStorage, is_same_version
 from stagewise.verifier.flow import Flow, Inbox, Sender
 from stagewise.verifier.reduction import Reduction
+from stagewise.verifier.second_opinions import settle_disputes
 from stagewise.verifier.shares import Shares
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.workers import StageWorkers
@@ -113,6 +114,7 @@ class Stage:
         report = await flow.run()
         self._flow_end_time = asyncio.get_running_loop().time()
         pool.flow_seconds = self._flow_end_time - start_time
+        reduction.reject_later(settle_disputes(shares, report.hops))
         if len(report.hops) >= MIN_EARLY_UPLOAD_FRACTION * len(plan.sample_ids):
             reduction.collect_early(list(report.hops), min(self._spare_seconds, default=0.0))
         return report

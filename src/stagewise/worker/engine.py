@@ -10,6 +10,7 @@ from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
+from stagewise.model.repetition import repeat_task
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import (
@@ -18,6 +19,8 @@ from stagewise.protocol.worker import (
     LinkSample,
     MeasureLink,
     Ready,
+    Repeat,
+    Repetition,
     Tensors,
     Upload,
     WeightGradient,
@@ -69,6 +72,8 @@ class Engine:
                 return self._run_forward([task for task in batch if isinstance(task, Forward)])
             case Backward():
                 return self._run_backward([task for task in batch if isinstance(task, Backward)])
+            case Repeat() as request:
+                return [self._repeat_task(request)]
             case Upload() as request:
                 return [self._compute_upload(request)]
             case WeightsDelta() as request:
@@ -110,6 +115,20 @@ class Engine:
             gradients, self.codecs.encode_input_gradients(gradients)
         )
         return _split_payloads(payloads, tasks)
+
+    def _repeat_task(self, request: Repeat) -> Repetition:
+        codecs, is_forward = self.codecs, request.is_forward
+        results = repeat_task(
+            self._executor,
+            self._select_replica(request.replica_hash),
+            codecs.decode_inputs([request.input]),
+            codecs.decode_labels([request.labels]),
+            None if is_forward else codecs.decode_output_gradients([request.output_gradient]),
+            is_forward,
+        )
+        encode = codecs.encode_outputs if is_forward else codecs.encode_input_gradients
+        precise, rounded = encode(results)
+        return Repetition((precise, rounded))
 
     def _compute_upload(self, request: Upload) -> WeightGradient:
         self._check_attempt(request.attempt)

@@ -19,6 +19,7 @@ class WorkerRecord(msgspec.Struct):
     evicted_attempt: int | None = None
     evidence: Evidence | None = None
     committed_count: int = 0
+    second_opinion_count: int = 0
     corrupted_microbatch_count: int = 0
     """Committed microbatches in which the worker altered an operand or a hand-off."""
     corrupted_upload_count: int = 0

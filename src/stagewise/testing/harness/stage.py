@@ -4,6 +4,7 @@ The methods take and return plain values, so that a stage can also run in a chil
 """
 
 import dataclasses
+import functools
 import itertools
 from collections.abc import Callable, Iterable
 from typing import Any
@@ -14,6 +15,7 @@ from torch import Tensor
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
+from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol.records import Conviction
 from stagewise.testing.attack import AttackSpec
@@ -25,6 +27,7 @@ from stagewise.testing.harness.workers import WorkerPool
 from stagewise.training.state import apply_gradient, create_initial_state
 from stagewise.verification.agreement import do_results_agree
 from stagewise.verification.context import AttemptContext
+from stagewise.verification.opinions import Opinion, form_opinion
 
 DetectorFactory = Callable[[StageLayout, RunConfig, bytes, bytes | None], Any]
 
@@ -106,6 +109,7 @@ class SimulatedStage:
         self._tasks: dict[int, Task] = {}
         """By microbatch, the task whose worker uploads it. It differs after a redo."""
         self._uploads: list[Upload] = []
+        self._lost_microbatches: set[int] = set()
         self._results: dict[bool, Tensor] = {}
         """By microbatch index, the outputs (key True) and the input gradients (key False)."""
         self._microbatch_count = len(sample_ids)
@@ -149,7 +153,9 @@ class SimulatedStage:
         tasks = [self._tasks[index] for index in sorted(untainted & self._tasks.keys())]
         tasks = [task for task in tasks if task.backward is not None]
         flagged = self._detector.seal_backward([task.backward for task in tasks])
-        return self._create_verdicts(tasks, flagged)
+        verdicts = self._create_verdicts(tasks, flagged)
+        self._settle_disputes(verdicts.passed)
+        return verdicts
 
     def evict_workers(self, convictions: list[Conviction]) -> set[int]:
         """Return the microbatches of this attempt that the evicted workers touched."""
@@ -181,7 +187,7 @@ class SimulatedStage:
             delivered = (task for upload in uploads for task in upload.tasks)
             pending = self._redo_share(select_undelivered(pending, delivered))
         verdicts = self._detector.seal_uploads([upload.observation for upload in self._uploads])
-        flagged: set[int] = set()
+        flagged = self._lost_microbatches & admitted
         self._gradient_sum = torch.zeros(self._layout.parameter_count)
         for upload, verdict in zip(self._uploads, verdicts, strict=True):
             if verdict.is_accepted:
@@ -235,6 +241,25 @@ class SimulatedStage:
                 worker.first_attack or (None,) * 2
             )
         return list(self._records.values())
+
+    def _settle_disputes(self, microbatches: set[int]) -> None:
+        @functools.cache  # Honest workers share two executors, and would repeat the same work.
+        def request_opinion(
+            executor: StageExecutor, index: int, is_forward: bool
+        ) -> Opinion | None:
+            repeated = self._runner.repeat_task(executor, self._state.replica, index, is_forward)
+            result = self._results[is_forward][index]
+            return None if repeated is None else form_opinion(result, repeated)
+
+        capacities = {worker.worker_id: worker.capacity for worker in self._pool.active}
+        for dispute in self._detector.open_disputes(microbatches, capacities):
+            while requests := dispute.create_requests():
+                for reviewer_id, index in requests:
+                    executor = self._pool.enrolled[reviewer_id].executor
+                    opinion = request_opinion(executor, index, dispute.is_forward)
+                    dispute.add_opinion(reviewer_id, index, opinion)
+                    self._get_record(reviewer_id).second_opinion_count += 1
+            self._lost_microbatches.update(self._detector.settle_dispute(dispute))
 
     def _assign_forward(self, microbatches: list[int]) -> Iterable[tuple[list[Task], Tensor]]:
         """Draw workers for the microbatches until each is delivered or no worker is left."""

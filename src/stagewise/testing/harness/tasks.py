@@ -18,6 +18,7 @@ from stagewise.codecs.gradient import GradientCodec
 from stagewise.codecs.stage import StageCodecs
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
+from stagewise.model.repetition import repeat_task
 from stagewise.testing.adversaries.base import WithheldResultError
 from stagewise.testing.harness.workers import Phase, SimulatedWorker, WorkerPool
 
@@ -116,6 +117,24 @@ class TaskRunner:
             gradients = gradients if decoded is None else decoded
             self._unobserved.append(("backward", tasks, get_rows(tasks), gradients))
         return tasks, gradients
+
+    def repeat_task(
+        self, executor: StageExecutor, weights: Tensor, microbatch: int, is_forward: bool
+    ) -> Tensor | None:
+        """Return the decoded reply to a `Repeat`, or None if it is withheld."""
+        rows, codecs = torch.tensor([microbatch]), self._codecs
+        labels, gradients = (
+            _select_rows(item, rows) for item in (self.labels, self.output_gradients)
+        )
+        try:
+            results = repeat_task(
+                executor, weights, self.inputs[rows], labels, gradients, is_forward
+            )
+        except WithheldResultError:
+            return None
+        if is_forward:
+            return codecs.decode_outputs(codecs.encode_outputs(results))
+        return codecs.decode_input_gradients(codecs.encode_input_gradients(results))
 
     def observe_results(self) -> None:
         """Set `forward` and `backward` of the tasks that were delivered since the last call."""

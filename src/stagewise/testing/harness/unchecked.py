@@ -10,6 +10,7 @@ from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.records import Conviction
 from stagewise.verification.context import AttemptContext
+from stagewise.verification.disputes import Dispute
 
 
 @dataclasses.dataclass(slots=True)
@@ -68,6 +69,9 @@ class UncheckedDetector:
 
     def seal_backward(self, observations: list[Any]) -> set[int]:
         return self.seal_forward(observations)
+
+    def open_disputes(self, microbatches: object, capacities: object) -> list[Dispute]:
+        return []
 
     def seal_uploads(self, uploads: list[None]) -> list[AcceptedUpload]:
         return [AcceptedUpload() for _ in uploads]

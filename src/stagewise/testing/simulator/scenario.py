@@ -8,8 +8,6 @@ from stagewise.testing.attack import AttackSpec, parse_attack_spec, place_attack
 
 # No attack here is below the published detection limits, so none may reach a commit.
 _ATTACKS = ("zeros", "constant", "noise", "non_finite", "scale,factor=10", "withhold")
-# No checksum covers the loss, and 16 token losses with honest moments do not show an attack.
-_LOSS_ATTACKS = ("zeros", "non_finite", "scale,factor=10", "withhold")
 # With these values, a short run of a small model takes the code paths of a long run of a large one.
 _SMALL_CONSTANTS = {
     "transport.inline.MAX_INLINE_MULTIPLICATIONS": 0,
@@ -108,5 +106,5 @@ def _draw_attack(generator: random.Random, stage_index: int, stage_count: int) -
     if stage_index > 0:
         targets.append("input_gradient")
     target, start_step = generator.choice(targets), generator.randint(0, 5)
-    name = generator.choice(_LOSS_ATTACKS if target == "loss" else _ATTACKS)
+    name = generator.choice(_ATTACKS)
     return parse_attack_spec(f"{name},stage={stage_index},target={target},start_step={start_step}")

@@ -1,0 +1,172 @@
+"""Settles suspicions with second opinions from other workers. The verifier repeats no work.
+
+A dispute is about a few results that a worker has already returned. One random reviewer repeats
+them. If it contradicts one, all other active workers repeat that one too, and vote. Opening a
+dispute costs an honest worker nothing, so far weaker evidence opens one than evicts.
+
+    for dispute in log.open_disputes(...):
+        while requests := dispute.create_requests():
+            for reviewer_id, microbatch in requests:
+                dispute.add_opinion(reviewer_id, microbatch, opinion)
+        rejected = log.settle_dispute(dispute, step)
+"""
+
+import math
+import random
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from stagewise.verification.evidence import EvidenceLog, EvidenceState
+from stagewise.verification.opinions import Opinion
+
+THRESHOLD = 20.0
+CONTRADICTION_PROBABILITY = 0.01
+"""The assumed probability that a quorum contradicts an honest result."""
+STAKE = 0.35
+MAX_ATTEMPT_EVIDENCE = 7.0
+"""The results of one attempt can have a common fault, so it takes three attempts to evict."""
+MAX_VOTED_COUNT = 2
+"""This many contradicted results reach `MAX_ATTEMPT_EVIDENCE`."""
+OPEN_CASE_RESULT_COUNT = 3
+"""The results that are repeated in each attempt for a worker that has evidence."""
+MIN_HOSTILE_COUNT = 10
+
+
+def compute_quorum(active_count: int, enrolled_count: int) -> int:
+    """Return a number of reviewers that includes an honest one.
+
+    A third of the enrolled workers may be hostile. Workers that left stay enrolled, so beyond
+    `MIN_HOSTILE_COUNT` the limit is two thirds of the active ones.
+    """
+    return 1 + min(math.ceil(enrolled_count / 3), max(MIN_HOSTILE_COUNT, 2 * active_count // 3))
+
+
+@dataclass(eq=False)
+class Dispute:
+    """The second opinions on some results of one worker, in one direction of one attempt."""
+
+    worker_id: int
+    is_forward: bool
+    microbatches: list[int]
+    share: list[int]
+    """All that the worker returned in this direction. A lost dispute drops these."""
+    reviewer_ids: list[int]
+    """The other active workers, in the order in which they are asked."""
+    quorum: int
+    needs_vote: bool
+    """Whether all reviewers are asked at once, so that a colluding one cannot end the dispute."""
+    opinions: dict[int, dict[int, Opinion | None]] = field(default_factory=dict)
+    """By microbatch and reviewer. None if the reviewer did not deliver."""
+
+    def create_requests(self) -> list[tuple[int, int]]:
+        """Return the next pairs of reviewer and microbatch, or none if the dispute is over."""
+        requests, voted_count = [], 0
+        for microbatch in self.microbatches:
+            opinions = self.opinions.setdefault(microbatch, {})
+            unasked = [reviewer for reviewer in self.reviewer_ids if reviewer not in opinions]
+            contradictions, confirmations = self.count_votes(microbatch)
+            if contradictions or self.needs_vote:
+                voted_count += 1
+                reviewers = unasked if voted_count <= MAX_VOTED_COUNT else []
+            else:
+                reviewers = [] if confirmations else unasked[:1]
+            requests += [(reviewer, microbatch) for reviewer in reviewers]
+        return requests
+
+    def add_opinion(self, reviewer_id: int, microbatch: int, opinion: Opinion | None) -> None:
+        self.opinions[microbatch][reviewer_id] = opinion
+
+    def count_votes(self, microbatch: int) -> tuple[int, int]:
+        """Return the number of reviewers that contradict the result, and that confirm it."""
+        votes = [item.is_contradiction for item in self.opinions[microbatch].values() if item]
+        return sum(votes), len(votes) - sum(votes)
+
+    def find_decided(self) -> list[int]:
+        """Return the microbatches that were confirmed at once, or that all reviewers have seen."""
+        return [
+            microbatch
+            for microbatch, opinions in self.opinions.items()
+            if any(opinions.values())
+            and (len(opinions) == len(self.reviewer_ids) or not self.count_votes(microbatch)[0])
+        ]
+
+
+class DisputeLog(EvidenceLog):
+    """The disputes of one direction of a stage."""
+
+    def __init__(self, result_name: str, state: EvidenceState) -> None:
+        super().__init__([f"{result_name} second opinions"], THRESHOLD, state)
+        self._outvoted_ids: set[int] = set()
+        """Reviewers that a quorum overruled. They are asked last, and are disputed once."""
+        self._undisputed_outvoted_ids: set[int] = set()
+
+    def open_disputes(
+        self,
+        is_forward: bool,
+        shares: Mapping[int, Sequence[int]],
+        doubted_ids: Collection[int],
+        suspect_ids: Collection[int],
+        capacities: Mapping[int, float],
+        enrolled_count: int,
+        generator: random.Random,
+    ) -> list[Dispute]:
+        """Return a dispute for each worker that is doubted or suspected, or that has evidence.
+
+        `shares` holds each worker's microbatches, the one to repeat first at the front.
+        `capacities` has a positive entry for each active worker.
+        """
+        disputes = []
+        for worker_id, share in shares.items():
+            has_evidence = worker_id in self.state.workers
+            is_doubted = worker_id in doubted_ids
+            is_suspected = worker_id in suspect_ids or worker_id in self._undisputed_outvoted_ids
+            if not (has_evidence or is_doubted or is_suspected):
+                continue
+            self._undisputed_outvoted_ids.discard(worker_id)
+            reviewer_ids = sorted(
+                (reviewer for reviewer in capacities if reviewer != worker_id),
+                key=lambda reviewer: (
+                    reviewer in self._outvoted_ids or reviewer in self.state.workers,
+                    generator.expovariate(capacities[reviewer]),
+                ),
+            )
+            if reviewer_ids:
+                microbatches = list(share[: OPEN_CASE_RESULT_COUNT if has_evidence else 1])
+                quorum = compute_quorum(len(reviewer_ids) + 1, enrolled_count)
+                arguments = (microbatches, list(share), reviewer_ids, quorum, is_doubted)
+                disputes.append(Dispute(worker_id, is_forward, *arguments))
+        return disputes
+
+    def settle_dispute(self, dispute: Dispute, step: int) -> list[int]:
+        """Add the evidence of a finished dispute, and return the microbatches to drop.
+
+        A majority of the reviewers drops the worker's share. Only a quorum gives evidence.
+        """
+        log_e_value, is_lost, detail = 0.0, False, ""
+        for microbatch in dispute.find_decided():
+            contradictions, confirmations = dispute.count_votes(microbatch)
+            opinions = {key: item for key, item in dispute.opinions[microbatch].items() if item}
+            is_lost |= contradictions > confirmations
+            if contradictions >= dispute.quorum:
+                log_e_value += math.log(1 - STAKE + STAKE / CONTRADICTION_PROBABILITY)
+                weakest = sorted(opinions.values(), reverse=True)[dispute.quorum - 1]
+                detail = (
+                    f"{contradictions} of {len(opinions)} workers that repeated a task"
+                    f" contradicted the result: {weakest.detail}"
+                )
+            else:
+                log_e_value += math.log(1 - STAKE)
+            if confirmations >= dispute.quorum:
+                outvoted = {key for key, item in opinions.items() if item.is_contradiction}
+                self._undisputed_outvoted_ids |= outvoted - self._outvoted_ids
+                self._outvoted_ids |= outvoted
+        log_e_values = np.array([[min(log_e_value, MAX_ATTEMPT_EVIDENCE)]])
+        self.add_evidence([dispute.worker_id], log_e_values, step, lambda *_: detail)
+        return dispute.share if is_lost else []
+
+    def forget_worker(self, worker_id: int) -> None:
+        super().forget_worker(worker_id)
+        self._outvoted_ids.discard(worker_id)
+        self._undisputed_outvoted_ids.discard(worker_id)

@@ -1,0 +1,86 @@
+"""Selects the workers whose results get a second opinion. Nothing here is evidence.
+
+A worker is *suspected* when its ranks stay on one side of the cohort, by a limit that honest
+workers also reach now and then. At the last stage, where the fences are weakest, a share is
+*doubted* unless its own features make a gross error implausible.
+"""
+
+import heapq
+from collections.abc import Iterable
+
+import numpy as np
+
+from stagewise.verification.features import Feature
+from stagewise.verification.fences import compute_votes
+from stagewise.verification.losses import LossFeature
+from stagewise.verification.ranks import Cohort
+
+SUSPICION_THRESHOLD = 3.0
+SUSPICION_ALLOWANCE = 0.4
+"""Subtracted from each standard score, so that an honest worker's sum returns to zero."""
+MAX_SUSPECT_COUNT = 2
+
+MAX_SLOPE_RATIO = 1.25
+MIN_CORRELATION_SCORE = 5.5
+"""In standard errors. Unrelated losses reach it with a probability below 1e-7."""
+MAX_LOSS_SHIFT = 0.25
+"""Of the log deviation of a share's losses, from the typical one."""
+
+
+class SuspicionLog:
+    """A CUSUM of each worker's mean rank in each rank test. It is not stored."""
+
+    def __init__(self) -> None:
+        self._scores: dict[int, np.ndarray] = {}
+
+    def add_cohort(self, cohort: Cohort, higher_counts: np.ndarray) -> None:
+        """`higher_counts` is [tests, workers, slots], as `count_higher_scores` returns it."""
+        peer_counts = cohort.counts.sum() - cohort.counts
+        set_sizes = peer_counts[:, None] + np.arange(1, cohort.rows.shape[1] + 1)
+        deviations = (0.5 - np.minimum((higher_counts + 0.5) / set_sizes, 1)) * cohort.is_valid
+        standard_scores = (deviations.sum(2) * np.sqrt(12 / cohort.counts)).T
+        for worker_id, scores in zip(cohort.worker_ids, standard_scores, strict=True):
+            previous = self._scores.get(worker_id, 0)
+            self._scores[worker_id] = np.maximum(previous + scores - SUSPICION_ALLOWANCE, 0)
+
+    def take_suspects(self, worker_ids: Iterable[int]) -> list[int]:
+        """Return the most suspected of `worker_ids`, and reset their scores."""
+        peaks = [
+            (peak, worker_id)
+            for worker_id in worker_ids
+            if worker_id in self._scores
+            and (peak := self._scores[worker_id].max()) > SUSPICION_THRESHOLD
+        ]
+        suspect_ids = [worker_id for _, worker_id in heapq.nlargest(MAX_SUSPECT_COUNT, peaks)]
+        for worker_id in suspect_ids:
+            del self._scores[worker_id]
+        return suspect_ids
+
+    def forget_worker(self, worker_id: int) -> None:
+        self._scores.pop(worker_id, None)
+
+
+def find_doubted_gradients(features: np.ndarray, cohort: Cohort) -> list[int]:
+    """Return the row with the largest slope of each share that may be scaled up."""
+    slopes = compute_votes(features, cohort)[:, Feature.SLOPE]
+    typical_slope = np.sort(slopes)[(len(slopes) - 1) // 2]
+    workers = np.flatnonzero(slopes > MAX_SLOPE_RATIO * typical_slope).tolist()
+    return [
+        max(cohort.groups[worker], key=lambda row: features[row, Feature.SLOPE])
+        for worker in workers
+    ]
+
+
+def find_doubted_losses(features: np.ndarray, cohort: Cohort) -> list[int]:
+    """Return the least correlated row of each share whose losses the inputs do not confirm."""
+    correlations = np.clip(features[:, LossFeature.CORRELATION], -0.99, 0.99)
+    degrees_of_freedom = np.maximum(features[:, LossFeature.LABEL_COUNT] - 3, 0)
+    scores = np.arctanh(correlations) * np.sqrt(degrees_of_freedom)
+    deviations = compute_votes(features, cohort)[:, LossFeature.DEVIATION]
+    shifts = np.abs(deviations - np.sort(deviations)[(len(deviations) - 1) // 2])
+    return [
+        min(rows, key=lambda row: scores[row])
+        for rows, shift in zip(cohort.groups, shifts.tolist(), strict=True)
+        if shift > MAX_LOSS_SHIFT
+        or np.median(scores[rows]) * len(rows) ** 0.5 < MIN_CORRELATION_SCORE
+    ]
