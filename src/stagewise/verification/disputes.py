@@ -31,6 +31,8 @@ MAX_VOTED_COUNT = 2
 """This many contradicted results reach `MAX_ATTEMPT_EVIDENCE`."""
 OPEN_CASE_RESULT_COUNT = 3
 """The results that are repeated in each attempt for a worker that has evidence."""
+DOUBT_CONFIRMATION_COUNT = 3
+"""A doubted share may be grossly wrong, so one colluding reviewer must not clear it."""
 MIN_HOSTILE_COUNT = 10
 
 
@@ -55,8 +57,8 @@ class Dispute:
     reviewer_ids: list[int]
     """The other active workers, in the order in which they are asked."""
     quorum: int
-    needs_vote: bool
-    """Whether all reviewers are asked at once, so that a colluding one cannot end the dispute."""
+    required_confirmations: int
+    """This many reviewers end the dispute about a result, if none contradicts it."""
     opinions: dict[int, dict[int, Opinion | None]] = field(default_factory=dict)
     """By microbatch and reviewer. None if the reviewer did not deliver."""
 
@@ -67,11 +69,11 @@ class Dispute:
             opinions = self.opinions.setdefault(microbatch, {})
             unasked = [reviewer for reviewer in self.reviewer_ids if reviewer not in opinions]
             contradictions, confirmations = self.count_votes(microbatch)
-            if contradictions or self.needs_vote:
+            if contradictions:
                 voted_count += 1
                 reviewers = unasked if voted_count <= MAX_VOTED_COUNT else []
             else:
-                reviewers = [] if confirmations else unasked[:1]
+                reviewers = unasked[: max(self.required_confirmations - confirmations, 0)]
             requests += [(reviewer, microbatch) for reviewer in reviewers]
         return requests
 
@@ -135,7 +137,8 @@ class DisputeLog(EvidenceLog):
             if reviewer_ids:
                 microbatches = list(share[: OPEN_CASE_RESULT_COUNT if has_evidence else 1])
                 quorum = compute_quorum(len(reviewer_ids) + 1, enrolled_count)
-                arguments = (microbatches, list(share), reviewer_ids, quorum, is_doubted)
+                required = DOUBT_CONFIRMATION_COUNT if is_doubted else 1
+                arguments = (microbatches, list(share), reviewer_ids, quorum, required)
                 disputes.append(Dispute(worker_id, is_forward, *arguments))
         return disputes
 

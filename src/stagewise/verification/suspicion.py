@@ -6,6 +6,7 @@ workers also reach now and then. At the last stage, where the fences are weakest
 """
 
 import heapq
+import math
 from collections.abc import Iterable
 
 import numpy as np
@@ -23,6 +24,8 @@ MAX_SUSPECT_COUNT = 2
 MAX_SLOPE_RATIO = 1.25
 MIN_CORRELATION_SCORE = 5.5
 """In standard errors. Unrelated losses reach it with a probability below 1e-7."""
+MAX_CORRELATION_SHORTFALL = 1.5
+"""In standard errors below the cohort, for a share of one. A larger share has more outliers."""
 MAX_LOSS_SHIFT = 0.25
 """Of the log deviation of a share's losses, from the typical one."""
 
@@ -63,8 +66,7 @@ class SuspicionLog:
 def find_doubted_gradients(features: np.ndarray, cohort: Cohort) -> list[int]:
     """Return the row with the largest slope of each share that may be scaled up."""
     slopes = compute_votes(features, cohort)[:, Feature.SLOPE]
-    typical_slope = np.sort(slopes)[(len(slopes) - 1) // 2]
-    workers = np.flatnonzero(slopes > MAX_SLOPE_RATIO * typical_slope).tolist()
+    workers = np.flatnonzero(slopes > MAX_SLOPE_RATIO * _select_lower_median(slopes)).tolist()
     return [
         max(cohort.groups[worker], key=lambda row: features[row, Feature.SLOPE])
         for worker in workers
@@ -73,14 +75,22 @@ def find_doubted_gradients(features: np.ndarray, cohort: Cohort) -> list[int]:
 
 def find_doubted_losses(features: np.ndarray, cohort: Cohort) -> list[int]:
     """Return the least correlated row of each share whose losses the inputs do not confirm."""
-    correlations = np.clip(features[:, LossFeature.CORRELATION], -0.99, 0.99)
-    degrees_of_freedom = np.maximum(features[:, LossFeature.LABEL_COUNT] - 3, 0)
-    scores = np.arctanh(correlations) * np.sqrt(degrees_of_freedom)
+    correlations = np.arctanh(np.clip(features[:, LossFeature.CORRELATION], -0.99, 0.99))
+    # The inverse standard error of a transformed correlation. Equal labels have similar losses.
+    precisions = np.sqrt(np.maximum(features[:, LossFeature.LABEL_COUNT] - 3, 1))
+    scores = correlations * precisions
+    shortfalls = (np.median(correlations) - correlations) * np.maximum(precisions, 2)
+    shortfalls[scores >= MIN_CORRELATION_SCORE] = 0
     deviations = compute_votes(features, cohort)[:, LossFeature.DEVIATION]
-    shifts = np.abs(deviations - np.sort(deviations)[(len(deviations) - 1) // 2])
+    shifts = np.abs(deviations - _select_lower_median(deviations)).tolist()
     return [
-        min(rows, key=lambda row: scores[row])
-        for rows, shift in zip(cohort.groups, shifts.tolist(), strict=True)
+        min(rows, key=lambda row: correlations[row])
+        for rows, shift in zip(cohort.groups, shifts, strict=True)
         if shift > MAX_LOSS_SHIFT
-        or np.median(scores[rows]) * len(rows) ** 0.5 < MIN_CORRELATION_SCORE
+        or shortfalls[rows].max() > MAX_CORRELATION_SHORTFALL + 0.5 * math.log(len(rows))
+        or np.median(scores[rows]) * math.sqrt(len(rows)) < MIN_CORRELATION_SCORE
     ]
+
+
+def _select_lower_median(values: np.ndarray) -> float:
+    return float(np.sort(values)[(len(values) - 1) // 2])
