@@ -20,6 +20,7 @@ import numpy as np
 
 from stagewise.verification.evidence import EvidenceLog, EvidenceState
 from stagewise.verification.opinions import Opinion
+from stagewise.verification.suspicion import Doubts
 
 THRESHOLD = 20.0
 CONTRADICTION_PROBABILITY = 0.01
@@ -31,8 +32,11 @@ MAX_VOTED_COUNT = 2
 """This many contradicted results reach `MAX_ATTEMPT_EVIDENCE`."""
 OPEN_CASE_RESULT_COUNT = 3
 """The results that are repeated in each attempt for a worker that has evidence."""
+DOUBT_RESULT_COUNT = 2
 DOUBT_CONFIRMATION_COUNT = 3
 """A doubted share may be grossly wrong, so one colluding reviewer must not clear it."""
+MAX_DEFAULT_COUNT = 100
+"""A loss spike can make honest losses implausible, and must not stop a lone worker for good."""
 MIN_HOSTILE_COUNT = 10
 
 
@@ -59,6 +63,8 @@ class Dispute:
     quorum: int
     required_confirmations: int
     """This many reviewers end the dispute about a result, if none contradicts it."""
+    is_lost_by_default: bool
+    """Whether the share is dropped if no reviewer delivers."""
     opinions: dict[int, dict[int, Opinion | None]] = field(default_factory=dict)
     """By microbatch and reviewer. None if the reviewer did not deliver."""
 
@@ -100,15 +106,16 @@ class DisputeLog(EvidenceLog):
 
     def __init__(self, result_name: str, state: EvidenceState) -> None:
         super().__init__([f"{result_name} second opinions"], THRESHOLD, state)
-        self._outvoted_ids: set[int] = set()
-        """Reviewers that a quorum overruled. They are asked last, and are disputed once."""
-        self._undisputed_outvoted_ids: set[int] = set()
+        self._outvoted: dict[int, bool] = {}
+        """The reviewers that a quorum overruled, and whether their own dispute is still due."""
+        self._default_count = 0
+        """The consecutive disputes that were lost for lack of a reviewer."""
 
     def open_disputes(
         self,
         is_forward: bool,
         shares: Mapping[int, Sequence[int]],
-        doubted_ids: Collection[int],
+        doubts: Doubts,
         suspect_ids: Collection[int],
         capacities: Mapping[int, float],
         enrolled_count: int,
@@ -119,27 +126,34 @@ class DisputeLog(EvidenceLog):
         `shares` holds each worker's microbatches, the one to repeat first at the front.
         `capacities` has a positive entry for each active worker.
         """
+        if shares and not doubts.implausible_worker_ids:
+            self._default_count = 0
         disputes = []
         for worker_id, share in shares.items():
-            has_evidence = worker_id in self.state.workers
-            is_doubted = worker_id in doubted_ids
-            is_suspected = worker_id in suspect_ids or worker_id in self._undisputed_outvoted_ids
-            if not (has_evidence or is_doubted or is_suspected):
+            is_doubted = worker_id in doubts.worker_ids
+            if worker_id in self.state.workers:
+                result_count = OPEN_CASE_RESULT_COUNT
+            elif is_doubted:
+                result_count = DOUBT_RESULT_COUNT
+            elif worker_id in suspect_ids or self._outvoted.get(worker_id):
+                result_count = 1
+            else:
                 continue
-            self._undisputed_outvoted_ids.discard(worker_id)
-            reviewer_ids = sorted(
-                (reviewer for reviewer in capacities if reviewer != worker_id),
-                key=lambda reviewer: (
-                    reviewer in self._outvoted_ids or reviewer in self.state.workers,
-                    generator.expovariate(capacities[reviewer]),
-                ),
+            if worker_id in self._outvoted:
+                self._outvoted[worker_id] = False
+            reviewer_ids = self._order_reviewers(worker_id, capacities, generator)
+            dispute = Dispute(
+                worker_id,
+                is_forward,
+                microbatches=list(share[:result_count]),
+                share=list(share),
+                reviewer_ids=reviewer_ids,
+                quorum=compute_quorum(len(reviewer_ids) + 1, enrolled_count),
+                required_confirmations=DOUBT_CONFIRMATION_COUNT if is_doubted else 1,
+                is_lost_by_default=worker_id in doubts.implausible_worker_ids
+                and enrolled_count > 1,
             )
-            if reviewer_ids:
-                microbatches = list(share[: OPEN_CASE_RESULT_COUNT if has_evidence else 1])
-                quorum = compute_quorum(len(reviewer_ids) + 1, enrolled_count)
-                required = DOUBT_CONFIRMATION_COUNT if is_doubted else 1
-                arguments = (microbatches, list(share), reviewer_ids, quorum, required)
-                disputes.append(Dispute(worker_id, is_forward, *arguments))
+            disputes.append(dispute)
         return disputes
 
     def settle_dispute(self, dispute: Dispute, step: int) -> list[int]:
@@ -147,8 +161,12 @@ class DisputeLog(EvidenceLog):
 
         A majority of the reviewers drops the worker's share. Only a quorum gives evidence.
         """
+        decided = dispute.find_decided()
+        if not decided and dispute.is_lost_by_default:
+            self._default_count += 1
+            return dispute.share if self._default_count <= MAX_DEFAULT_COUNT else []
         log_e_value, is_lost, detail = 0.0, False, ""
-        for microbatch in dispute.find_decided():
+        for microbatch in decided:
             contradictions, confirmations = dispute.count_votes(microbatch)
             opinions = {key: item for key, item in dispute.opinions[microbatch].items() if item}
             is_lost |= contradictions > confirmations
@@ -162,14 +180,25 @@ class DisputeLog(EvidenceLog):
             else:
                 log_e_value += math.log(1 - STAKE)
             if confirmations >= dispute.quorum:
-                outvoted = {key for key, item in opinions.items() if item.is_contradiction}
-                self._undisputed_outvoted_ids |= outvoted - self._outvoted_ids
-                self._outvoted_ids |= outvoted
+                for reviewer_id, opinion in opinions.items():
+                    if opinion.is_contradiction:
+                        self._outvoted.setdefault(reviewer_id, True)
         log_e_values = np.array([[min(log_e_value, MAX_ATTEMPT_EVIDENCE)]])
         self.add_evidence([dispute.worker_id], log_e_values, step, lambda *_: detail)
         return dispute.share if is_lost else []
 
     def forget_worker(self, worker_id: int) -> None:
         super().forget_worker(worker_id)
-        self._outvoted_ids.discard(worker_id)
-        self._undisputed_outvoted_ids.discard(worker_id)
+        self._outvoted.pop(worker_id, None)
+
+    def _order_reviewers(
+        self, worker_id: int, capacities: Mapping[int, float], generator: random.Random
+    ) -> list[int]:
+        """Draw by capacity without replacement, but put distrusted workers last."""
+        return sorted(
+            (reviewer_id for reviewer_id in capacities if reviewer_id != worker_id),
+            key=lambda reviewer_id: (
+                reviewer_id in self._outvoted or reviewer_id in self.state.workers,
+                generator.expovariate(capacities[reviewer_id]),
+            ),
+        )

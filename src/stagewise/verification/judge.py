@@ -23,11 +23,12 @@ from stagewise.verification.fences import (
 from stagewise.verification.observation import Observation
 from stagewise.verification.ranks import Cohort, create_cohort
 from stagewise.verification.strikes import StrikeLog, StrikeState, Tally
+from stagewise.verification.suspicion import Doubts
 
 MAX_BASELINE_MICROBATCHES = 24
 
-DoubtFinder = Callable[[np.ndarray, Cohort], list[int]]
-"""Maps the features of a cohort to one row of each share that needs a second opinion."""
+DoubtFinder = Callable[[np.ndarray, Cohort, Statistics | None], Doubts]
+"""Takes the features, the cohort and the baseline."""
 
 
 class JudgeState(msgspec.Struct, array_like=True):
@@ -73,7 +74,7 @@ class DirectionJudge:
         is_randomized: bool,
         secret: bytes,
         state: JudgeState,
-        find_doubted_rows: DoubtFinder | None = None,
+        find_doubts: DoubtFinder | None = None,
     ) -> None:
         """`is_randomized`: whether the worker is drawn after its task's inputs are fixed."""
         self.strikes = StrikeLog(result_name, is_randomized, state.strikes)
@@ -83,7 +84,7 @@ class DirectionJudge:
         """What the last cohort drops without evidence: the rest of each mostly or repeatedly
         flagged share. The seal does not flag these."""
         self._fences = fences
-        self._find_doubted_rows = find_doubted_rows
+        self._find_doubts = find_doubts
         self._secret = secret
         self._state = state
         self._passed: list[Observation] = []
@@ -124,20 +125,18 @@ class DirectionJudge:
             for item in self._passed
             if item.microbatch in microbatches and item.microbatch not in self.filtered_microbatches
         ]
-        doubted = []
-        if results and self._find_doubted_rows is not None:
+        doubts = Doubts([], np.zeros(len(results)), [])
+        if results and self._find_doubts is not None:
             cohort = create_cohort([item.worker_id for item in results])
-            doubted = [
-                results[row]
-                for row in self._find_doubted_rows(self._stack_scalars(results), cohort)
-            ]
+            doubts = self._find_doubts(self._stack_scalars(results), cohort, self._state.statistics)
         shares = defaultdict(list)
-        for item in dict.fromkeys(doubted + results):
-            shares[item.worker_id].append(item.microbatch)
+        # Equal priorities keep the secret order of the cohort.
+        for row in np.argsort(-doubts.priorities, kind="stable").tolist():
+            shares[results[row].worker_id].append(results[row].microbatch)
         return self.disputes.open_disputes(
             is_forward,
             shares,
-            {item.worker_id for item in doubted},
+            doubts,
             self.drift.suspicions.take_suspects(shares),
             capacities,
             len(context.worker_ids),

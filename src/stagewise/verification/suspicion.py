@@ -8,11 +8,13 @@ workers also reach now and then. At the last stage, where the fences are weakest
 import heapq
 import math
 from collections.abc import Iterable
+from itertools import compress
+from typing import NamedTuple
 
 import numpy as np
 
 from stagewise.verification.features import Feature
-from stagewise.verification.fences import compute_votes
+from stagewise.verification.fences import Statistics, compute_votes
 from stagewise.verification.losses import LossFeature
 from stagewise.verification.ranks import Cohort
 
@@ -28,6 +30,20 @@ MAX_CORRELATION_SHORTFALL = 1.5
 """In standard errors below the cohort, for a share of one. A larger share has more outliers."""
 MAX_LOSS_SHIFT = 0.25
 """Of the log deviation of a share's losses, from the typical one."""
+MAX_BASELINE_SHORTFALL = 2.5
+"""In standard errors of one sample."""
+FIRST_CORRELATION = 0.95
+"""Stands in for the baseline. It is typical of random initial weights."""
+
+
+class Doubts(NamedTuple):
+    """The shares of one cohort that need a second opinion."""
+
+    worker_ids: list[int]
+    priorities: np.ndarray
+    """For each row. Those of a doubted share with the highest values are repeated."""
+    implausible_worker_ids: list[int]
+    """The doubted workers whose share is dropped if nobody can give a second opinion."""
 
 
 class SuspicionLog:
@@ -63,19 +79,18 @@ class SuspicionLog:
         self._scores.pop(worker_id, None)
 
 
-def find_doubted_gradients(features: np.ndarray, cohort: Cohort) -> list[int]:
-    """Return the row with the largest slope of each share that may be scaled up."""
+def find_doubted_gradients(features: np.ndarray, cohort: Cohort, _: Statistics | None) -> Doubts:
+    """Doubt each share that may be scaled up, for its largest slopes."""
     slopes = compute_votes(features, cohort)[:, Feature.SLOPE]
-    workers = np.flatnonzero(slopes > MAX_SLOPE_RATIO * _select_lower_median(slopes)).tolist()
-    return [
-        max(cohort.groups[worker], key=lambda row: features[row, Feature.SLOPE])
-        for worker in workers
-    ]
+    is_doubted = slopes > MAX_SLOPE_RATIO * _select_lower_median(slopes)
+    return Doubts(list(compress(cohort.worker_ids, is_doubted)), features[:, Feature.SLOPE], [])
 
 
-def find_doubted_losses(features: np.ndarray, cohort: Cohort) -> list[int]:
-    """Return the least correlated row of each share whose losses the inputs do not confirm."""
-    correlations = np.arctanh(np.clip(features[:, LossFeature.CORRELATION], -0.99, 0.99))
+def find_doubted_losses(
+    features: np.ndarray, cohort: Cohort, baseline: Statistics | None
+) -> Doubts:
+    """Doubt each share whose losses do not clearly correlate with the inputs."""
+    correlations = _transform_correlations(features[:, LossFeature.CORRELATION])
     # The inverse standard error of a transformed correlation. Equal labels have similar losses.
     precisions = np.sqrt(np.maximum(features[:, LossFeature.LABEL_COUNT] - 3, 1))
     scores = correlations * precisions
@@ -83,13 +98,27 @@ def find_doubted_losses(features: np.ndarray, cohort: Cohort) -> list[int]:
     shortfalls[scores >= MIN_CORRELATION_SCORE] = 0
     deviations = compute_votes(features, cohort)[:, LossFeature.DEVIATION]
     shifts = np.abs(deviations - _select_lower_median(deviations)).tolist()
-    return [
-        min(rows, key=lambda row: correlations[row])
-        for rows, shift in zip(cohort.groups, shifts, strict=True)
-        if shift > MAX_LOSS_SHIFT
-        or shortfalls[rows].max() > MAX_CORRELATION_SHORTFALL + 0.5 * math.log(len(rows))
-        or np.median(scores[rows]) * math.sqrt(len(rows)) < MIN_CORRELATION_SCORE
-    ]
+    expected = _transform_correlations(
+        np.array(
+            FIRST_CORRELATION if baseline is None else baseline.centers[LossFeature.CORRELATION]
+        )
+    )
+    doubts = Doubts([], shortfalls, [])
+    for worker_id, rows, shift in zip(cohort.worker_ids, cohort.groups, shifts, strict=True):
+        is_unconfirmed = np.median(scores[rows]) * math.sqrt(len(rows)) < MIN_CORRELATION_SCORE
+        has_outlier = shortfalls[rows].max() > MAX_CORRELATION_SHORTFALL + math.log(len(rows)) / 2
+        if is_unconfirmed or has_outlier or shift > MAX_LOSS_SHIFT:
+            doubts.worker_ids.append(worker_id)
+        if is_unconfirmed and (
+            np.median((expected - correlations[rows]) * precisions[rows]) > MAX_BASELINE_SHORTFALL
+        ):
+            doubts.implausible_worker_ids.append(worker_id)
+    return doubts
+
+
+def _transform_correlations(correlations: np.ndarray) -> np.ndarray:
+    """Apply Fisher's transformation, after which a correlation is about normally distributed."""
+    return np.arctanh(np.clip(correlations, -0.99, 0.99))
 
 
 def _select_lower_median(values: np.ndarray) -> float:
