@@ -12,7 +12,7 @@ The detector does no I/O, and its randomness derives from `secret`. docs/verific
 the method.
 """
 
-from collections.abc import Container, Mapping
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import msgspec
@@ -34,7 +34,7 @@ from stagewise.verification.hand_offs import (
 )
 from stagewise.verification.inspector import Inspector
 from stagewise.verification.judge import DirectionJudge, JudgeState
-from stagewise.verification.losses import LossFences
+from stagewise.verification.losses import LossFences, find_memorized
 from stagewise.verification.observation import Observation
 from stagewise.verification.sketch import MAX_SKETCH_SIZE, Sketcher, create_projection
 from stagewise.verification.strikes import Tally
@@ -133,7 +133,7 @@ class StageDetector:
         return self._backward.seal_cohort(observations, self._get_context(), self._is_untrained())
 
     def open_disputes(
-        self, microbatches: Container[int], capacities: Mapping[int, float]
+        self, microbatches: Collection[int], capacities: Mapping[int, float]
     ) -> list[Dispute]:
         """Return the disputes about the results of `microbatches`, once both seals are done.
 
@@ -142,10 +142,12 @@ class StageDetector:
         context = self._get_context()
         convicted = {conviction.worker_id for conviction in self.get_convictions()}
         capacities = {key: value for key, value in capacities.items() if key not in convicted}
-        return [
-            *self._forward.open_disputes(microbatches, capacities, context, is_forward=True),
-            *self._backward.open_disputes(microbatches, capacities, context, is_forward=False),
-        ]
+        disputes = self._forward.open_disputes(microbatches, capacities, context, is_forward=True)
+        if self._layout.is_last:
+            microbatches = set(microbatches) - find_memorized(self._forward.get_passed())
+        return disputes + self._backward.open_disputes(
+            microbatches, capacities, context, is_forward=False
+        )
 
     def settle_dispute(self, dispute: Dispute) -> list[int]:
         """Add the evidence of a finished dispute, and return the microbatches to drop."""

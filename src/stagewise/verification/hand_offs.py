@@ -219,8 +219,9 @@ class HandOffFences(Fences):
             return {}
         update = typical.centers[Feature.UPDATE_SIZE]
         expected_updates = update - np.maximum(_compute_input_shifts(features, typical), 0)
+        # The baseline says less about the update of a novel input.
+        expected_updates -= 3 * np.maximum(_compute_novelties(features, typical) - 0.4, 0)
         is_skipped &= expected_updates > self._rounding_size + min_update
-        is_skipped &= _compute_novelties(features, typical) < 0.5
         detail = f"the result equals its input, expected a difference of {math.exp(update):.1%}"
         return dict.fromkeys(np.flatnonzero(is_skipped).tolist(), Flag(is_violation, detail))
 

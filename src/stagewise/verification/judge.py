@@ -112,6 +112,10 @@ class DirectionJudge:
         self._passed = [item for item in measured if item not in flags]
         return {item.microbatch for item in observations if item.violation or item in flags}
 
+    def get_passed(self) -> list[Observation]:
+        """Return the measured results that the last seal did not flag."""
+        return self._passed
+
     def open_disputes(
         self,
         microbatches: Container[int],

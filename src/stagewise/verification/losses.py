@@ -22,11 +22,13 @@ from stagewise.verification.fences import (
     compute_votes,
     expand_share_flags,
 )
+from stagewise.verification.observation import Observation
 from stagewise.verification.ranks import Cohort
 
 ROUNDING_VARIANCE = 1e-4
 LOSS_OFFSET = 0.1
 """Added to a mean loss before its logarithm is taken."""
+MIN_RESOLVED_LOSS = 1e-3
 MIN_TYPICAL_CORRELATION = 0.6
 """Below this the alignments say too little about the losses, as on memorized data."""
 ORDINARY_SPREAD = 0.3
@@ -107,6 +109,16 @@ def find_impossible_losses(
     is_constant = (minima == maxima) & (minima > LOSS_OFFSET)
     is_constant &= losses.shape[1] >= MIN_LABEL_COUNT
     return is_out_of_range | (is_constant & (np.ptp(alignments, axis=1) > 0.1))
+
+
+def find_memorized(observations: list[Observation]) -> set[int]:
+    """Return the microbatches whose gradient depends on how a device rounds a probability to 1."""
+    limit = math.log(LOSS_OFFSET + MIN_RESOLVED_LOSS)
+    return {
+        item.microbatch
+        for item in observations
+        if item.features is not None and item.features[LossFeature.MEAN] < limit
+    }
 
 
 def _compute_inflations(features: np.ndarray, centers: np.ndarray) -> np.ndarray:
