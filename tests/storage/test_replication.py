@@ -453,3 +453,28 @@ async def test_old_disk_of_a_machine_with_the_coordinator_and_a_verifier(verifie
     await cluster.assert_stalled(100)
     cluster.start()
     await cluster.check_convergence()
+
+
+@pytest.mark.parametrize("restarted_names", [("verifier-1",), ("verifier-1", "coordinator-0")])
+@use_virtual_time
+async def test_coordinator_on_a_running_verifiers_machine_refills_an_old_disk(restarted_names):
+    cluster = await start_cluster(3, shares_machine=True)
+    old_disk = cluster.copy_disk("verifier-1")
+    cluster.crash("verifier-2")
+    await cluster.wait_for_appends()
+    cluster.crash(*restarted_names)
+    cluster.logs["verifier-1"] = old_disk
+    cluster.start(*restarted_names)
+    await cluster.check_convergence()
+
+
+@pytest.mark.parametrize("old_names", [("verifier-1",), ("verifier-0", "coordinator-0")])
+@use_virtual_time
+async def test_coordinator_is_elected_by_the_mirrors_of_the_other_machines(old_names):
+    cluster = await start_cluster(3, shares_machine=True)
+    old_disks = {name: cluster.copy_disk(name) for name in old_names}
+    await confirm_without_last_verifier(cluster)
+    cluster.crash()
+    cluster.logs |= old_disks
+    cluster.start("coordinator-0", "verifier-1", "verifier-2")
+    await cluster.check_convergence()

@@ -60,7 +60,7 @@ class Election:
         self._shared_log = shared_log
         self._quorum = Quorum(cluster)
         self._failover_seconds = cluster.failover_seconds
-        self._grace_deadline: float | None = None
+        self._grace_start_time: float | None = None
         self._read_timeout_factor = 1
         """Starts low, because the mirror that is read may fail together with the leader."""
 
@@ -75,7 +75,7 @@ class Election:
         }
         if len(available) < len(statuses) and not self._quorum.is_certain(available.values()):
             if not self._quorum.is_sufficient(available.values()):
-                self._grace_deadline = None
+                self._grace_start_time = None
                 return None
             errors |= dict.fromkeys(statuses.keys() - available, "follows another coordinator")
         self._check_quorum(available, errors)
@@ -104,11 +104,12 @@ class Election:
         now = asyncio.get_running_loop().time()
         if self._quorum.is_certain(statuses.values()):
             return
+        restarted_names = [name for name, status in statuses.items() if not status.is_current]
         if not self._quorum.is_sufficient(statuses.values()):
-            self._grace_deadline = None
-        elif self._grace_deadline is None:
-            self._grace_deadline = now + self._quorum.grace_seconds
-        elif now >= self._grace_deadline:
+            self._grace_start_time = None
+        elif self._grace_start_time is None:
+            self._grace_start_time = now
+        elif now - self._grace_start_time >= self._quorum.get_grace_seconds(restarted_names):
             return
         voter_count = sum(status.is_voter for status in statuses.values())
         missing = "; ".join(

@@ -20,13 +20,8 @@ class MirrorReply(Protocol):
     def is_current(self) -> bool: ...
 
 
-def _has_separate_sole_coordinator(cluster: ClusterConfig) -> bool:
-    """A coordinator on a verifier's machine comes back with an old disk when that mirror does."""
-    coordinators, verifiers = (
-        [address.rsplit(":", 1)[0] for address in addresses]
-        for addresses in (cluster.coordinators, cluster.verifiers)
-    )
-    return len(coordinators) <= 1 and set(coordinators).isdisjoint(verifiers)
+def _get_host(address: str) -> str:
+    return address.rsplit(":", 1)[0]
 
 
 class Quorum:
@@ -37,10 +32,22 @@ class Quorum:
         self.majority = len(self.names) // 2 + 1
         self.read_count = len(self.names) - self.majority + 1
         """This many mirrors intersect every majority."""
-        has_complete_copy = bool(cluster.etcd_endpoints) or _has_separate_sole_coordinator(cluster)
-        self.grace_seconds = 2 * cluster.failover_seconds if has_complete_copy else math.inf
-        """The wait for more replies when `is_sufficient` holds and `is_certain` does not. It may
-        end only if etcd or a sole coordinator has whatever a mirror with an old disk lacks."""
+        self._cluster = cluster
+
+    def get_grace_seconds(self, restarted_names: Collection[str] = ()) -> float:
+        """Return the wait for more replies when `is_sufficient` holds and `is_certain` does not.
+
+        It may end only if etcd or a sole coordinator has whatever a mirror with an old disk lacks.
+        A coordinator's log may be as old as that of a mirror in `restarted_names` on its host. A
+        leader passes no names: its election has shown that its log is complete.
+        """
+        cluster, addresses = self._cluster, get_verifier_addresses(self._cluster)
+        restarted_hosts = {_get_host(addresses[name]) for name in restarted_names}
+        has_complete_copy = bool(cluster.etcd_endpoints) or (
+            len(cluster.coordinators) <= 1
+            and restarted_hosts.isdisjoint(map(_get_host, cluster.coordinators))
+        )
+        return 2 * cluster.failover_seconds if has_complete_copy else math.inf
 
     def is_sufficient(self, replies: Collection[MirrorReply]) -> bool:
         """Return whether `replies` cover every confirmed record and promise, if no disk is old.

@@ -295,7 +295,7 @@ class Replicator:
         replies = [
             other for other in self._followers if other.acknowledged_round >= follower.restart_round
         ]
-        if self._loop.time() - follower.restart_time >= self._quorum.grace_seconds:
+        if self._loop.time() - follower.restart_time >= self._quorum.get_grace_seconds():
             return self._quorum.is_sufficient(replies)
         return self._quorum.is_certain(replies)
 
