@@ -213,9 +213,8 @@ async def test_only_a_peer_without_progress_times_out(max_frame_bytes, is_readin
 @in_virtual_time
 async def test_cancelled_waiter_does_not_close_the_connection():
     connection = ScriptedPeer().connection
-    other_waiter = asyncio.create_task(connection.wait_closed())
     with pytest.raises(TimeoutError):
-        await asyncio.wait_for(connection.wait_closed(), 1)
+        await asyncio.wait_for(connection.closed, 1)
     assert not connection.closed.done()
     connection.close("reason")
-    assert await other_waiter == "reason"
+    assert await connection.closed == "reason"

@@ -135,7 +135,7 @@ def test_close_delivers_queued_messages_first(run_with_server, tmp_path, link):
         for _ in range(3):
             connection.notify(message)
         connection.close("finished")
-        assert await server.connections[0].wait_closed() == "finished"
+        assert await server.connections[0].closed == "finished"
         assert received == [message] * 3
 
     run_with_server(run_test)
@@ -150,7 +150,7 @@ def test_idle_anonymous_connections_do_not_lock_out_new_ones(run_with_server):
         idle = [await server.connect() for _ in range(20)]
         address = parse_address(server.listener.address)
         sockets = [await asyncio.open_connection(*address) for _ in range(40)]
-        assert "unauthenticated" in await idle[0].wait_closed()
+        assert "unauthenticated" in await idle[0].closed
         assert await sockets[0][0].read() == b""
         for connection in (worker, await server.connect()):
             await connection.call(Hello(1), Challenge)
@@ -169,7 +169,7 @@ def test_peers_share_a_dial_and_redial_after_a_restart(run_with_server, tmp_path
         assert len(server.connections) == 2
         connection = await peers.get_connection("verifier-0")
         server.listener.close()
-        await connection.wait_closed()
+        await connection.closed
         with pytest.raises(ConnectionError, match="cannot connect to verifier-0"):
             await peers.call("verifier-0", Hello(1), Challenge)
         await server.start(address)
@@ -198,7 +198,7 @@ def test_closed_connection_frees_its_tls_buffers_without_garbage_collection(
             connection = await network.connect(server.listener.address, "verifier-0")
             await connection.call(Hello(1), Challenge)
             connection.close("the test ended")
-            await server.connections[-1].wait_closed()
+            await server.connections[-1].closed
         # The last connections may still be closing.
         assert count_tls_objects() - initial_count <= 4
 

@@ -131,7 +131,7 @@ class Connection:
 
     @property
     def closed(self) -> asyncio.Future[str]:
-        """Resolves to the reason. It is shared, so a cancellable task awaits `wait_closed`."""
+        """Resolves to the reason. It is shared, so a cancellable task must shield it."""
         if self._closed.cancelled():
             self._closed = self._loop.create_future()
         if self.close_reason is not None and not self._closed.done():
@@ -147,10 +147,6 @@ class Connection:
     def queued_byte_count(self) -> int:
         """The bytes that were sent but have not yet reached the operating system."""
         return 0 if self.is_closed else self._stream.get_write_buffer_size()
-
-    async def wait_closed(self) -> str:
-        """Wait until the connection is closed, and return the reason."""
-        return await asyncio.shield(self.closed)
 
     def call(self, request: Message, reply_type: type[Reply]) -> asyncio.Future[Reply]:
         """Enqueue `request`. The future fails with `RequestError` or `ConnectionError`."""
