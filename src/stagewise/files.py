@@ -1,5 +1,6 @@
 """Atomic, durable files: write a temporary file, sync it, rename it, and sync its directory."""
 
+import contextlib
 import functools
 import os
 import secrets
@@ -32,23 +33,24 @@ def write_private_file(path: Path, content: bytes) -> None:
 
 
 def write_and_rename(
-    path: Path,
+    path: Path | str,
     content: bytes | bytearray | memoryview,
     temporary_directory: Path,
     is_durable: bool = True,
     mode: int = PRIVATE_MODE,
 ) -> None:
     """Replace `path` atomically. The rename is durable after `sync_directory(path.parent)`."""
-    temporary_path = temporary_directory / f".{secrets.token_hex(8)}.tmp"
+    temporary_path = os.path.join(temporary_directory, f".{secrets.token_hex(8)}.tmp")
     try:
         with open(temporary_path, "xb", opener=functools.partial(os.open, mode=mode)) as file:
             file.write(content)
             if is_durable:
                 file.flush()
                 os.fsync(file.fileno())
-        temporary_path.replace(path)
+        os.replace(temporary_path, path)
     except OSError:
-        temporary_path.unlink(missing_ok=True)
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(temporary_path)
         raise
 
 

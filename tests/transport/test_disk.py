@@ -3,6 +3,8 @@
 import asyncio
 import errno
 import os
+import sys
+import tracemalloc
 
 import pytest
 
@@ -22,6 +24,30 @@ def test_files_are_written_listed_read_and_deleted(tmp_path):
     asyncio.run(run_test())
 
 
+def test_read_allocates_only_the_size_of_the_file(tmp_path):
+    disk = SystemDisk(tmp_path)
+    asyncio.run(disk.write_files({"small": b"content"}))
+    tracemalloc.start()
+    try:
+        assert asyncio.run(disk.read_file("small", 0, 2**26)) == b"content"
+        assert tracemalloc.get_traced_memory()[1] < 2**25
+    finally:
+        tracemalloc.stop()
+    assert asyncio.run(disk.read_file("small", 100, 10)) == b""
+
+
+def test_file_names_are_not_interned(tmp_path, monkeypatch):
+    async def run_test():
+        await disk.write_files({"blobs/unique": b""})
+        await disk.read_file("blobs/unique")
+        await disk.delete_files(["blobs/unique"])
+
+    disk, interned_names = SystemDisk(tmp_path), []
+    monkeypatch.setattr(sys, "intern", lambda name: interned_names.append(name) or name)
+    asyncio.run(run_test())
+    assert not [name for name in interned_names if name.endswith(("unique", ".tmp"))]
+
+
 def test_failed_write_keeps_the_old_content_and_leaves_no_file(tmp_path, monkeypatch):
     def fail_sync(descriptor):
         raise OSError(errno.ENOSPC, "No space left on device")
@@ -34,7 +60,7 @@ def test_failed_write_keeps_the_old_content_and_leaves_no_file(tmp_path, monkeyp
     assert [path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()] == [b"old"]
 
 
-@pytest.mark.parametrize("name", ["../outside", "blobs/../../outside"])
+@pytest.mark.parametrize("name", ["../outside", "blobs/../../outside", "/outside"])
 def test_name_outside_the_directory_is_refused(tmp_path, name):
     with pytest.raises(ValueError, match="outside the node's directory"):
         asyncio.run(SystemDisk(tmp_path / "node").read_file(name))

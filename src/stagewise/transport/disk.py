@@ -1,6 +1,11 @@
-"""The files of a real node."""
+"""The files of a real node.
+
+File paths are strings. `pathlib` interns each name, which CPython 3.12 never frees and 3.11 pays
+for with a table of megabytes that it reallocates, and every step has new names.
+"""
 
 import asyncio
+import contextlib
 import os
 import shutil
 from collections.abc import Iterable, Mapping
@@ -18,7 +23,7 @@ class SystemDisk:
     """The `Disk` of a real node. It has its own threads, so computation does not delay it."""
 
     def __init__(self, directory: Path) -> None:
-        self._directory = Path(directory)
+        self._directory = Path(os.path.abspath(directory))
         self._temporary_directory = self._directory / _TEMPORARY_DIRECTORY_NAME
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, "disk")
         self._has_written = False
@@ -42,14 +47,14 @@ class SystemDisk:
         paths = [self._get_path(name) for name in names]
         await asyncio.wrap_future(self._executor.submit(_delete_files, paths))
 
-    def _get_path(self, name: str) -> Path:
-        relative_path = Path(name)
-        if relative_path.anchor or ".." in relative_path.parts:
+    def _get_path(self, name: str) -> str:
+        path = os.path.normpath(os.path.join(self._directory, name))
+        if not path.startswith(os.path.join(self._directory, "")):
             raise ValueError(f"file name {name!r} is outside the node's directory")
-        return self._directory / relative_path
+        return path
 
-    def _write_files(self, files: dict[Path, Buffer]) -> None:
-        directories = {path.parent for path in files}
+    def _write_files(self, files: dict[str, Buffer]) -> None:
+        directories = {Path(os.path.dirname(path)) for path in files}
         for directory in (self._temporary_directory, *directories):
             create_directory(directory)
         for path, data in files.items():
@@ -58,16 +63,18 @@ class SystemDisk:
             sync_directory(directory)
 
 
-def _read_file(path: Path, offset: int, size: int | None) -> bytes | None:
+def _read_file(path: str, offset: int, size: int | None) -> bytes | None:
     try:
-        with path.open("rb") as file:
+        with open(path, "rb") as file:
             file.seek(offset)
-            return file.read(size)
+            # `read` allocates all of `size` first, and such large blocks fragment the heap.
+            remaining_size = max(0, os.fstat(file.fileno()).st_size - offset)
+            return file.read(remaining_size if size is None else min(size, remaining_size))
     except FileNotFoundError:
         return None
 
 
-def _list_files(directory: Path) -> list[str]:
+def _list_files(directory: str) -> list[str]:
     try:
         with os.scandir(directory) as entries:
             return sorted(entry.name for entry in entries if entry.is_file())
@@ -75,6 +82,7 @@ def _list_files(directory: Path) -> list[str]:
         return []
 
 
-def _delete_files(paths: list[Path]) -> None:
+def _delete_files(paths: list[str]) -> None:
     for path in paths:
-        path.unlink(missing_ok=True)
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(path)
