@@ -129,7 +129,7 @@ class RecordedCluster(LocalCluster):
     @contextlib.contextmanager
     def record_outage(self, *names: str) -> Iterator[None]:
         """Declare that the nodes can deliver nothing during the block."""
-        start_time = time.time()
+        start_time = time.monotonic()
         yield
         for name in names:
             self.record_event(OutageEnded(start_time, node=name))

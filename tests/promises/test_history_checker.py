@@ -1,7 +1,6 @@
 """The history checker accepts a real history, and rejects each altered copy of it."""
 
 import dataclasses
-import time
 from collections.abc import Callable
 
 import pytest
@@ -126,7 +125,19 @@ def send_task_after_eviction(history: History) -> History:
 
 def load_detector(history: History, attempt_count: int) -> History:
     state_hash = history.timeline.detector_hashes[attempt_count].get(1)
-    return add_events(history, DetectorLoaded(1, state_hash, time.time(), node="verifier-1"))
+    restart = max(history.select_events(DetectorLoaded), key=lambda load: load.min_attempt_count)
+    return add_events(
+        history, DetectorLoaded(1, state_hash, restart.min_attempt_count, node="verifier-1")
+    )
+
+
+def skew_worker_clocks(history: History) -> History:
+    """Put each worker on a machine of its own, whose clock is far ahead."""
+
+    def alter_task(task: TaskReceived) -> TaskReceived:
+        return replace(task, clock_id=task.node, monotonic_time=task.monotonic_time + 1e8)
+
+    return alter_events(history, TaskReceived, alter_task)
 
 
 def roll_back_ledger(history: History) -> History:
@@ -191,6 +202,11 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
         lambda h: alter_events(h, TaskReceived, lambda item: replace(item, verifier="verifier-9")),
     ),
     ("P6", "was cut off", lambda h: add_events(h, OutageEnded(0.0, node="verifier-1"))),
+    (
+        "P6",
+        "was cut off",
+        lambda h: add_events(skew_worker_clocks(h), OutageEnded(0.0, node="verifier-1")),
+    ),
     ("P8", "detector state None", lambda h: load_detector(h, 0)),
     ("P8", "older than attempt", lambda h: load_detector(h, 5)),
     (
@@ -210,3 +226,9 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
 def test_altered_history_is_rejected(history, guarantee, expected_text, alter_history):
     violations = find_violations(alter_history(history))
     assert any(name == guarantee and expected_text in text for name, text in violations), violations
+
+
+def test_skewed_clock_does_not_move_a_step_into_an_outage(history):
+    last_status = history.select_events(StatusReceived)[-1]
+    outage = OutageEnded(last_status.monotonic_time - 1e-6, node="verifier-0")
+    assert not find_violations(add_events(skew_worker_clocks(history), outage))

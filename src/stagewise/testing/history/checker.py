@@ -8,6 +8,7 @@ from stagewise.protocol.records import OPERATOR_CHECK
 from stagewise.testing.history.composition import check_composition
 from stagewise.testing.history.events import (
     DetectorLoaded,
+    Event,
     EvictionConfirmed,
     EvictionRequested,
     Joined,
@@ -18,6 +19,7 @@ from stagewise.testing.history.events import (
     TaskReceived,
 )
 from stagewise.testing.history.history import DELIVERY_ATTACKS, History
+from stagewise.testing.history.timeline import CommittedStep
 
 MAX_ATTEMPTS_TO_EVICT = 20
 
@@ -135,30 +137,38 @@ def check_fencing(history: History) -> Iterator[str]:
 
 def check_outages(history: History) -> Iterator[str]:
     """A step that began and was reported during a node's outage does not depend on that node."""
-    statuses = history.select_events(StatusReceived)
     for outage in history.select_events(OutageEnded):
-        reported_count = max(
-            (item.committed_step_count for item in statuses if item.unix_time < outage.unix_time),
-            default=0,
-        )
-        for step in history.timeline.steps[:reported_count]:
-            tasks = history.tasks.get(step.commit.attempt)
-            if tasks and tasks[0].unix_time > outage.start_time:
-                nodes = {name for stage in step.commit.stages for name in stage.holders}
-                for stage in step.commit.stages:
-                    nodes.update(history.names.get(key, "") for key in stage.contributors)
-                if outage.node in nodes:
-                    yield f"{step.commit.attempt} names {outage.node}, which was cut off"
+        for step in _select_steps_within(history, outage):
+            nodes = {name for stage in step.commit.stages for name in stage.holders}
+            for stage in step.commit.stages:
+                nodes.update(history.names.get(key, "") for key in stage.contributors)
+            if outage.node in nodes:
+                yield f"{step.commit.attempt} names {outage.node}, which was cut off"
+
+
+def _select_steps_within(history: History, outage: OutageEnded) -> Iterator[CommittedStep]:
+    """Use only times from the outage's clock. Attempt numbers order the other machines' events."""
+
+    def is_after_start(event: Event) -> bool:
+        return event.clock_id == outage.clock_id and event.monotonic_time > outage.start_time
+
+    reported_count, open_attempt_number, has_started = 0, 0, False
+    for status in history.select_events(StatusReceived):
+        if status.clock_id == outage.clock_id and status.monotonic_time < outage.monotonic_time:
+            reported_count = max(reported_count, status.committed_step_count)
+            if not has_started:  # The first status in the outage bounds the attempt at its start.
+                open_attempt_number = max(open_attempt_number, status.attempt_count)
+            has_started = is_after_start(status)
+    for step in history.timeline.steps[:reported_count]:
+        attempt, tasks = step.commit.attempt, history.tasks.get(step.commit.attempt)
+        if attempt.number > open_attempt_number or (tasks and all(map(is_after_start, tasks))):
+            yield step
 
 
 def check_detector_state(history: History) -> Iterator[str]:
     """A verifier loads a stored detector state that is no older than the verifier's process."""
-    statuses = history.select_events(StatusReceived)
     for load in history.select_events(DetectorLoaded):
-        attempt_count = max(
-            (item.attempt_count for item in statuses if item.unix_time < load.process_start_time),
-            default=0,
-        )
+        attempt_count = load.min_attempt_count
         candidates = history.timeline.detector_hashes[attempt_count:]
         if all(hashes.get(load.stage_index) != load.state_hash for hashes in candidates):
             yield (

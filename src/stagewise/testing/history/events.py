@@ -1,9 +1,13 @@
 """The events of a history, and the JSON Lines files that hold them.
 
 Each process appends to the file of its node with one system call for each event, so a SIGKILL loses
-nothing that the process has sent or acted on. Times are from the wall clock of one machine.
+nothing that the process has sent or acted on. A durable writer also survives a power loss. Times
+are monotonic, and comparable only between events with the same `clock_id`.
 """
 
+import functools
+import os
+import platform
 import time
 from pathlib import Path
 from typing import Literal
@@ -11,18 +15,30 @@ from typing import Literal
 import msgspec
 from blake3 import blake3
 
+from stagewise.files import create_directory, sync_directory
 from stagewise.protocol.records import AttemptId
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+OPERATOR_NODE = "operator"
+"""The name, or the prefix of the name, under which statuses are recorded."""
+BOOT_ID_FILE = Path("/proc/sys/kernel/random/boot_id")
 Digest = str
 TaskKind = Literal["forward", "backward", "upload"]
+
+
+@functools.cache
+def get_clock_id() -> str:
+    """Identify this machine's monotonic clock, which restarts at each boot."""
+    boot_id = BOOT_ID_FILE.read_text() if BOOT_ID_FILE.exists() else ""
+    return compute_digest(f"{platform.node()} {boot_id}".encode())
 
 
 class Event(msgspec.Struct, tag=True, frozen=True, kw_only=True):
     """Base class of all events."""
 
     node: str
-    unix_time: float = msgspec.field(default_factory=time.time)
+    monotonic_time: float = msgspec.field(default_factory=time.monotonic)
+    clock_id: str = msgspec.field(default_factory=get_clock_id)
 
 
 class Joined(Event, frozen=True):
@@ -63,7 +79,8 @@ class DetectorLoaded(Event, frozen=True):
 
     stage_index: int
     state_hash: str | None
-    process_start_time: float
+    min_attempt_count: int
+    """The highest count that an operator on this machine saw before the process started."""
 
 
 class StatusReceived(Event, frozen=True):
@@ -74,6 +91,7 @@ class StatusReceived(Event, frozen=True):
     weights_hashes: tuple[str | None, ...]
     loss: float | None
     evicted_worker_ids: tuple[int, ...]
+    stall_cause: str | None
 
 
 class EvictionRequested(Event, frozen=True):
@@ -89,7 +107,7 @@ class EvictionConfirmed(Event, frozen=True):
 
 
 class OutageEnded(Event, frozen=True):
-    """The node was dead, paused or cut off from `start_time` until this event."""
+    """The node was dead, paused or cut off from the monotonic `start_time` until this event."""
 
     start_time: float
 
@@ -118,29 +136,34 @@ def get_history_directory(run_path: Path) -> Path:
 class EventWriter:
     """Appends to the file of one node."""
 
-    def __init__(self, run_path: Path, node: str) -> None:
+    def __init__(self, run_path: Path, node: str, is_durable: bool = False) -> None:
         directory = get_history_directory(run_path)
-        directory.mkdir(parents=True, exist_ok=True)
+        create_directory(directory)
         self._file = (directory / f"{node}.jsonl").open("ab", buffering=0)
+        self._is_durable = is_durable
+        if is_durable:
+            sync_directory(directory)
 
     def write_event(self, event: Event) -> None:
         # The leading newline terminates an event that a SIGKILL truncated.
         self._file.write(b"\n" + msgspec.json.encode(event))
+        if self._is_durable:
+            os.fsync(self._file.fileno())
 
     def close(self) -> None:
         self._file.close()
 
 
-def read_events(run_path: Path) -> list[Event]:
-    """Return the events of all nodes in time order."""
+def read_events(run_path: Path, node_prefix: str = "") -> list[Event]:
+    """Return the events of the nodes, in time order for each clock."""
     decoder = msgspec.json.Decoder(AnyEvent)
     events: list[Event] = []
-    for path in sorted(get_history_directory(run_path).glob("*.jsonl")):
-        for line in path.read_bytes().split():
+    for path in sorted(get_history_directory(run_path).glob(f"{node_prefix}*.jsonl")):
+        for line in path.read_bytes().splitlines():
             try:
                 events.append(decoder.decode(line))
             except msgspec.ValidationError:
                 raise
             except msgspec.DecodeError:
                 continue  # The process died before it acted on this event.
-    return sorted(events, key=lambda event: event.unix_time)
+    return sorted(events, key=lambda event: (event.clock_id, event.monotonic_time))

@@ -1,6 +1,5 @@
 """Turns the messages of a worker, and the statuses that an operator reads, into events."""
 
-import time
 from pathlib import Path
 from unittest import mock
 
@@ -20,6 +19,7 @@ from stagewise.protocol.worker import (
     WeightGradient,
 )
 from stagewise.testing.history.events import (
+    OPERATOR_NODE,
     DetectorLoaded,
     Event,
     EventWriter,
@@ -29,6 +29,7 @@ from stagewise.testing.history.events import (
     StatusReceived,
     TaskReceived,
     compute_digest,
+    read_events,
 )
 from stagewise.testing.history.tap import TappedMessage
 from stagewise.verification.detector import StageDetector
@@ -40,9 +41,9 @@ Task = Forward | Backward | Upload
 class WorkerRecorder:
     """Pass `record_message` to `install_tap` in the process of a worker."""
 
-    def __init__(self, run_path: Path, name: str) -> None:
+    def __init__(self, run_path: Path, name: str, is_durable: bool = False) -> None:
         self._name = name
-        self._writer = EventWriter(run_path, name)
+        self._writer = EventWriter(run_path, name, is_durable)
         self._tasks: dict[tuple[int, int], Task] = {}
         self._committed_step_count = 0
 
@@ -84,21 +85,24 @@ class WorkerRecorder:
         )
 
 
-def record_detector_loads(run_path: Path, name: str) -> None:
+def record_detector_loads(run_path: Path, name: str, is_durable: bool = False) -> None:
     """In the process of a verifier, record the state from which each detector starts."""
-    writer, start_time = EventWriter(run_path, name), time.time()
+    writer, events = EventWriter(run_path, name, is_durable), read_events(run_path, OPERATOR_NODE)
+    attempt_count = max(
+        (event.attempt_count for event in events if isinstance(event, StatusReceived)), default=0
+    )
 
     def create_detector(
         layout: StageLayout, config: RunConfig, secret: bytes, state: bytes | None
     ) -> StageDetector:
         state_hash = None if state is None else blake3(state).hexdigest()
-        writer.write_event(DetectorLoaded(layout.stage_index, state_hash, start_time, node=name))
+        writer.write_event(DetectorLoaded(layout.stage_index, state_hash, attempt_count, node=name))
         return StageDetector(layout, config, secret, state)
 
     mock.patch.object(hosting, "StageDetector", create_detector).start()
 
 
-def describe_status(status: RunStatus) -> StatusReceived:
+def describe_status(status: RunStatus, node: str = OPERATOR_NODE) -> StatusReceived:
     return StatusReceived(
         committed_step_count=status.committed_step_count,
         attempt_count=status.committed_step_count + status.refused_attempt_count,
@@ -107,5 +111,6 @@ def describe_status(status: RunStatus) -> StatusReceived:
         evicted_worker_ids=tuple(
             worker.worker_id for worker in status.workers if worker.state == "evicted"
         ),
-        node="operator",
+        stall_cause=status.stalls[0].cause if status.stalls else None,
+        node=node,
     )

@@ -1,0 +1,215 @@
+"""Records a run on several machines, and checks the merged history against the guarantees.
+
+    python -m benchmarks.fault_history run --index 0 --run-dir DIR [options of multi_machine.py]
+    python -m benchmarks.fault_history outage --run-dir DIR --seconds 10 verifier-1
+    python -m benchmarks.fault_history pack --run-dir DIR ARCHIVE
+    python -m benchmarks.fault_history check ARCHIVE...
+
+Inject faults with any tool, and repeat `run` without `--new` after a machine restarts. The clocks
+may differ or jump. See docs/guarantees.md.
+"""
+
+import contextlib
+import itertools
+import os
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+import click
+from msgspec.structs import replace
+
+from stagewise.audit.run import audit_run
+from stagewise.deployment.control import call_leader
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.rendering import render_run_file
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.files import create_directory
+from stagewise.launcher.messages import NodeSpec
+from stagewise.protocol.status import GetStatus, RunStatus
+from stagewise.testing.history.checker import CHECKS, find_violations
+from stagewise.testing.history.events import (
+    OPERATOR_NODE,
+    EventWriter,
+    OutageEnded,
+    StatusReceived,
+    get_history_directory,
+)
+from stagewise.testing.history.history import History
+from stagewise.testing.history.recorder import (
+    WorkerRecorder,
+    describe_status,
+    record_detector_loads,
+)
+from stagewise.testing.history.tap import install_tap
+from tests.promises.recorded_cluster import read_history
+
+POLL_SECONDS = 0.2
+STATUS_TIMEOUT_SECONDS = 1.0
+MIN_REPORTED_GAP_SECONDS = 2.5
+MAX_PRINTED_VIOLATION_COUNT = 10
+
+run_directory_option = click.option(
+    "--run-dir",
+    "run_directory",
+    required=True,
+    callback=lambda context, parameter, text: RunDirectory(Path(text).resolve()),
+)
+
+
+def record_node(run_directory: RunDirectory, spec: NodeSpec) -> None:
+    """The hook of each node process."""
+    if spec.role == "worker":
+        install_tap(WorkerRecorder(run_directory.path, spec.name, is_durable=True).record_message)
+    elif spec.role == "verifier":
+        record_detector_loads(run_directory.path, spec.name, is_durable=True)
+
+
+@click.group(help=__doc__)
+def main() -> None:
+    pass
+
+
+@main.command("run", context_settings={"ignore_unknown_options": True})
+@run_directory_option
+@click.option("--index", "machine_index", type=int, required=True)
+@click.option(
+    "--history-dir",
+    "history_directory",
+    type=Path,
+    help="A directory on another file system than the run. Syncing an event there cannot also "
+    "save a write that a node has failed to sync.",
+)
+@click.argument("arguments", nargs=-1, type=click.UNPROCESSED)
+def run_machine(
+    run_directory: RunDirectory,
+    machine_index: int,
+    history_directory: Path | None,
+    arguments: tuple[str, ...],
+) -> None:
+    """Start this machine's nodes with recorders, and record the status as an operator."""
+    link = get_history_directory(run_directory.path)
+    if history_directory is not None and not link.exists():
+        create_directory(history_directory)
+        create_directory(link.parent)
+        link.symlink_to(history_directory.resolve())
+    name = f"{OPERATOR_NODE}-{machine_index}"
+    writer = EventWriter(run_directory.path, name, is_durable=True)
+    command = [sys.executable, str(Path(__file__).with_name("multi_machine.py")), *arguments]
+    command += [f"--run-dir={run_directory.path}", f"--index={machine_index}"]
+    command += ["--hook=benchmarks.fault_history:record_node"]
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    with subprocess.Popen(command, env=environment) as launcher:
+        while launcher.poll() is None:
+            with contextlib.suppress(DeploymentError):
+                status = call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS)
+                writer.write_event(describe_status(status, name))
+            time.sleep(POLL_SECONDS)
+    sys.exit(launcher.returncode)
+
+
+@main.command("outage")
+@run_directory_option
+@click.option("--seconds", type=float, required=True)
+@click.argument("names", nargs=-1, required=True)
+def record_outage(run_directory: RunDirectory, seconds: float, names: tuple[str, ...]) -> None:
+    """Declare, on a machine that is up, that the nodes are down or cut off for the next SECONDS."""
+    start_time = time.monotonic()
+    time.sleep(seconds)
+    writer = EventWriter(run_directory.path, f"outages-{time.time_ns()}", is_durable=True)
+    for name in names:
+        writer.write_event(OutageEnded(start_time, node=name))
+
+
+@main.command("pack")
+@run_directory_option
+@click.option("--history-only", is_flag=True, help="For a machine that is about to be destroyed.")
+@click.argument("archive", type=Path)
+def pack_records(run_directory: RunDirectory, history_only: bool, archive: Path) -> None:
+    """Archive this machine's history and, after its nodes have stopped, their disks."""
+    paths = [get_history_directory(run_directory.path), run_directory.path / "logs"]
+    if not history_only:
+        paths += [run_directory.run_file, run_directory.launcher_directory]
+        paths += run_directory.list_node_directories("coordinator")
+        paths += run_directory.list_node_directories("verifier")
+    with tarfile.open(archive, "w:gz", compresslevel=3, dereference=True) as file:
+        for path in paths:
+            file.add(path, path.relative_to(run_directory.path))
+
+
+@main.command("check")
+@click.argument("archives", nargs=-1, required=True, type=Path)
+def check_archives(archives: tuple[Path, ...]) -> None:
+    """Merge the machines' archives, check the history, and audit the disks."""
+    with tempfile.TemporaryDirectory() as directory:
+        run_directory = merge_archives(archives, Path(directory))
+        history, audit = read_history(run_directory), audit_run(run_directory)
+        violations = find_violations(history)
+    print_summary(history)
+    for guarantee in CHECKS:
+        details = [item.detail for item in violations if item.guarantee == guarantee]
+        print(f"{guarantee}: {len(details)} violations")
+        for detail in details[:MAX_PRINTED_VIOLATION_COUNT]:
+            print(f"  {detail}")
+    print(f"audit: {len(audit.violations)} violations")
+    for line in (*audit.violations[:MAX_PRINTED_VIOLATION_COUNT], *audit.warnings, *audit.checks):
+        print(f"  {line}")
+    sys.exit(bool(violations or audit.violations or not history.timeline.steps))
+
+
+def merge_archives(archives: tuple[Path, ...], directory: Path) -> RunDirectory:
+    """Return a directory like that of a stopped local run. No two machines share a node name."""
+    for archive in archives:
+        with tarfile.open(archive) as file:
+            file.extractall(directory, filter="data")
+    run_directory = RunDirectory(directory)
+    config = run_directory.read_config()
+    offline_config = replace(config, cluster=replace(config.cluster, etcd_endpoints=()))
+    run_directory.run_file.write_text(render_run_file(offline_config))
+    run_directory.nodes_file.write_text("[]")  # The audit then counts a missing blob as lost.
+    return run_directory
+
+
+def print_summary(history: History) -> None:
+    event_counts = Counter(type(event).__name__ for event in history.events)
+    record_counts = Counter(type(record).__name__ for record in history.records)
+    print(f"events: {dict(event_counts)}\nrecords: {dict(record_counts)}")
+    step_count = len(history.timeline.steps)
+    started = {name for name, attack in history.attacks.items() if attack.start_step < step_count}
+    evicted = {history.names[worker_id] for worker_id in history.timeline.evictions}
+    print(
+        f"{len(history.names)} workers, {len(history.attacks)} hostile; {len(started)} began to "
+        f"attack, and {len(started & evicted)} of these are evicted"
+    )
+    for name in sorted(started - evicted):
+        print(f"  {name} is not evicted after step {step_count - 1}: {history.attacks[name]}")
+    print_gaps(history.select_events(StatusReceived))
+
+
+def print_gaps(statuses: list[StatusReceived]) -> None:
+    """Print the long intervals between commits, as the operator with the most statuses saw them."""
+    [(observer, _)] = Counter((item.node, item.clock_id) for item in statuses).most_common(1)
+    statuses = [item for item in statuses if (item.node, item.clock_id) == observer]
+    groups = [[statuses[0]]]
+    for status in statuses:
+        if status.committed_step_count > groups[-1][0].committed_step_count:
+            groups.append([])
+        groups[-1].append(status)
+    print(f"intervals without a commit, seen by {observer[0]}:")
+    for group, next_group in itertools.pairwise(groups):
+        start_seconds = group[0].monotonic_time - statuses[0].monotonic_time
+        seconds = next_group[0].monotonic_time - group[0].monotonic_time
+        if seconds > MIN_REPORTED_GAP_SECONDS:
+            causes = Counter(item.stall_cause for item in group if item.stall_cause)
+            print(
+                f"  at {start_seconds:4.0f} s, step {group[0].committed_step_count}: "
+                f"{seconds:.1f} s; {max(causes, key=causes.get, default='no stall reported'):.110}"
+            )
+
+
+if __name__ == "__main__":
+    main()
