@@ -1,4 +1,4 @@
-from stagewise.coordinator.placement import place_stages
+from stagewise.coordinator.placement import choose_excluded_verifiers, place_stages
 from stagewise.protocol.records import Placement
 
 MACHINES = {f"verifier-{index}": f"machine-{index}" for index in range(4)}
@@ -38,3 +38,24 @@ def test_backup_is_on_another_machine():
 
 def test_one_survivor_cannot_keep_two_copies():
     assert place_stages(4, (), MACHINES, ALL[:1], ALL[:1]) is None
+
+
+def test_one_end_of_a_failed_link_is_excluded():
+    assert choose_excluded_verifiers([], ALL) == {}
+    links = [("verifier-2", "verifier-1"), ("verifier-1", "verifier-2")]
+    assert choose_excluded_verifiers(links, ALL) == {"verifier-1": "verifier-2"}
+    assert choose_excluded_verifiers(links, ALL[::-1]) == {"verifier-2": "verifier-1"}
+
+
+def test_verifier_with_the_most_failed_links_is_excluded():
+    links = [("verifier-0", "verifier-1"), ("verifier-2", "verifier-1")]
+    assert list(choose_excluded_verifiers(links, ALL)) == ["verifier-1"]
+
+
+def test_link_to_a_failed_verifier_excludes_no_other():
+    assert choose_excluded_verifiers([("verifier-1", "verifier-0")], ALL[1:]) == {}
+
+
+def test_exclusions_leave_two_verifiers():
+    links = [(first, second) for first in ALL for second in ALL if first != second]
+    assert list(choose_excluded_verifiers(links, ALL)) == ALL[:2]

@@ -84,6 +84,24 @@ def test_one_way_partition_between_two_verifiers_names_the_stage(
     check_history(cluster)
 
 
+@pytest.mark.parametrize("route", [(1, 2), (3, 0)], ids=["neighbour", "backup"])
+def test_stages_move_around_a_failed_link_and_return(tmp_path, route):
+    names = tuple(f"verifier-{index}" for index in route)
+
+    def get_owners(status: RunStatus) -> set[str | None]:
+        return {stage.owner for stage in status.stages}
+
+    with RecordedCluster(tmp_path, uses_proxies=True, stage_count=4) as cluster:
+        cluster.wait_for_steps(2)
+        cluster.network.is_blocked = lambda *endpoints: endpoints == names
+        cluster.wait_until(lambda status: not get_owners(status).issuperset(names))
+        cluster.wait_for_more_steps(3)
+        cluster.network.is_blocked = lambda *endpoints: False
+        cluster.wait_until(lambda status: len(get_owners(status)) == 4)
+        cluster.wait_for_more_steps(3)
+    check_history(cluster)
+
+
 def test_status_comes_from_the_successor_of_a_leader_that_is_cut_off(tmp_path):
     overrides = ["local.coordinator_count=2"]
     with RecordedCluster(tmp_path, overrides=overrides, uses_proxies=True) as cluster:

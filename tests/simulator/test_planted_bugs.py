@@ -6,7 +6,7 @@ import re
 
 import pytest
 
-from stagewise.coordinator import leader
+from stagewise.coordinator import health, leader
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import Commit
 from stagewise.protocol.storage import AppendEntries, AppendResult
@@ -128,6 +128,10 @@ def disable_failover(monkeypatch):
     monkeypatch.setattr(leader, "place_stages", keep_placements)
 
 
+def ignore_failed_links(monkeypatch):
+    monkeypatch.setattr(health, "choose_excluded_verifiers", lambda links, candidates: {})
+
+
 @pytest.mark.parametrize(
     ("plant_bug", "expected"),
     [
@@ -140,6 +144,7 @@ def disable_failover(monkeypatch):
         (restart_without_baselines, "P8: .* without state"),
         (convict_on_timeouts, "P5: honest"),
         (disable_failover, "progress: expected that .* steps are committed"),
+        (ignore_failed_links, "progress: expected that .* steps are committed"),
     ],
     ids=lambda value: getattr(value, "__name__", ""),
 )

@@ -39,6 +39,20 @@ def test_steps_commit_while_a_worker_violates_the_protocol(seed):
     ProtocolViolationSimulation(seed).run()
 
 
+class FailedLinkSimulation(Simulation):
+    """Each failed link follows the healing of the last, so the stages are often not at home."""
+
+    async def run_episodes(self):
+        self.start_machines()
+        for _ in range(2):
+            await self.fail_one_link()
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_steps_commit_while_a_link_between_verifiers_is_out(seed):
+    FailedLinkSimulation(seed).run()
+
+
 def test_seed_replays_exactly_in_another_process():
     program = (
         "from stagewise.testing.simulator.simulation import run_seed\n"

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TypeVar
 
+from stagewise.coordinator.placement import choose_excluded_verifiers
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.trusted import Poll, VerifierReport
 from stagewise.transport.peers import Peers
@@ -25,6 +26,8 @@ STABLE_TIMEOUT_COUNT = 3
 class _VerifierHealth:
     report: VerifierReport | None = None
     silent_seconds: float = 0.0
+    responsive_seconds: float = 0.0
+    """The time since the verifier was last silent for half of the timeout."""
     healthy_seconds: float = 0.0
     latencies: deque[float] = field(default_factory=lambda: deque(maxlen=LATENCY_SAMPLE_COUNT))
 
@@ -37,6 +40,8 @@ class HealthMonitor:
         self._failover_seconds = failover_seconds
         self._timeout_seconds = failover_seconds
         self._verifiers = {name: _VerifierHealth() for name in verifiers}
+        self._unreachable_peers: dict[str, str] = {}
+        """By verifier that is excluded for a failed link, the other end of that link."""
         self._changed = asyncio.Event()
         self.activity = ""
         """Sent with each poll, for the volunteers."""
@@ -69,14 +74,10 @@ class HealthMonitor:
 
     def find_fault(self, name: str) -> str | None:
         """Return why the verifier must not hold a stage, or None if it may."""
-        health = self._verifiers.get(name)
-        if health is None:
-            return f"{name} is no longer in cluster.verifiers"
-        if health.silent_seconds > self._timeout_seconds:
-            return f"{name} has not answered for {health.silent_seconds:.0f} s"
-        if health.report is not None and health.report.disk_error is not None:
-            return f"{name} cannot write to its disk: {health.report.disk_error}"
-        return None
+        fault = self._find_machine_fault(name)
+        if fault is None and name in self._unreachable_peers:
+            return f"the link between {name} and {self._unreachable_peers[name]} has failed"
+        return fault
 
     def describe_silence(self, name: str) -> str | None:
         """Like `find_fault`, but already after the silence that an operator would notice."""
@@ -92,13 +93,50 @@ class HealthMonitor:
         limit = STABLE_TIMEOUT_COUNT * self._failover_seconds
         return [name for name, health in self._verifiers.items() if health.healthy_seconds > limit]
 
+    def _find_machine_fault(self, name: str) -> str | None:
+        health = self._verifiers.get(name)
+        if health is None:
+            return f"{name} is no longer in cluster.verifiers"
+        if health.silent_seconds > self._timeout_seconds:
+            return f"{name} has not answered for {health.silent_seconds:.0f} s"
+        if health.report is not None and health.report.disk_error is not None:
+            return f"{name} cannot write to its disk: {health.report.disk_error}"
+        return None
+
+    def _exclude_for_failed_links(self) -> None:
+        """A link has failed if it was silent for the timeout while both its ends answered polls."""
+        reports = {
+            name: health.report
+            for name, health in self._verifiers.items()
+            if health.report is not None and health.responsive_seconds > self._timeout_seconds
+        }
+        failed_links = [
+            (name, peer)
+            for name, report in reports.items()
+            for peer, seconds in report.peer_silent_seconds.items()
+            if seconds > self._timeout_seconds and peer in reports
+        ]
+
+        def get_exclusion_cost(name: str) -> tuple[int, float]:
+            """An excluded verifier has the lowest cost, so the choice does not alternate."""
+            stage_count = len(reports[name].stages) if name in reports else 0
+            return stage_count, self._verifiers[name].healthy_seconds
+
+        candidates = [name for name in self._verifiers if self._find_machine_fault(name) is None]
+        candidates.sort(key=get_exclusion_cost)
+        self._unreachable_peers = choose_excluded_verifiers(failed_links, candidates)
+
     def _advance_timers(self) -> None:
         peaks = [max(health.latencies, default=0.0) for health in self._verifiers.values()]
         self._timeout_seconds = self._failover_seconds + LATENCY_RATIO * statistics.median_low(
             peaks
         )
-        for name, health in self._verifiers.items():
+        for health in self._verifiers.values():
+            is_responsive = health.silent_seconds < self._timeout_seconds / 2
+            health.responsive_seconds = is_responsive * (health.responsive_seconds + POLL_SECONDS)
             health.silent_seconds += POLL_SECONDS
+        self._exclude_for_failed_links()
+        for name, health in self._verifiers.items():
             if self.find_fault(name) is None:
                 health.healthy_seconds += POLL_SECONDS
             else:

@@ -43,6 +43,25 @@ def place_stages(
     return tuple(placements)
 
 
+def choose_excluded_verifiers(
+    failed_links: Collection[tuple[str, str]], candidates: Sequence[str]
+) -> dict[str, str]:
+    """Return the verifiers to leave out so that no failed link is used, each with one peer.
+
+    The verifier with the most failed links goes first, and a tie goes to the earlier of
+    `candidates`. Two candidates always remain, because a stage needs two copies.
+    """
+    excluded: dict[str, str] = {}
+    while len(remaining := [name for name in candidates if name not in excluded]) > 2:
+        links = {frozenset(link) for link in failed_links if set(link).issubset(remaining)}
+        if not links:
+            break
+        link_counts = Counter(name for link in links for name in link)
+        name = max(remaining, key=lambda name: link_counts[name])
+        excluded[name] = next(peer for peer in remaining if frozenset((name, peer)) in links)
+    return excluded
+
+
 def _choose_backup(
     owner: str,
     previous: str | None,

@@ -127,6 +127,10 @@ class Poll(Message, frozen=True):
     """Why the run does not advance, for the volunteers. Empty while it trains."""
 
 
+class Probe(Message, frozen=True):
+    """A verifier's periodic check of its link to another verifier. The reply is `Done`."""
+
+
 class Application(msgspec.Struct, frozen=True):
     """A worker with a valid invitation that waits for its identity."""
 
@@ -159,3 +163,5 @@ class VerifierReport(Message, frozen=True):
     disk_error: str | None
     stages: dict[int, StageReport]
     applications: list[Application]
+    peer_silent_seconds: dict[str, float] = msgspec.field(default_factory=dict)
+    """By verifier, how long it has left this verifier's probes unanswered."""

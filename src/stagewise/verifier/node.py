@@ -9,7 +9,15 @@ from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.export import ExportWeights
 from stagewise.protocol.records import Placement
 from stagewise.protocol.storage import BLOB_REQUESTS, MIRROR_REQUESTS
-from stagewise.protocol.trusted import HandOff, Plan, Poll, Seal, StageMessage, VerifierReport
+from stagewise.protocol.trusted import (
+    HandOff,
+    Plan,
+    Poll,
+    Probe,
+    Seal,
+    StageMessage,
+    VerifierReport,
+)
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.log import LocalLog
 from stagewise.storage.mirror import LedgerMirror
@@ -20,6 +28,7 @@ from stagewise.verifier.admission import Admissions
 from stagewise.verifier.export import WeightExporter
 from stagewise.verifier.flow import Sender
 from stagewise.verifier.hosting import HostedStage
+from stagewise.verifier.reachability import LinkProber
 
 logger = logging.getLogger(__name__)
 
@@ -63,9 +72,10 @@ class Verifier:
         self._stage_tasks: dict[int, asyncio.Task[None]] = {}
         self._admissions = Admissions(host, config, name, run_secret, self._mirror, self._stages)
         self._exporter = WeightExporter(host, config, self._blobs, self._stages)
+        self._prober = LinkProber(host, config.cluster, name)
         self._group = asyncio.TaskGroup()
         self._disk_error: str | None = None
-        self._holders: list[str] = []
+        self._placements: tuple[Placement, ...] = ()
 
     async def run(self, address: str) -> None:
         await self._mirror.open()
@@ -73,6 +83,7 @@ class Verifier:
         try:
             async with self._group:
                 self._group.create_task(self._scrub_disk())
+                self._group.create_task(self._prober.run())
                 # An old ledger could assign stages that have moved, and admit evicted workers.
                 await self._mirror.wait_until_current()
                 self._mirror.on_change = self._follow_ledger
@@ -97,6 +108,8 @@ class Verifier:
             return self._run_phase(message)
         if isinstance(message, Poll):
             return self._create_report(message)
+        if isinstance(message, Probe):
+            return Done()
         if isinstance(message, MIRROR_REQUESTS):
             return self._mirror.handle_request(message)
         if isinstance(message, BLOB_REQUESTS):
@@ -107,7 +120,10 @@ class Verifier:
 
     def _follow_ledger(self) -> None:
         placements = self._mirror.state.placements
-        self._disconnect_returned_holders(placements)
+        if placements != self._placements:
+            self._disconnect_returned_holders(placements)
+            self._prober.set_placements(placements)
+            self._placements = placements
         for stage_index, placement in enumerate(placements):
             is_owner, is_hosted = placement.owner == self._name, stage_index in self._stages
             if is_owner and is_hosted:
@@ -130,12 +146,14 @@ class Verifier:
 
     def _disconnect_returned_holders(self, placements: tuple[Placement, ...]) -> None:
         """After a partition, an old connection stays silent until TCP's backoff has passed."""
-        holders = [name for item in placements for name in (item.owner, item.backup) if name]
-        is_returning = self._name in holders and self._name not in self._holders
+        holders, previous_holders = (
+            [name for item in items for name in (item.owner, item.backup) if name]
+            for items in (placements, self._placements)
+        )
+        is_returning = self._name in holders and self._name not in previous_holders
         for name in dict.fromkeys(holders):
-            if is_returning or name not in self._holders:
+            if is_returning or name not in previous_holders:
                 self._peers.disconnect(name)
-        self._holders = holders
 
     def _create_report(self, poll: Poll) -> VerifierReport:
         return VerifierReport(
@@ -145,6 +163,7 @@ class Verifier:
                 index: hosted.create_report(poll.activity) for index, hosted in self._stages.items()
             },
             applications=list(self._admissions.applications.values()),
+            peer_silent_seconds=self._prober.get_silent_seconds(),
         )
 
     def _get_hosted_stage(self, stage_index: int) -> HostedStage:

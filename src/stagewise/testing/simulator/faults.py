@@ -43,6 +43,7 @@ class FaultInjector:
             *self.disk_faults,
             self.cut_all_power,
             self.cut_one_route,
+            self.cut_verifier_link,
             self.split_cluster,
             self.reset_connections,
             self.slow_machine,
@@ -97,6 +98,12 @@ class FaultInjector:
     def cut_one_route(self, machine: Machine) -> Heal:
         names = [other.name for other in self._cluster.trusted_machines if other is not machine]
         return self._block_routes([machine.name], [self._generator.choice([*names, ETCD_NAME])])
+
+    def cut_verifier_link(self, machine: Machine) -> Heal:
+        """Cut the verifier off from one other verifier, or from all of them."""
+        names = [other.name for other in self._cluster.verifiers if other is not machine]
+        count = self._generator.choice([1, 1, len(names)])
+        return self._block_routes([machine.name], self._generator.sample(names, count))
 
     def split_cluster(self, _: Machine) -> Heal:
         names = [*(machine.name for machine in self._cluster.machines), ETCD_NAME]

@@ -108,10 +108,11 @@ class Simulation:
             episodes = [
                 self._overlap_faults,
                 self._fail_one_machine,
+                self.fail_one_link,
                 self._stall_one_stage,
                 self.swap_quorum,
             ]
-            await generator.choices(episodes, weights=[6, 3, 1, 1])[0]()
+            await generator.choices(episodes, weights=[6, 3, 1, 1, 1])[0]()
             self.durability.check_copies()
         await self.require_commits(2)
         await self._wait_for_progress(
@@ -160,6 +161,16 @@ class Simulation:
         heal = await self._inject_fault(fault, TRIGGER_LABELS, generator.choice(candidates))
         await self.require_commits(2)
         heal()
+
+    async def fail_one_link(self) -> None:
+        """Steps must commit while the link between any two of three or more verifiers is out."""
+        await self.require_commits(1)
+        await self._wait_for_progress(self._have_machines_rejoined, "all machines have rejoined")
+        if len(self.cluster.verifiers) > 2 and self.durability.is_repaired:
+            victim = self.world.random.choice(self.cluster.verifiers)
+            heal = await self._inject_fault(self.injector.cut_verifier_link, TRIGGER_LABELS, victim)
+            await self.require_commits(3)
+            heal()
 
     async def swap_quorum(self) -> None:
         """Commit on a bare majority, lose one of its disks, and restart all but the rest."""

@@ -1,0 +1,67 @@
+"""Probes the links to other verifiers, so that the coordinator can place stages around a fault."""
+
+import asyncio
+import itertools
+from collections.abc import Sequence
+
+from stagewise.config import ClusterConfig
+from stagewise.protocol.base import Done, RequestError
+from stagewise.protocol.records import Placement
+from stagewise.protocol.trusted import Probe
+from stagewise.transport.host import Host
+from stagewise.transport.peers import Peers
+
+PROBE_INTERVAL_FACTOR = 0.25
+PROBE_TIMEOUT_FACTOR = 2
+"""The interval and the timeout of a probe, in units of `failover_seconds`."""
+
+
+def find_linked_verifiers(placements: Sequence[Placement], name: str) -> list[str]:
+    """Return the verifiers with which `name` exchanges hand-offs or stage state."""
+    owners = [placement.owner for placement in placements]
+    links = list(itertools.pairwise(owners))
+    links += [(item.owner, item.backup) for item in placements if item.backup]
+    return sorted({peer for link in links if name in link for peer in link} - {name})
+
+
+class LinkProber:
+    """Probes the links that the placements use, and each failed link until it recovers."""
+
+    def __init__(self, host: Host, cluster: ClusterConfig, name: str) -> None:
+        # Separate connections: the timeout of a probe must not close those of a slow transfer.
+        self._peers = Peers(host, cluster)
+        self._name = name
+        self._failover_seconds = cluster.failover_seconds
+        self._unanswered_since: dict[str, float] = {}
+        """By verifier, the send time of the first probe after the last reply."""
+        self._probes: dict[str, asyncio.Task[None]] = {}
+        self._linked_verifiers: list[str] = []
+
+    def set_placements(self, placements: Sequence[Placement]) -> None:
+        self._linked_verifiers = find_linked_verifiers(placements, self._name)
+
+    def get_silent_seconds(self) -> dict[str, float]:
+        now = asyncio.get_running_loop().time()
+        return {name: now - start_time for name, start_time in self._unanswered_since.items()}
+
+    async def run(self) -> None:
+        """Run until cancelled."""
+        try:
+            async with asyncio.TaskGroup() as group:
+                while True:
+                    for name in (*self._linked_verifiers, *self._unanswered_since):
+                        if name not in self._probes or self._probes[name].done():
+                            self._probes[name] = group.create_task(self._probe_verifier(name))
+                    await asyncio.sleep(PROBE_INTERVAL_FACTOR * self._failover_seconds)
+        finally:
+            self._peers.close()
+
+    async def _probe_verifier(self, name: str) -> None:
+        self._unanswered_since.setdefault(name, asyncio.get_running_loop().time())
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_FACTOR * self._failover_seconds):
+                await self._peers.call(name, Probe(), Done)
+        except (TimeoutError, ConnectionError, RequestError):
+            self._peers.disconnect(name)
+        else:
+            del self._unanswered_since[name]
