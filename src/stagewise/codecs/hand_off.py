@@ -16,6 +16,10 @@ from stagewise.codecs import hand_off_kernels as kernels
 from stagewise.codecs.blocks import select_block_size
 from stagewise.codecs.errors import check_payload_size
 from stagewise.codecs.floats import FLOAT_RELATIVE_ERRORS, FLOAT_TYPES, view_bytes
+from stagewise.codecs.hand_off_kernels import EncodedHandOffs
+
+HandOffs = Tensor | EncodedHandOffs
+"""A batch, decoded or not. Token IDs and losses are always tensors."""
 
 MAX_BLOCK_SIZE = 64
 ELEMENTS_PER_OUTLIER = 256
@@ -70,19 +74,22 @@ class HandOffCodec:
             kernels.encode_int8(blocks, *record)
         return [record.tobytes() for record in records.view(np.uint8).reshape(len(batch), -1)]
 
+    def view_payloads(self, payloads: Sequence[bytes]) -> EncodedHandOffs:
+        """Accept any payloads of `payload_size` bytes. A single one is usually not copied."""
+        for payload in payloads:
+            check_payload_size(f"the {self.name} hand-off", len(payload), self.payload_size)
+        data = np.frombuffer(payloads[0] if len(payloads) == 1 else b"".join(payloads), np.uint8)
+        data = data.reshape(-1, self.payload_size)
+        if self.name in FLOAT_TYPES:
+            return EncodedHandOffs(_freeze(data), *self._shape, FLOAT_TYPES[self.name].itemsize)
+        if not kernels.are_outliers_ordered(data, self._outlier_count, self._element_count):
+            data = self._sort_outliers(data)
+        block_size = self._block_shape[1]
+        return EncodedHandOffs(_freeze(data), *self._shape, 1, block_size, self._outlier_count)
+
     def decode(self, payloads: Sequence[bytes]) -> Tensor:
         """Decode any payloads of `payload_size` bytes. The result can be non-finite."""
-        batch = np.empty((len(payloads), self._element_count), np.float32)
-        for payload, values in zip(payloads, batch, strict=True):
-            check_payload_size(f"the {self.name} hand-off", len(payload), self.payload_size)
-            data = np.frombuffer(payload, np.uint8)
-            if self.name == "float32":
-                values.view(np.uint8)[:] = data
-            elif self.name == "bfloat16":
-                kernels.decode_bfloat16(data, values.view(np.uint32))
-            else:
-                kernels.decode_int8(data, self._outlier_count, values.reshape(self._block_shape))
-        return torch.from_numpy(batch.reshape(-1, *self._shape))
+        return torch.from_numpy(decode_hand_offs(self.view_payloads(payloads)))
 
     def is_finite(self, payload: bytes) -> bool:
         """Return whether every float that `payload` stores is finite, without decoding it."""
@@ -94,3 +101,36 @@ class HandOffCodec:
         outlier_values = data[4 * self._outlier_count : 8 * self._outlier_count]
         scales = data[8 * self._outlier_count : -self._element_count]
         return kernels.is_float32_finite(outlier_values) and kernels.is_bfloat16_finite(scales)
+
+    def _sort_outliers(self, data: np.ndarray) -> np.ndarray:
+        """Return a copy with ordered outliers. Indices wrap around, and the last duplicate wins."""
+        records = data.copy().view(self.record_type)
+        indices = records["outlier_indices"] % self._element_count
+        order = indices.argsort(kind="stable")
+        records["outlier_indices"] = np.take_along_axis(indices, order, -1)
+        records["outlier_values"] = np.take_along_axis(records["outlier_values"], order, -1)
+        return records.view(np.uint8)
+
+
+def view_hand_offs(hand_offs: HandOffs | np.ndarray) -> EncodedHandOffs:
+    """Return an encoded batch as it is, and view [batch, tokens, hidden] as `float32` payloads."""
+    if isinstance(hand_offs, EncodedHandOffs):
+        return hand_offs
+    values = np.ascontiguousarray(np.asarray(hand_offs), np.float32)
+    batch_size, token_count, hidden_size = values.shape
+    data = values.reshape(batch_size, token_count * hidden_size).view(np.uint8)
+    return EncodedHandOffs(_freeze(data), token_count, hidden_size, values.itemsize)
+
+
+def decode_hand_offs(hand_offs: EncodedHandOffs, first_token: int = 0) -> np.ndarray:
+    """Return [batch, tokens, hidden], without the tokens before `first_token`."""
+    shape = (len(hand_offs.payloads), hand_offs.token_count - first_token, hand_offs.hidden_size)
+    output = np.empty(shape, np.float32)
+    kernels.decode_batch(hand_offs, first_token, output)
+    return output
+
+
+def _freeze(data: np.ndarray) -> np.ndarray:
+    """The kernels are compiled only for read-only payloads."""
+    data.setflags(write=False)
+    return data

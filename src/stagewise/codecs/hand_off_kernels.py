@@ -4,6 +4,8 @@ The bit patterns of non-negative floats order as integers, with NaN above infini
 compared in that form, which vectorizes and propagates NaN.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 from numba import float32, int8, int32, types, uint16, uint32
 
@@ -12,6 +14,24 @@ from stagewise.jit import compile_kernel, create_input_type
 MAX_LEVEL = 127
 
 _MAGNITUDE_MASK = 0x7FFFFFFF
+
+
+class EncodedHandOffs(NamedTuple):
+    """A batch of payloads, from which a kernel decodes a few tokens at a time into the cache."""
+
+    payloads: np.ndarray
+    """[batch, payload size]: read-only bytes."""
+    token_count: int
+    hidden_size: int
+    value_size: int
+    """In bytes: 4 for `float32`, 2 for `bfloat16` and 1 for `int8`."""
+    block_size: int = 0
+    outlier_count: int = 0
+    """Of `int8`, whose outlier indices must be ascending and in range."""
+
+
+Payload, Payloads = create_input_type(types.uint8), create_input_type(types.uint8, 2)
+Encoded = types.NamedTuple([Payloads, *[types.intp] * 5], EncodedHandOffs)
 
 
 @compile_kernel(int32(create_input_type(int32)))
@@ -114,38 +134,73 @@ def encode_int8(
         scales[block] = _quantize_block(inliers, maximum, levels[block])
 
 
-@compile_kernel(types.void(create_input_type(types.uint8), types.intp, float32[:, ::1]))
-def decode_int8(payload: np.ndarray, outlier_count: int, blocks: np.ndarray) -> None:
-    """Fill `blocks` from any `payload` of the right size. Outlier indices wrap around."""
-    block_count, block_size = blocks.shape
-    scales_start = 8 * outlier_count
-    levels_start = scales_start + 2 * block_count
-    scales = payload[scales_start:levels_start].view(np.uint16)
-    levels = payload[levels_start:].view(np.int8).reshape(block_count, block_size)
-    for block in range(block_count):
-        scale = np.uint32(scales[block] << 16).view(np.float32)
-        for column in range(block_size):
-            blocks[block, column] = np.float32(levels[block, column]) * scale
+@compile_kernel(types.boolean(Payloads, types.intp, types.intp))
+def are_outliers_ordered(payloads: np.ndarray, outlier_count: int, element_count: int) -> bool:
+    """Return whether the outlier indices of each `int8` payload are ascending and in range."""
+    is_ordered = True
+    for index in range(len(payloads)):
+        indices = payloads[index, : 4 * outlier_count].view(np.uint32)
+        is_ordered &= indices[-1] < element_count
+        for outlier in range(outlier_count - 1):
+            is_ordered &= indices[outlier] <= indices[outlier + 1]
+    return is_ordered
+
+
+@compile_kernel(types.void(Payload, types.intp, types.intp, types.intp, float32[::1]))
+def _scatter_outliers(
+    payload: np.ndarray, outlier_count: int, start: int, stop: int, values: np.ndarray
+) -> None:
+    """Write the outliers with an index in [`start`, `stop`) to `values`, which begin at `start`."""
     indices = payload[: 4 * outlier_count].view(np.uint32)
-    outlier_values = payload[4 * outlier_count : scales_start].view(np.float32)
-    values = blocks.reshape(-1)
-    for outlier in range(outlier_count):
-        values[indices[outlier] % np.uint32(len(values))] = outlier_values[outlier]
+    outlier_values = payload[4 * outlier_count : 8 * outlier_count].view(np.float32)
+    outlier, upper = 0, outlier_count
+    while outlier < upper:
+        middle = (outlier + upper) // 2
+        outlier, upper = (middle + 1, upper) if indices[middle] < start else (outlier, middle)
+    while outlier < outlier_count and indices[outlier] < stop:
+        values[indices[outlier] - start] = outlier_values[outlier]
+        outlier += 1
 
 
-@compile_kernel(types.void(create_input_type(types.uint8), uint32[::1]))
-def decode_bfloat16(payload: np.ndarray, float_codes: np.ndarray) -> None:
-    codes = payload.view(np.uint16)
-    for index in range(len(float_codes)):
-        float_codes[index] = codes[index] << 16
+@compile_kernel(types.void(Encoded, types.intp, types.intp, float32[:, ::1]))
+def decode_tile(hand_offs: EncodedHandOffs, index: int, first_token: int, tile: np.ndarray) -> None:
+    """Fill `tile` [tokens, hidden] with the tokens of microbatch `index` from `first_token` on."""
+    payloads, token_count, hidden_size, value_size, block_size, outlier_count = hand_offs
+    payload, values = payloads[index], tile.reshape(-1)
+    start, stop = first_token * hidden_size, first_token * hidden_size + len(values)
+    data = payload[len(payload) - value_size * token_count * hidden_size :]
+    data = data[value_size * start : value_size * stop]
+    if value_size == 4:
+        floats = data.view(np.float32)
+        for offset in range(len(values)):
+            values[offset] = floats[offset]
+    elif value_size == 2:
+        codes, float_codes = data.view(np.uint16), values.view(np.uint32)
+        for offset in range(len(values)):
+            float_codes[offset] = codes[offset] << 16
+    else:
+        levels, blocks = data.view(np.int8).reshape(-1, block_size), values.reshape(-1, block_size)
+        scale_bytes = payload[8 * outlier_count + 2 * (start // block_size) :][: 2 * len(blocks)]
+        scales = scale_bytes.view(np.uint16)
+        for block in range(len(blocks)):
+            scale = np.uint32(scales[block] << 16).view(np.float32)
+            for column in range(block_size):
+                blocks[block, column] = np.float32(levels[block, column]) * scale
+        _scatter_outliers(payload, outlier_count, start, stop, values)
 
 
-@compile_kernel(types.boolean(create_input_type(types.uint8)))
+@compile_kernel(types.void(Encoded, types.intp, float32[:, :, ::1]))
+def decode_batch(hand_offs: EncodedHandOffs, first_token: int, output: np.ndarray) -> None:
+    for index in range(len(output)):
+        decode_tile(hand_offs, index, first_token, output[index])
+
+
+@compile_kernel(types.boolean(Payload))
 def is_float32_finite(payload: np.ndarray) -> bool:
     return bool(_find_max_magnitude(payload.view(np.int32)) < 0x7F800000)
 
 
-@compile_kernel(types.boolean(create_input_type(types.uint8)))
+@compile_kernel(types.boolean(Payload))
 def is_bfloat16_finite(payload: np.ndarray) -> bool:
     codes, maximum = payload.view(np.uint16), np.uint16(0)
     for index in range(len(codes)):

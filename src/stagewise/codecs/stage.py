@@ -11,7 +11,7 @@ import torch
 from torch import Tensor
 
 from stagewise.codecs.gradient import GradientCodec
-from stagewise.codecs.hand_off import HandOffCodec
+from stagewise.codecs.hand_off import HandOffCodec, HandOffs
 from stagewise.codecs.replica import ReplicaCodec
 from stagewise.codecs.tokens import decode_tokens
 from stagewise.config import CompressionConfig
@@ -69,3 +69,22 @@ class StageCodecs:
 
     def decode_input_gradients(self, payloads: Sequence[bytes]) -> Tensor | None:
         return None if self.layout.is_first else self._hand_off.decode(payloads)
+
+    def view_forward(
+        self, inputs: Sequence[bytes], outputs: Sequence[bytes]
+    ) -> tuple[HandOffs, HandOffs]:
+        """Like `decode_inputs` and `decode_outputs`, but activations stay encoded."""
+        view = self._hand_off.view_payloads
+        return (
+            self.decode_inputs(inputs) if self.layout.is_first else view(inputs),
+            self.decode_outputs(outputs) if self.layout.is_last else view(outputs),
+        )
+
+    def view_backward(
+        self, output_gradients: Sequence[bytes], input_gradients: Sequence[bytes]
+    ) -> tuple[HandOffs | None, HandOffs | None]:
+        view = self._hand_off.view_payloads
+        return (
+            None if self.layout.is_last else view(output_gradients),
+            None if self.layout.is_first else view(input_gradients),
+        )

@@ -16,17 +16,15 @@ from numba import float32, float64, types
 from torch import Tensor
 
 from stagewise.codecs.blocks import select_block_size
-from stagewise.codecs.hand_off import MAX_BLOCK_SIZE
-from stagewise.codecs.hand_off_kernels import find_block_maxima
+from stagewise.codecs.hand_off import MAX_BLOCK_SIZE, HandOffs, view_hand_offs
 from stagewise.jit import compile_kernel
 from stagewise.model.layout import StageLayout
+from stagewise.verification.scan import fold_tokens
 from stagewise.verification.tile_matmul import (
     VECTOR_MATH,
     Matrix,
     Vector,
     accumulate_product,
-    get_array,
-    project_tokens,
     sum_squares,
 )
 
@@ -142,7 +140,8 @@ def _sum_token_terms(
 class Probes:
     """The secret probe vectors of one attempt: orthonormal columns, scaled by channel weights.
 
-    A model with at most `MAX_PROBE_COUNT` channels is checked in full, on the identity basis.
+    Channel `c` is only in probe `c % count`, so a projection needs one multiplication for each
+    value. A model with at most `MAX_PROBE_COUNT` channels is checked in full.
     """
 
     def __init__(self, layout: StageLayout, replica: Tensor, seed: int) -> None:
@@ -153,29 +152,29 @@ class Probes:
         self._is_identity = self.count == hidden_size
         self.basis = torch.eye(hidden_size, self.count)
         if not self._is_identity:
-            gaussian = np.random.default_rng(seed).standard_normal(self.basis.shape, np.float32)
-            self.basis.copy_(torch.linalg.qr(torch.from_numpy(gaussian)).Q)
+            gaussian = np.random.default_rng(seed).standard_normal(hidden_size, np.float32)
+            channels = torch.arange(hidden_size)
+            self.basis[channels, channels % self.count] = torch.from_numpy(gaussian)
+            self.basis /= self.basis.norm(dim=0)
         gains = torch.stack([t for t in layout.split(replica).values() if t.ndim == 1]).abs_()
         limits = MIN_RELATIVE_GAIN * gains.median(1, keepdim=True).values
         self.channel_weights = (gains / limits).nan_to_num_(0.0).amin(0).clamp_(max=1)
         self.vectors = self.basis * self.channel_weights[:, None]
         self._squared_norm = self.vectors.square().sum().item()
-        self._weight_array, self._vector_array = map(
-            get_array, (self.channel_weights, self.vectors)
-        )
+        self._multipliers = self.vectors.sum(1).numpy()
 
     @np.errstate(all="ignore")
-    def sketch_forward(self, inputs: Tensor, outputs: Tensor) -> list[ForwardSketch]:
+    def sketch_forward(self, inputs: HandOffs, outputs: HandOffs) -> list[ForwardSketch]:
         """Return one sketch for each microbatch of a batch."""
-        missing = [None] * len(inputs)
         is_first, is_last = self._layout.is_first, self._layout.is_last
+        missing = [None] * len(inputs if isinstance(inputs, Tensor) else inputs.payloads)
         return list(
             map(
                 ForwardSketch,
                 missing if is_first else self._project_rows(inputs),
                 missing if is_last else self._project_results(outputs),
-                inputs.numpy().copy() if is_first else missing,
-                self._compute_loss_bounds(outputs) if is_last else missing,
+                np.asarray(inputs).copy() if is_first else missing,
+                self._compute_loss_bounds(torch.as_tensor(outputs)) if is_last else missing,
             )
         )
 
@@ -183,8 +182,8 @@ class Probes:
     def sketch_backward(
         self,
         forward_sketches: Sequence[ForwardSketch],
-        output_gradients: Tensor | None,
-        input_gradients: Tensor | None,
+        output_gradients: HandOffs | None,
+        input_gradients: HandOffs | None,
     ) -> list[BackwardSketch]:
         """Return one sketch for each microbatch of a batch."""
         missing = [None] * len(forward_sketches)
@@ -225,17 +224,14 @@ class Probes:
             forward.loss_bounds,
         )
 
-    def _project_rows(self, hand_offs: Tensor) -> np.ndarray:
-        if self._is_identity:
-            return get_array(hand_offs) * self._weight_array
-        return project_tokens(hand_offs.numpy(), self._vector_array)
+    def _project_rows(self, hand_offs: HandOffs) -> np.ndarray:
+        return fold_tokens(view_hand_offs(hand_offs), self._multipliers, self.count, 0)[0]
 
-    def _project_results(self, hand_offs: Tensor) -> list[_Projection]:
-        values = get_array(hand_offs)
-        peaks = find_block_maxima(values.reshape(-1, self._block_size))
-        peaks = peaks.reshape(*values.shape[:2], -1)
-        peak_squares = np.vecdot(peaks, peaks) / (peaks.shape[2] * GAUSSIAN_PEAK_TO_RMS**2)
-        return list(map(_Projection, self._project_rows(hand_offs), peak_squares))
+    def _project_results(self, hand_offs: HandOffs) -> list[_Projection]:
+        rows, peak_squares = fold_tokens(
+            view_hand_offs(hand_offs), self._multipliers, self.count, self._block_size
+        )
+        return list(map(_Projection, rows, peak_squares / GAUSSIAN_PEAK_TO_RMS**2))
 
     def _compute_loss_bounds(self, token_losses: Tensor) -> list[LossBounds]:
         """Bound `<head, gradient>`, which equals the mean loss minus the mean softmax entropy.

@@ -11,8 +11,10 @@ from typing import NamedTuple
 import numpy as np
 from numba import float32, float64, types
 
+from stagewise.codecs.hand_off_kernels import EncodedHandOffs
 from stagewise.jit import compile_kernel
 from stagewise.verification.baseline import Predictor
+from stagewise.verification.scan import compute_mean_updates
 from stagewise.verification.tile_matmul import (
     VECTOR_MATH,
     Batch,
@@ -73,7 +75,7 @@ def measure_hand_offs(
     references: np.ndarray,
     outputs: np.ndarray,
     predictor: Predictor,
-    originals: tuple[np.ndarray, np.ndarray] | None = None,
+    originals: tuple[EncodedHandOffs, EncodedHandOffs] | None = None,
 ) -> Measurements:
     """Measure sketches [batch, tokens, sketch]. A non-finite tensor gives non-finite features.
 
@@ -83,7 +85,7 @@ def measure_hand_offs(
     if references.shape != outputs.shape:
         raise ValueError(f"outputs have shape {outputs.shape}, expected {references.shape}")
     batch_size, token_count, size = outputs.shape
-    width = size if originals is None else originals[0].shape[2]
+    width = size if originals is None else originals[0].hidden_size
     features = np.zeros((batch_size, FEATURE_COUNT + width), np.float32)
     rows = np.empty((batch_size, token_count, 2 * size), np.float32)
     scales = np.empty((batch_size, token_count), np.float32)
@@ -108,7 +110,9 @@ def measure_hand_offs(
     if originals is None or width == size:
         features[:, FEATURE_COUNT:] = compute_product(mean_rows, predictor.residual_matrix)
     else:
-        _add_mean_updates(*originals, scales, math.sqrt(size / width), features)
+        features[:, FEATURE_COUNT:] = compute_mean_updates(
+            *originals, scales, math.sqrt(size / width)
+        )
     return Measurements(features, select_retained_tokens(rows))
 
 
@@ -275,22 +279,3 @@ def _measure_slopes(
         row[Feature.SLOPE_ERROR.value] = np.sqrt(deviation_energy / size) / energy
         row[Feature.INVERSE_RANK.value] = (gram_energy / energy + noise_energy) / energy
     return means
-
-
-@compile_kernel(types.void(Batch, Batch, Matrix, float64, float32[:, ::1]), fastmath=VECTOR_MATH)
-def _add_mean_updates(
-    references: np.ndarray,
-    outputs: np.ndarray,
-    scales: np.ndarray,
-    factor: float,
-    features: np.ndarray,
-) -> None:
-    """Add `factor` times the mean of the scaled updates to the columns after `FEATURE_COUNT`."""
-    batch_size, token_count, width = outputs.shape
-    for index in range(batch_size):
-        means = features[index, FEATURE_COUNT:]
-        for token in range(token_count):
-            weight = np.float32(scales[index, token] * factor / token_count)
-            reference, output = references[index, token], outputs[index, token]
-            for channel in range(width):
-                means[channel] += weight * (output[channel] - reference[channel])

@@ -10,6 +10,7 @@ from zlib import crc32
 import numpy as np
 from torch import Tensor
 
+from stagewise.codecs.hand_off import HandOffs, decode_hand_offs, view_hand_offs
 from stagewise.model.layout import StageLayout
 from stagewise.verification.baseline import Predictor
 from stagewise.verification.features import (
@@ -21,7 +22,6 @@ from stagewise.verification.features import (
 from stagewise.verification.losses import find_impossible_losses, measure_losses
 from stagewise.verification.observation import Observation
 from stagewise.verification.sketch import Sketcher
-from stagewise.verification.tile_matmul import get_array
 from stagewise.verification.uploads import UploadInspector, UploadObservation
 
 LOSS_RESOLUTION = 1e-6
@@ -52,14 +52,18 @@ class Inspector:
         self,
         worker_ids: Sequence[int],
         microbatches: Sequence[int],
-        inputs: Tensor,
-        outputs: Tensor,
+        inputs: HandOffs,
+        outputs: HandOffs,
         labels: Tensor | None,
     ) -> list[Observation]:
         """Measure a batch of activations, or of token losses at the last stage."""
-        references, results = get_array(inputs), get_array(outputs)
-        # After the first stage, the last token depends on all the others.
-        suffixes = references if self._layout.is_first else references[:, -1]
+        if self._layout.is_first:
+            suffixes = np.asarray(inputs)
+            references = view_hand_offs(self._sketcher.get_embeddings(suffixes))
+        else:
+            references = view_hand_offs(inputs)
+            # After the first stage, the last token depends on all the others.
+            suffixes = decode_hand_offs(references, references.token_count - 1)
         observations = [
             Observation(
                 worker_id, microbatch, self._attempt_number, crc32(suffix.tobytes()), sketch
@@ -72,17 +76,17 @@ class Inspector:
                 strict=True,
             )
         ]
-        if self._layout.is_first:
-            references = self._sketcher.get_embeddings(references)
         sketches = self._sketcher.project_rows(references)
         if not self._layout.is_last:
+            results = view_hand_offs(outputs)
             pair = sketches, self._sketcher.project_rows(results)
             measurements = measure_hand_offs(*pair, self._forward_predictor, (references, results))
             _attach_hand_offs(observations, measurements, *pair)
         elif labels is None:
             raise ValueError("labels are required at the last stage")
         else:
-            self._observe_losses(observations, references, sketches, results, labels.numpy())
+            losses, full_inputs = np.asarray(outputs), decode_hand_offs(references)
+            self._observe_losses(observations, full_inputs, sketches, losses, labels.numpy())
         for observation, rows in zip(observations, select_retained_tokens(sketches), strict=True):
             observation.input_rows = rows
         return observations
@@ -91,8 +95,8 @@ class Inspector:
     def observe_backward(
         self,
         forward: list[Observation],
-        output_gradients: Tensor | None,
-        input_gradients: Tensor | None,
+        output_gradients: HandOffs | None,
+        input_gradients: HandOffs | None,
     ) -> list[Observation]:
         """Measure the input gradients of the tasks that gave the `forward` observations."""
         sketches = self._upload_inspector.sketch_backward(
@@ -106,13 +110,13 @@ class Inspector:
         ]
         if input_gradients is None:
             return observations
-        full_results = get_array(input_gradients)
+        full_results = view_hand_offs(input_gradients)
         results = self._sketcher.project_rows(full_results)
         if output_gradients is None:
             originals = None
             references = np.array([item.gradient_reference for item in forward])
         else:
-            originals = get_array(output_gradients), full_results
+            originals = view_hand_offs(output_gradients), full_results
             references = self._sketcher.project_rows(originals[0])
         measurements = measure_hand_offs(references, results, self._backward_predictor, originals)
         for item, features, rows in zip(forward, *measurements, strict=True):

@@ -12,8 +12,10 @@ import blake3
 import numpy as np
 from torch import Tensor
 
+from stagewise.codecs.hand_off import decode_hand_offs, view_hand_offs
+from stagewise.codecs.hand_off_kernels import EncodedHandOffs
 from stagewise.model.layout import StageLayout
-from stagewise.verification.tile_matmul import project_tokens
+from stagewise.verification.scan import project_tokens
 
 MAX_SKETCH_SIZE = 64
 
@@ -50,9 +52,11 @@ class Sketcher:
                 max_logit = row_norm.item() * math.sqrt(self._model.hidden_size)
                 self.max_loss = 2 * max_logit + math.log(self._model.vocabulary_size)
 
-    def project_rows(self, rows: np.ndarray) -> np.ndarray:
-        """Map [batch, tokens, hidden] to [batch, tokens, sketch]. Non-finite rows stay so."""
-        return rows if self._projection is None else project_tokens(rows, self._projection)
+    def project_rows(self, hand_offs: EncodedHandOffs) -> np.ndarray:
+        """Return [batch, tokens, sketch]. Non-finite tokens stay so."""
+        if self._projection is None:
+            return decode_hand_offs(hand_offs)
+        return project_tokens(hand_offs, self._projection)
 
     def get_embeddings(self, token_ids: np.ndarray) -> np.ndarray:
         return self._embedding[token_ids]
@@ -73,6 +77,6 @@ class Sketcher:
         inverse_rms = mean_squares**-0.5
         alignments = np.vecdot(label_rows, inputs) * inverse_rms
         gradients = input_sketches * (alignments * inverse_rms / hidden_size)[..., None]
-        gradients -= self.project_rows(label_rows)
+        gradients -= self.project_rows(view_hand_offs(label_rows))
         gradients *= (inverse_rms / token_count)[..., None]
         return alignments, gradients

@@ -128,14 +128,3 @@ def sum_squares(values: np.ndarray) -> np.float32:
     for index in range(len(values)):
         total += values[index] * values[index]
     return total
-
-
-def project_tokens(hand_offs: np.ndarray, projection: np.ndarray) -> np.ndarray:
-    """Return `hand_offs` [batch, tokens, hidden] times `projection` [hidden, width]."""
-    rows = compute_product(hand_offs.reshape(-1, hand_offs.shape[2]), projection)
-    return rows.reshape(*hand_offs.shape[:2], -1)
-
-
-def get_array(tensor: torch.Tensor) -> np.ndarray:
-    """Return the contiguous array that the kernels require. A contiguous tensor is not copied."""
-    return np.ascontiguousarray(tensor.numpy())

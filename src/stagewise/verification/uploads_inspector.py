@@ -9,6 +9,7 @@ import blake3
 import numpy as np
 from torch import Tensor
 
+from stagewise.codecs.hand_off import HandOffs
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
 from stagewise.verification.checksum import Checksum, Slope
@@ -91,7 +92,7 @@ class UploadInspector:
             return self._tables
 
     def sketch_forward(
-        self, inputs: Tensor, outputs: Tensor, labels: Tensor | None
+        self, inputs: HandOffs, outputs: HandOffs, labels: Tensor | None
     ) -> list[ForwardSketch]:
         """Return one sketch for each microbatch. No identity involves the `labels`."""
         return self._probes.sketch_forward(inputs, outputs)
@@ -99,8 +100,8 @@ class UploadInspector:
     def sketch_backward(
         self,
         forward_sketches: Sequence[ForwardSketch],
-        output_gradients: Tensor | None,
-        input_gradients: Tensor | None,
+        output_gradients: HandOffs | None,
+        input_gradients: HandOffs | None,
     ) -> list[BackwardSketch]:
         return self._probes.sketch_backward(forward_sketches, output_gradients, input_gradients)
 

@@ -180,8 +180,9 @@ class StageTasks:
         observations = self._inspector.observe_forward(
             [work.link.worker_id for work in work_items],
             [work.microbatch for work in work_items],
-            self.codecs.decode_inputs([work.input for work in work_items]),
-            self.codecs.decode_outputs([work.output for work in work_items]),
+            *self.codecs.view_forward(
+                [work.input for work in work_items], [work.output for work in work_items]
+            ),
             self.codecs.decode_labels([work.labels for work in work_items]),
         )
         for work, observation in zip(work_items, observations, strict=True):
@@ -191,8 +192,10 @@ class StageTasks:
     def inspect_backward(self, work_items: Sequence[WorkItem]) -> list[Observation]:
         observations = self._inspector.observe_backward(
             [work.forward for work in work_items if work.forward is not None],
-            self.codecs.decode_output_gradients([work.output_gradient for work in work_items]),
-            self.codecs.decode_input_gradients([work.input_gradient for work in work_items]),
+            *self.codecs.view_backward(
+                [work.output_gradient for work in work_items],
+                [work.input_gradient for work in work_items],
+            ),
         )
         for work, observation in zip(work_items, observations, strict=True):
             work.backward = observation

@@ -6,6 +6,7 @@ from typing import Any
 
 from torch import Tensor
 
+from stagewise.codecs.hand_off import HandOffs
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.records import Conviction
@@ -45,14 +46,17 @@ class UncheckedDetector:
         self,
         worker_ids: Sequence[int],
         microbatches: Sequence[int],
-        inputs: Tensor,
-        outputs: Tensor,
+        inputs: HandOffs,
+        outputs: HandOffs,
         labels: Tensor | None,
     ) -> list[Any]:
         return list(map(PlainObservation, worker_ids, microbatches))
 
     def observe_backward(
-        self, forward: list[Any], output_gradients: Tensor | None, input_gradients: Tensor | None
+        self,
+        forward: list[Any],
+        output_gradients: HandOffs | None,
+        input_gradients: HandOffs | None,
     ) -> list[Any]:
         return [PlainObservation(item.worker_id, item.microbatch) for item in forward]
 
