@@ -3,6 +3,9 @@
 On such matrices MKL and OpenBLAS spend a third of their time on copies, and neither uses AVX-512
 on AMD processors. Here only the right operand is copied, one panel of columns at a time. That copy
 also transposes it, pads it and converts it from bfloat16. Sums are float32.
+
+With `HAS_BFLOAT16_PRODUCTS`, one instruction multiplies pairs of bfloat16 values, at twice the rate
+of float32. A pair that is adjacent along the summed dimension is handled as one 32-bit element.
 """
 
 from typing import Any
@@ -21,6 +24,7 @@ from stagewise.model.vectors import (
     define_intrinsic,
     emit_address,
     emit_broadcast,
+    emit_call,
     emit_load,
     emit_store,
     emit_transposition,
@@ -28,8 +32,10 @@ from stagewise.model.vectors import (
     store_vector,
 )
 
+_CPU_FEATURES = cpu_target.target_context.codegen().magic_tuple()[2]
+HAS_BFLOAT16_PRODUCTS = "+avx512bf16" in _CPU_FEATURES
 # The sums of one tile fill half of the vector registers.
-_HAS_AVX512 = "+avx512f" in cpu_target.target_context.codegen().magic_tuple()[2]
+_HAS_AVX512 = "+avx512f" in _CPU_FEATURES
 TILE_ROW_COUNT = 8 if _HAS_AVX512 else 4
 _PANEL_WIDTH = LANE_COUNT * (2 if _HAS_AVX512 else 1)
 _CACHE_LINE_BYTES = 64
@@ -40,6 +46,17 @@ def _emit_row_indices(builder: ir.IRBuilder, first: ir.Value, stop: ir.Value, co
     rows = [builder.add(first, first.type(offset)) for offset in range(count)]
     last = builder.sub(stop, stop.type(1))
     return [builder.select(builder.icmp_signed("<", row, stop), row, last) for row in rows]
+
+
+def _emit_multiply_add(
+    builder: ir.IRBuilder, total: ir.Value, left: ir.Value, right: ir.Value
+) -> ir.Value:
+    """Return `total + left * right`. If `left` has integer lanes, both hold bfloat16 pairs."""
+    if left.type == FLOATS:
+        product = builder.fmul(left, right, flags=("contract",))
+        return builder.fadd(total, product, flags=("contract",))
+    operands = (total, left, builder.bitcast(right, left.type))
+    return emit_call(builder, "llvm.x86.avx512bf16.dpbf16ps.512", FLOATS, *operands)
 
 
 def _create_tile_product(vector_count: int) -> Any:
@@ -62,10 +79,8 @@ def _create_tile_product(vector_count: int) -> Any:
                 address = emit_address(context, builder, left_type, left, row, loop.index)
                 factor = emit_broadcast(builder, builder.load(address))
                 for vector, total in zip(vectors, totals, strict=False):
-                    product = builder.fmul(factor, vector, flags=("contract",))
-                    builder.store(
-                        builder.fadd(builder.load(total), product, flags=("contract",)), total
-                    )
+                    result = _emit_multiply_add(builder, builder.load(total), factor, vector)
+                    builder.store(result, total)
         return context.make_tuple(builder, result_type, [builder.load(total) for total in sums])
 
     def infer_type(
@@ -136,6 +151,17 @@ def copy_columns(target: np.ndarray, source: np.ndarray, first_column: int) -> N
 
 
 @compile_kernel()
+def pair_rows(rows: np.ndarray) -> np.ndarray:
+    """Return [rows / 2, columns]: the bfloat16 values of two rows in each int32."""
+    pairs = np.empty((len(rows) // 2, rows.shape[1]), np.int32)
+    for row in range(len(pairs)):
+        low, high, output = rows[2 * row], rows[2 * row + 1], pairs[row]
+        for column in range(len(output)):
+            output[column] = low[column] | high[column] << 16
+    return pairs
+
+
+@compile_kernel()
 def multiply_into(
     output: np.ndarray,
     left: np.ndarray,
@@ -144,7 +170,10 @@ def multiply_into(
     is_right_transposed: bool,
     accumulates: bool,
 ) -> None:
-    """Assign or add the product to `output`. All arrays are C-contiguous, and `left` is float32."""
+    """Assign or add the product to `output`. All arrays are C-contiguous.
+
+    `left` is float32, or holds bfloat16 pairs as int32. Then `right` holds them as float32.
+    """
     factors = left.T if is_left_transposed else left
     row_count, column_count = output.shape
     depth = factors.shape[1]

@@ -12,7 +12,7 @@ from torch import Tensor
 
 from stagewise.config import ModelConfig
 from stagewise.model.cpu_attention import run_attention
-from stagewise.model.cpu_matmul import copy_columns, multiply_into
+from stagewise.model.cpu_matmul import HAS_BFLOAT16_PRODUCTS, copy_columns, multiply_into, pair_rows
 from stagewise.model.cpu_rows import (
     add_norm_gradient,
     compute_cross_entropy,
@@ -40,6 +40,24 @@ def _convert_rows(rows: np.ndarray, dtype: type) -> np.ndarray:
     converted: np.ndarray = np.empty(rows.shape, dtype)
     copy_columns(converted, rows, 0)
     return converted
+
+
+def _multiply_operands(
+    output: np.ndarray,
+    left: np.ndarray,
+    right: np.ndarray,
+    is_left_transposed: bool,
+    is_right_transposed: bool,
+    accumulates: bool,
+) -> None:
+    """Like `multiply_into`, for two float32 or two bfloat16 operands."""
+    depth = left.shape[0 if is_left_transposed else 1]
+    if HAS_BFLOAT16_PRODUCTS and left.dtype.type is np.uint16 and depth % 2 == 0:
+        left = pair_rows(left) if is_left_transposed else left.view(np.int32)
+        right = (right if is_right_transposed else pair_rows(right)).view(np.float32)
+    else:
+        left = _convert_rows(left, np.float32)
+    multiply_into(output, left, right, is_left_transposed, is_right_transposed, accumulates)
 
 
 class CpuOperations:
@@ -78,18 +96,18 @@ class CpuOperations:
         adds_residual = residual is not None
         shape = (len(inputs), len(matrix))
         output = np.empty(shape, self._dtype) if residual is None else residual.copy()
-        multiply_into(output, _convert_rows(inputs, np.float32), matrix, False, True, adds_residual)
+        _multiply_operands(output, inputs, matrix, False, True, adds_residual)
         return output
 
     def run_linear_backward(self, gradient: np.ndarray, matrix: np.ndarray) -> np.ndarray:
         output: np.ndarray = np.empty((len(gradient), matrix.shape[1]), self._dtype)
-        multiply_into(output, _convert_rows(gradient, np.float32), matrix, False, False, False)
+        _multiply_operands(output, gradient, matrix, False, False, False)
         return output
 
     def add_matrix_gradient(
         self, total: np.ndarray, gradient: np.ndarray, inputs: np.ndarray
     ) -> None:
-        multiply_into(total, _convert_rows(gradient, np.float32), inputs, True, False, True)
+        _multiply_operands(total, gradient, inputs, True, False, True)
 
     def run_norm_forward(
         self, hidden: np.ndarray, gain: np.ndarray, saved: list[np.ndarray]

@@ -55,7 +55,7 @@ def _emit_cast(context: Any, builder: ir.IRBuilder, value: ir.Value, value_type:
     return emit_broadcast(builder, context.cast(builder, value, value_type, types.float32))
 
 
-def _emit_call(builder: ir.IRBuilder, name: str, result: ir.Type, *arguments: ir.Value) -> ir.Value:
+def emit_call(builder: ir.IRBuilder, name: str, result: ir.Type, *arguments: ir.Value) -> ir.Value:
     function_type = ir.FunctionType(result, [argument.type for argument in arguments])
     return builder.call(
         cgutils.get_or_insert_function(builder.module, function_type, name), arguments
@@ -131,7 +131,7 @@ def compute_exp(_: Any, vector: Any) -> Any:
     def emit(_: Any, builder: ir.IRBuilder, __: Any, arguments: Any) -> ir.Value:
         def multiply_add(*operands: ir.Value | float) -> ir.Value:
             vectors = [FLOATS(item) if isinstance(item, float) else item for item in operands]
-            return _emit_call(builder, "llvm.fmuladd.v16f32", FLOATS, *vectors)
+            return emit_call(builder, "llvm.fmuladd.v16f32", FLOATS, *vectors)
 
         is_large = builder.fcmp_ordered(">", arguments[0], FLOATS(88.0))
         value = builder.select(is_large, FLOATS(88.0), arguments[0])
@@ -190,7 +190,7 @@ def emit_load(builder: ir.IRBuilder, address: ir.Value, count: ir.Value) -> ir.V
         with partial:
             name = f"llvm.masked.load.v16{stored_type.element.intrinsic_name}.p0"
             arguments = (pointer, cgutils.int32_t(2), _emit_mask(builder, count), stored_type(None))
-            builder.store(_emit_call(builder, name, stored_type, *arguments), slot)
+            builder.store(emit_call(builder, name, stored_type, *arguments), slot)
     value = builder.load(slot)
     if stored_type == FLOATS:
         return value
@@ -218,7 +218,7 @@ def emit_store(builder: ir.IRBuilder, address: ir.Value, count: ir.Value, value:
         with partial:
             name = f"llvm.masked.store.v16{value.type.element.intrinsic_name}.p0"
             arguments = (value, pointer, cgutils.int32_t(2), _emit_mask(builder, count))
-            _emit_call(builder, name, ir.VoidType(), *arguments)
+            emit_call(builder, name, ir.VoidType(), *arguments)
 
 
 @define_intrinsic
