@@ -109,6 +109,11 @@ def test_all_passes_match_autograd(case, device, dtype, tolerance):
         assert_close(actual[name], expected, tolerance)
 
 
+def test_bfloat16_matches_autograd_without_the_pair_instruction(case, monkeypatch):
+    monkeypatch.setattr("stagewise.model.cpu_operations.HAS_BFLOAT16_PRODUCTS", False)
+    test_all_passes_match_autograd(case, "cpu", torch.bfloat16, 0.04)
+
+
 def test_accelerator_attention_path_matches_autograd_on_the_cpu(case, monkeypatch):
     monkeypatch.setattr(cpu_operations, "MAX_MATRIX_SIZE", 0)
     executor = case.create_executor()
