@@ -34,6 +34,7 @@ from stagewise.verifier.pool import FREE_UPLOAD_SECONDS, WorkerPool
 
 SETTINGS_FILE_NAME = "clean-cluster.json"
 WRITE_INTERVAL_ATTEMPTS = 20
+"""The counts of a killed process lack up to this many attempts. Its highest peak is complete."""
 UPLINK_INTERVAL_ATTEMPTS = 250
 """Each uplink is drawn again this often, so that no worker has only shadow shares for long."""
 
@@ -165,6 +166,7 @@ class VerifierObserver:
 
     def __init__(self, output_directory: Path, name: str) -> None:
         self.attempt_number = self._step = 0
+        self._max_ratio = 0.0
         self._name = name
         self._measurements = Measurements()
         self._counts = self._measurements.counts
@@ -180,12 +182,13 @@ class VerifierObserver:
         self.attempt_number, self._step = context.attempt_number, context.step
 
     def _record_peaks(self, _: None, detector: StageDetector, *arguments: Any) -> None:
-        peaks, has_new_peak = self._measurements.peaks, False
+        peaks, previous_max_ratio = self._measurements.peaks, self._max_ratio
         for worker_id, (check, ratio) in detector.get_peak_evidence().items():
-            if check not in peaks or round(ratio, 4) > peaks[check].ratio:
-                peaks[check] = PeakEvidence(round(ratio, 4), self._name, worker_id, self._step)
-                has_new_peak = True
-        if has_new_peak or self.attempt_number % WRITE_INTERVAL_ATTEMPTS == 0:
+            if check not in peaks or ratio > peaks[check].ratio:
+                peaks[check] = PeakEvidence(ratio, self._name, worker_id, self._step)
+                self._max_ratio = max(self._max_ratio, ratio)
+        is_due = (self.attempt_number + 1) % WRITE_INTERVAL_ATTEMPTS == 0
+        if is_due or self._max_ratio > previous_max_ratio:
             self._write(self._measurements)
 
     def _count_shadow_share(self, has_passed: bool, *arguments: Any) -> None:
