@@ -85,8 +85,8 @@ def install_hooks(run_directory: RunDirectory, spec: NodeSpec) -> None:
         replace_samples(config, settings.scenario)
         CoordinatorObserver(output_directory, spec.name)
     else:
-        add_learning_rate_spikes(settings.scenario.spike_interval)
         observer = VerifierObserver(output_directory, spec.name)
+        add_learning_rate_spikes(settings.scenario.spike_interval, observer)
         replace_uplinks(config.training.seed, settings.scenario.capacity_sigma, observer)
 
 
@@ -96,11 +96,12 @@ def replace_samples(config: RunConfig, scenario: Scenario) -> None:
     mock.patch.object(trusted_nodes, "Sampler", return_value=sampler).start()
 
 
-def add_learning_rate_spikes(interval: int) -> None:
+def add_learning_rate_spikes(interval: int, observer: "VerifierObserver") -> None:
     compute_scheduled_rate = optimizer.compute_learning_rate
 
     def compute_learning_rate(config: OptimizerConfig, step: int) -> float:
         if interval and (step + 1) % interval == 0:
+            observer.counts["faults/stage updates with a spike"] += 1
             return SPIKE_FACTOR * config.learning_rate
         return compute_scheduled_rate(config, step)
 
@@ -162,18 +163,19 @@ class CoordinatorObserver:
 
 
 class VerifierObserver:
-    """Records the peak evidence, and counts lost shares, shadow shares and gradient codecs."""
+    """Records the peak evidence, and counts verdicts, lost shares and gradient codecs."""
 
     def __init__(self, output_directory: Path, name: str) -> None:
         self.attempt_number = self._step = 0
         self._max_ratio = 0.0
         self._name = name
         self._measurements = Measurements()
-        self._counts = self._measurements.counts
+        self.counts = self._measurements.counts
         self._write = functools.partial(write_measurements, output_directory, name)
         observe_calls(StageDetector, "begin_attempt", self._begin_attempt)
         observe_calls(StageDetector, "end_attempt", self._record_peaks)
         observe_calls(StageDetector, "judge_shadow", self._count_shadow_share)
+        observe_calls(StageDetector, "settle_dispute", self._count_dispute)
         observe_calls(StageDetector, "seal_uploads", self._count_rejections)
         observe_calls(WorkerPool, "choose_gradient_codec", self._count_codec)
         observe_calls(WorkerLink, "abandon_requests", self._count_lost_share)
@@ -192,7 +194,11 @@ class VerifierObserver:
             self._write(self._measurements)
 
     def _count_shadow_share(self, has_passed: bool, *arguments: Any) -> None:
-        self._counts["shadow_shares/passed" if has_passed else "shadow_shares/failed"] += 1
+        self.counts["shadow_shares/passed" if has_passed else "shadow_shares/failed"] += 1
+
+    def _count_dispute(self, dropped: list[int], *arguments: Any) -> None:
+        self.counts["disputes/settled"] += 1
+        self.counts["disputes/dropped microbatches"] += len(dropped)
 
     def _count_rejections(
         self,
@@ -204,10 +210,10 @@ class VerifierObserver:
             if not verdict.is_accepted:
                 cause = "hand-off filter" if upload.is_accepted else "unconfirmed checksum"
                 cause = (upload.violation or cause).partition(" is ")[0]
-                self._counts[f"rejected_uploads/{cause}"] += 1
+                self.counts[f"rejected_uploads/{cause}"] += 1
 
     def _count_codec(self, codec_name: str, *arguments: Any) -> None:
-        self._counts[f"gradient_codecs/{codec_name}"] += 1
+        self.counts[f"gradient_codecs/{codec_name}"] += 1
 
     def _count_lost_share(self, _: None, link: WorkerLink) -> None:
-        self._counts["lost_shares/late" if link.is_open else "lost_shares/disconnected"] += 1
+        self.counts["lost_shares/late" if link.is_open else "lost_shares/disconnected"] += 1
