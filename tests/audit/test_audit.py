@@ -229,9 +229,9 @@ def test_directory_without_a_ledger_fails(run):
     run.assert_audit(1, "has no ledger")
 
 
-def test_contributions_without_a_ledger_names_the_expected_directory(run):
+def test_contributions_without_a_ledger_or_a_verifier_names_the_remedy(run):
     shutil.rmtree(run.path / "nodes")
-    assert "bundle" in invoke_command("contributions", 0, run.path, expected_status=1)
+    assert "Start the verifiers" in invoke_command("contributions", 0, run.path, expected_status=1)
 
 
 def test_contributions_lists_the_steps_of_a_worker(run):

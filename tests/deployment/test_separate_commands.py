@@ -77,6 +77,12 @@ def test_run_from_init_to_eviction_and_a_new_run(tmp_path):
         listing = invoke_command("status", directory, "--workers")
         assert "[bold]Ada" in listing and "\x1b" not in listing and "test reason" in listing
 
+        listings = [
+            invoke_command("contributions", paused.workers[0].worker_id, path)
+            for path in (directory, tmp_path / "coordinator")
+        ]
+        assert listings[0] == listings[1] and "committed steps: 0-" in listings[0]
+
         invoke_command("init", tmp_path / "second", "--from-run", directory)
         checkpoint = RunDirectory(tmp_path / "second").read_config().model.checkpoint
         assert checkpoint == str(tmp_path / "second" / "initial-weights")
@@ -135,3 +141,9 @@ def test_status_imports_no_numerical_library(tmp_path):
         result = subprocess.run(command, capture_output=True, text=True, check=True)
     modules = {line.rpartition("|")[2].strip() for line in result.stderr.splitlines()}
     assert "click" in modules and modules.isdisjoint({"torch", "numpy", "aiohttp"})
+
+
+def test_coordinator_imports_neither_pytorch_nor_the_kernels():
+    script = "import sys, stagewise.deployment.trusted_nodes; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
+    assert "torch" not in modules and "numba" not in modules

@@ -104,6 +104,17 @@ def test_export_keeps_a_head_that_diverged_from_its_tied_embedding(tmp_path):
     assert all(map(torch.equal, import_checkpoint(tmp_path / "export")[1], weights))
 
 
+def test_tied_matrix_may_be_stored_as_the_head(tmp_path):
+    """`safetensors.torch.save_model` keeps the first name in alphabetical order."""
+    original = save_checkpoint(tmp_path, tie_word_embeddings=True)
+    expected_weights = import_checkpoint(tmp_path)[1]
+    safetensors.torch.save_model(original, tmp_path / "model.safetensors")
+    assert "model.embed_tokens.weight" not in safetensors.torch.load_file(
+        tmp_path / "model.safetensors"
+    )
+    assert all(map(torch.equal, import_checkpoint(tmp_path)[1], expected_weights))
+
+
 def test_bfloat16_export_is_rounded_and_imports_as_float32(tmp_path, checkpoint):
     model, weights = import_checkpoint(checkpoint)
     export_model(model, weights, tmp_path / "export", dtype=torch.bfloat16)

@@ -1,16 +1,19 @@
 """`stagewise contributions`."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from itertools import groupby
 
 import click
 
 from stagewise.cli.options import pass_run_directory
+from stagewise.deployment.remote_ledger import open_remote_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.stored_status import read_longest_ledger
-from stagewise.protocol.records import Commit
+from stagewise.protocol.records import AnyRecord, Commit
 from stagewise.storage.files import read_records
+from stagewise.storage.ledger_state import LedgerState
 
 
 @click.command("contributions")
@@ -18,23 +21,22 @@ from stagewise.storage.files import read_records
 @click.option("--json", "is_json", is_flag=True, help="Print one JSON object.")
 @pass_run_directory
 def command(run_directory: RunDirectory, worker_id: int, is_json: bool) -> None:
-    """List the committed steps that a worker contributed to. `status` lists the worker IDs."""
-    directory, state = read_longest_ledger(run_directory)
-    if directory is None or state.length == 0:
-        raise click.ClickException(
-            f"{run_directory.path} has no ledger. Pass the directory of `stagewise local`, or the "
-            "bundle of a coordinator or a verifier that has run."
-        )
-    if worker_id not in state.workers:
-        raise click.ClickException(f"worker {worker_id} is not enrolled in this run")
-    stage_index, eviction = state.workers[worker_id].stage_index, state.evictions.get(worker_id)
-    steps = [
-        record.attempt.step
-        for record in read_records(directory)
-        if isinstance(record, Commit)
-        and record.attempt.step < state.committed_step_count
-        and worker_id in record.stages[stage_index].contributors
-    ]
+    """List the committed steps that a worker contributed to. `status` lists the worker IDs.
+
+    If DIR has no ledger, it is downloaded from a verifier with the operator's credentials.
+    """
+    with _open_ledger(run_directory) as (state, records):
+        if worker_id not in state.workers:
+            raise click.ClickException(f"worker {worker_id} is not enrolled in this run")
+        stage_index = state.workers[worker_id].stage_index
+        steps = [
+            record.attempt.step
+            for record in records
+            if isinstance(record, Commit)
+            and record.attempt.step < state.committed_step_count
+            and worker_id in record.stages[stage_index].contributors
+        ]
+    eviction = state.evictions.get(worker_id)
     if is_json:
         worker = {"worker_id": worker_id, "stage_index": stage_index, "steps": steps}
         click.echo(json.dumps({**worker, "evicted_step": eviction.step if eviction else None}))
@@ -45,6 +47,15 @@ def command(run_directory: RunDirectory, worker_id: int, is_json: bool) -> None:
     )
     if eviction is not None:
         click.echo(f"It was evicted at step {eviction.step} ({eviction.evidence.check}).")
+
+
+def _open_ledger(
+    run_directory: RunDirectory,
+) -> AbstractContextManager[tuple[LedgerState, Iterator[AnyRecord]]]:
+    directory, state = read_longest_ledger(run_directory)
+    if directory is None or state.length == 0:
+        return open_remote_ledger(run_directory)
+    return nullcontext((state, read_records(directory)))
 
 
 def format_ranges(numbers: Sequence[int]) -> str:

@@ -17,6 +17,7 @@ from stagewise.deployment.provisioning import provision_bundles
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_file import load_config
 from stagewise.deployment.settings import format_value
+from stagewise.model.huggingface import has_tied_embeddings
 
 NEW_DIRECTORY = click.Path(file_okay=False, path_type=Path)
 FIRST_PORTS = {"coordinators": 7400, "verifiers": 7410}
@@ -90,6 +91,12 @@ def command(
     check_data(config)
     run_id = provision_bundles(run_directory, config).run_id
     click.echo(f"Wrote {run_directory.run_file} and the bundles of run {run_id}.\n")
+    if config.model.checkpoint and has_tied_embeddings(config.model.checkpoint):
+        added_count = config.model.vocabulary_size * config.model.hidden_size
+        click.echo(
+            "The checkpoint's embedding and output head are tied. They start equal and train "
+            f"separately, so the exported model has {added_count:,} more parameters.\n"
+        )
     _print_requirements(config)
     click.echo(_format_next_steps(run_directory, config))
 

@@ -87,6 +87,8 @@ def command(
         Path(click.get_app_dir("stagewise")), invitation
     )
     device_name = _select_device_name(device_name)
+    click.echo(f"Joining run {invitation.run_id} on {device_name}. Key in {state_directory}")
+    click.echo("Loading the kernels. The first start compiles them, which can take a minute.")
 
     from stagewise.worker.device import create_tested_executor
     from stagewise.worker.node import run_worker
@@ -97,7 +99,6 @@ def command(
     link = LinkProfile(upload_cap, download_cap) if is_capped else None
     create_executor = functools.partial(create_tested_executor, device_name=device_name)
     with open_identity(state_directory) as key:
-        click.echo(f"Joining run {invitation.run_id} on {device_name}. Key in {state_directory}")
         host = create_host(state_directory, invitation.authority_certificate, link)
         run_node = functools.partial(
             run_worker,

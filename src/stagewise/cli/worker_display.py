@@ -1,7 +1,9 @@
 """What a volunteer sees: a live panel on a terminal, and a line for each change elsewhere."""
 
 import asyncio
+import math
 import time
+from collections import deque
 
 from rich.console import Console
 from rich.filesize import decimal as format_bytes
@@ -14,6 +16,8 @@ from stagewise.worker.status import WorkerProgress
 
 REFRESH_SECONDS = 0.25
 MIN_LINE_INTERVAL_SECONDS = 2.0
+REPEAT_INTERVAL_SECONDS = 60.0
+RECENT_LINE_COUNT = 64
 
 
 async def display_progress(console: Console, progress: WorkerProgress) -> None:
@@ -23,12 +27,17 @@ async def display_progress(console: Console, progress: WorkerProgress) -> None:
             while True:
                 live.update(_render_panel(progress), refresh=True)
                 await asyncio.sleep(REFRESH_SECONDS)
-    printed_line, next_line_time = "", 0.0
+    recent_lines: deque[str] = deque(maxlen=RECENT_LINE_COUNT)
+    print_time = -math.inf
     while True:
         line = ", ".join(f"{label} {value}" for label, value in describe_progress(progress).items())
-        if line != printed_line and time.monotonic() >= next_line_time:
+        # A worker that cannot connect alternates between the errors of the verifiers.
+        interval = REPEAT_INTERVAL_SECONDS if line in recent_lines else MIN_LINE_INTERVAL_SECONDS
+        is_changed = not recent_lines or line != recent_lines[-1]
+        if is_changed and time.monotonic() >= print_time + interval:
             console.print(line, soft_wrap=True)
-            printed_line, next_line_time = line, time.monotonic() + MIN_LINE_INTERVAL_SECONDS
+            recent_lines.append(line)
+            print_time = time.monotonic()
         await asyncio.sleep(REFRESH_SECONDS)
 
 

@@ -2,13 +2,13 @@
 
 import asyncio
 import logging
-import statistics
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.attempt import Attempt
 from stagewise.coordinator.enrolment import create_identities
 from stagewise.coordinator.health import POLL_SECONDS, HealthMonitor
 from stagewise.coordinator.placement import place_stages
+from stagewise.coordinator.status import estimate_max_attempt_seconds
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.records import Assignment, Enrolment, Placement
 from stagewise.protocol.status import RunState, Stall
@@ -22,9 +22,6 @@ logger = logging.getLogger(__name__)
 # Refusals are how attackers get evicted, so the first ones are not delayed.
 FREE_REFUSAL_COUNT = 20
 MAX_REFUSAL_DELAY_SECONDS = 2.0
-# An attempt is overdue after this multiple of the median duration of the last steps.
-OVERDUE_RATIO = 2
-OVERDUE_STEP_COUNT = 9
 
 
 class Leader:
@@ -89,7 +86,7 @@ class Leader:
         refusal_count = 0
         while True:
             await self._wait_until_ready()
-            allowed_seconds = OVERDUE_RATIO * self._estimate_step_seconds()
+            allowed_seconds = estimate_max_attempt_seconds(self._ledger.state.recent_steps)
             self._overdue_time = asyncio.get_running_loop().time() + allowed_seconds
             self._attempt = Attempt(
                 self._host, self._config, self._ledger, self._peers, self._health, self._sampler
@@ -101,10 +98,6 @@ class Leader:
                 self._required_ledger_length = self._ledger.state.length
                 excess_count = max(0, refusal_count - FREE_REFUSAL_COUNT)
                 await asyncio.sleep(min(excess_count * POLL_SECONDS, MAX_REFUSAL_DELAY_SECONDS))
-
-    def _estimate_step_seconds(self) -> float:
-        steps = self._ledger.state.recent_steps[-OVERDUE_STEP_COUNT:]
-        return statistics.median([sum(step.phase_seconds.values()) for step in steps] or [0.0])
 
     async def _wait_until_ready(self) -> None:
         """Move stages off failed verifiers until every stage can run an attempt."""

@@ -1,5 +1,6 @@
 """Builds the status of a run from the ledger and the verifiers' reports. Pure."""
 
+import statistics
 from collections.abc import Sequence
 
 from stagewise.protocol.status import (
@@ -15,6 +16,9 @@ from stagewise.protocol.trusted import StageReport, WorkerReport
 from stagewise.storage.ledger_state import LedgerState
 
 GOODPUT_STEP_COUNT = 20
+# An attempt is overdue after this multiple of the median duration of the last steps.
+OVERDUE_RATIO = 2
+OVERDUE_STEP_COUNT = 9
 
 
 def create_run_status(
@@ -57,6 +61,12 @@ def compute_goodput(steps: Sequence[StepSummary]) -> float | None:
         return None
     admitted_count = sum(step.admitted_count for step in steps[1:])
     return admitted_count / (steps[-1].unix_time - steps[0].unix_time)
+
+
+def estimate_max_attempt_seconds(steps: Sequence[StepSummary]) -> float:
+    """Return the age at which the attempt after `steps` is overdue."""
+    durations = [sum(item.phase_seconds.values()) for item in steps[-OVERDUE_STEP_COUNT:]]
+    return OVERDUE_RATIO * statistics.median(durations or [0.0])
 
 
 def _create_worker_status(

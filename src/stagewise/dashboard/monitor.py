@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import re
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -78,11 +79,11 @@ class Monitor:
 
     async def publish_stalls(self, get_status: GetStatus) -> None:
         """Publishes each change of the stalls, which the ledger does not record. Runs forever."""
-        previous_stalls: tuple[Stall, ...] = ()
+        previous_causes: list[tuple[int | None, str]] = []
         while True:
             status = get_status()
-            if status is not None and status.stalls != previous_stalls:
-                previous_stalls = status.stalls
+            if status is not None and (causes := _list_causes(status.stalls)) != previous_causes:
+                previous_causes = causes
                 name = "stall" if status.stalls else "stall_end"
                 step, stalls = status.committed_step_count, msgspec.to_builtins(status.stalls)
                 self._publish_event(create_event(name, time.time(), step=step, stalls=stalls))
@@ -101,6 +102,11 @@ class Monitor:
             # A standby sees the same records, and a W&B run must have a single writer.
             if self._is_leader or sink.name != WANDB_SINK_NAME:
                 sink.submit_event(event)
+
+
+def _list_causes(stalls: tuple[Stall, ...]) -> list[tuple[int | None, str]]:
+    """Omits the elapsed seconds, which differ at every poll."""
+    return [(stall.stage_index, re.sub(r"\d+ s\b", "", stall.cause)) for stall in stalls]
 
 
 @contextlib.asynccontextmanager

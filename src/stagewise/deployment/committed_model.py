@@ -23,9 +23,9 @@ from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
 from stagewise.data.tokenizer import Tokenizer
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.remote_ledger import NoVerifierError
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.deployment.weight_sources import (
-    NoVerifierError,
     StagedWeights,
     StageUnavailableError,
     download_weights,

@@ -25,7 +25,6 @@ from stagewise.transport.identity import Credentials
 from stagewise.transport.link import LinkProfile
 from stagewise.transport.peers import get_node_addresses
 from stagewise.transport.system import create_host, run_event_loop
-from stagewise.verifier.node import run_verifier
 
 logger = logging.getLogger(__name__)
 
@@ -92,6 +91,9 @@ async def serve_verifier(
 ) -> None:
     """Run until cancelled."""
     config, credentials = _load_node(run_directory, name)
+    # PyTorch and the kernels take seconds to load, and a coordinator needs neither.
+    from stagewise.verifier.node import run_verifier
+
     directory = run_directory.get_node_directory(name)
     _check_origin(run_directory, name, _Origin(credentials.run_id, config))
     host, local_log = create_host(directory, credentials, link), open_local_log(directory)

@@ -17,24 +17,22 @@ from torch import Tensor
 from stagewise.codecs.floats import decode_floats
 from stagewise.config import ModelConfig, RunConfig
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.remote_ledger import request_ledger_state
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.model.layout import create_layout
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.export import ExportedWeights, ExportWeights
 from stagewise.protocol.records import BlobId
-from stagewise.protocol.storage import EncodedLedgerState, GetLedgerState
 from stagewise.storage.blob_id import BLOB_DIRECTORY, get_blob_path
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.errors import BlobUnavailableError
 from stagewise.storage.files import read_blob
 from stagewise.storage.ledger_state import LedgerState, StoredStage
-from stagewise.storage.quorum import Quorum
 from stagewise.training.state import StateError, rebuild_state
 from stagewise.transport.peers import Peers
 from stagewise.transport.system import create_host
 
-LEDGER_TIMEOUT_SECONDS = 5.0
 DOWNLOAD_CONCURRENCY = 2
 """Each download holds one stage's weights in memory."""
 
@@ -47,10 +45,6 @@ class StagedWeights:
     run_id: str
     stages: list[StoredStage]
     load_stage: Callable[[int], Tensor]
-
-
-class NoVerifierError(DeploymentError):
-    """No verifier answered."""
 
 
 class StageUnavailableError(DeploymentError):
@@ -138,7 +132,7 @@ async def download_weights(
         )
 
     try:
-        names, state = await _request_ledger_state(peers, Quorum(config.cluster).names)
+        names, state = await request_ledger_state(peers, config.cluster)
         stages = select_stages(state, step)
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(download_stage(*item)) for item in enumerate(stages)]
@@ -151,31 +145,6 @@ async def download_weights(
         return decode_floats(_read_any_copy([staging], tasks[stage_index].result()), "float32")
 
     return StagedWeights(state.model, state.run_id, stages, load_stage)
-
-
-async def _request_ledger_state(peers: Peers, names: list[str]) -> tuple[list[str], LedgerState]:
-    """Returns the verifiers that answered, and the longest of their confirmed ledgers."""
-    states: dict[str, LedgerState] = {}
-    causes: dict[str, str] = {}
-
-    async def request_state(name: str) -> None:
-        try:
-            async with asyncio.timeout(LEDGER_TIMEOUT_SECONDS):
-                reply = await peers.call(name, GetLedgerState(), EncodedLedgerState)
-            states[name] = msgspec.msgpack.decode(reply.data, type=LedgerState)
-        except (OSError, RequestError) as error:
-            causes[name] = str(error) or f"no reply within {LEDGER_TIMEOUT_SECONDS:g} s"
-
-    await asyncio.gather(*map(request_state, names))
-    if states and causes:
-        # While one request waited for its timeout, the other replies became out of date.
-        await asyncio.gather(*map(request_state, list(states)))
-    if not states:
-        raise NoVerifierError(
-            f"no verifier answers ({names[0]}: {causes[names[0]]}). Start the verifiers, or copy "
-            "their nodes/ directories into the run directory."
-        )
-    return list(states), max(states.values(), key=lambda state: state.length)
 
 
 def _link_blobs(directories: list[Path], stages: list[StoredStage], staging: Path) -> list[Path]:

@@ -8,6 +8,7 @@ import random
 import numpy as np
 import torch
 
+import stagewise.verifier.node  # noqa: F401  Loaded once, before the forks.
 from stagewise.deployment.errors import EXIT_EVICTED
 from stagewise.deployment.logs import configure_logging
 from stagewise.deployment.run_directory import RunDirectory

@@ -84,6 +84,10 @@ def check_checkpoint(model: ModelConfig) -> None:
         )
 
 
+def has_tied_embeddings(checkpoint: str) -> bool:
+    return bool(_read_settings(checkpoint).get("tie_word_embeddings"))
+
+
 def get_checkpoint_fields(model: ModelConfig) -> dict[str, Any]:
     """Returns the values of `model` for the fields in `CONFIG_KEYS`, with defaults resolved."""
     fields = {field: getattr(model, field) for field in CONFIG_KEYS}
@@ -97,11 +101,15 @@ def load_checkpoint_weights(layout: StageLayout) -> Tensor:
     check_checkpoint(layout.model)
     checkpoint = str(layout.model.checkpoint)
     file_names = _read_tensor_file_names(checkpoint)
-    is_tied = bool(_read_settings(checkpoint).get("tie_word_embeddings"))
-    _check_tensor_names(layout.model, set(file_names) | ({HEAD_NAME} if is_tied else set()))
+    # A file stores a tied matrix under either name, or under both.
+    tied_names = {EMBEDDING_NAME, HEAD_NAME} if has_tied_embeddings(checkpoint) else set()
+    stored_tied_names = tied_names.intersection(file_names)
+    _check_tensor_names(
+        layout.model, set(file_names) | (tied_names if stored_tied_names else set())
+    )
     flat = torch.empty(layout.parameter_count, dtype=torch.float32)
     for name, view in layout.split(flat).items():
-        stored_name = name if name in file_names else EMBEDDING_NAME
+        stored_name = name if name in file_names else min(stored_tied_names)
         with _open_weights_file(checkpoint, file_names[stored_name]) as file:
             tensor = file.get_tensor(stored_name)
         if tensor.shape != view.shape or not tensor.is_floating_point():

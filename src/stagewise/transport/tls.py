@@ -8,6 +8,7 @@ bounded number of those.
 import asyncio
 import functools
 import logging
+import os
 import socket
 import ssl
 import sys
@@ -314,6 +315,8 @@ class TlsNetwork:
             cause = str(error) or type(error).__name__
             if isinstance(error, ssl.SSLCertVerificationError):
                 cause = f"it is another node or belongs to another run ({error.verify_message})"
+            elif isinstance(error, ConnectionError) and error.errno:
+                cause = os.strerror(error.errno)
             raise ConnectionError(f"cannot connect to {peer_name} at {address}: {cause}") from None
         assert channel.connection is not None
         return channel.connection
