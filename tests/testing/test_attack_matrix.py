@@ -81,17 +81,20 @@ def test_p4_holds_from_step_0(attacks, overrides):
     assert_all_evicted(run_attacks(attacks, start_step=0, overrides=overrides), 20)
 
 
-@pytest.mark.parametrize(
-    "attacks",
-    [
-        pytest.param([f"drift,size=0.005,count=3,stage={stage}" for stage in (1, 2)], id="0.5%"),
-        pytest.param(["drift,size=0.02,target=activation,count=9"], id="2%_forward"),
-        pytest.param(["drift,size=0.1,target=input_gradient,count=9"], id="10%_backward"),
-    ],
-)
-def test_small_drift_is_evicted_within_20_attempts(attacks):
-    """Smaller drift at stage 0 or on input gradients can persist: see docs/threat-model.md."""
-    assert_all_evicted(run_attacks(attacks), 20)
+@pytest.mark.parametrize("target", HAND_OFF_TARGETS)
+def test_small_drift_is_evicted_within_20_attempts(target):
+    assert_all_evicted(run_attacks([f"drift,size=0.005,target={target},count=9"]), 20)
+
+
+@pytest.mark.parametrize("name", ["constant", "noise", "stale", "double"])
+def test_p1_no_wrong_loss_is_committed(name):
+    result = run_attacks([f"{GROSS_ATTACKS[name]},target=loss,count=3"])
+    assert_all_evicted(result, 5)
+    assert not any(record.corrupted_microbatch_count for record in result.attackers)
+
+
+def test_label_backdoor_is_evicted():
+    assert_all_evicted(run_attacks(["label_backdoor,count=3"], attempt_limit=60), 60)
 
 
 @pytest.mark.parametrize(

@@ -15,6 +15,7 @@ import math
 import random
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
+from statistics import median_low
 
 import numpy as np
 
@@ -31,7 +32,9 @@ MAX_ATTEMPT_EVIDENCE = 7.0
 MAX_VOTED_COUNT = 2
 """This many contradicted results reach `MAX_ATTEMPT_EVIDENCE`."""
 OPEN_CASE_RESULT_COUNT = 3
-"""The results that are repeated in each attempt for a worker that has evidence."""
+"""The results that are repeated in each attempt for a worker with evidence or a follow-up."""
+FOLLOW_UP_EXCESS = 0.6
+"""Fewer than 1% of honest results reach this fraction of the tolerance."""
 DOUBT_RESULT_COUNT = 2
 DOUBT_CONFIRMATION_COUNT = 3
 """A doubted share may be grossly wrong, so one colluding reviewer must not clear it."""
@@ -106,8 +109,10 @@ class DisputeLog(EvidenceLog):
 
     def __init__(self, result_name: str, state: EvidenceState) -> None:
         super().__init__([f"{result_name} second opinions"], THRESHOLD, state)
-        self._outvoted: dict[int, bool] = {}
-        """The reviewers that a quorum overruled, and whether their own dispute is still due."""
+        self._outvoted_ids: set[int] = set()
+        """The reviewers that a quorum has overruled."""
+        self._follow_up_ids: set[int] = set()
+        """The workers to dispute again: nearly contradicted, or newly overruled."""
         self._default_count = 0
         """The consecutive disputes that were lost for lack of a reviewer."""
 
@@ -131,16 +136,15 @@ class DisputeLog(EvidenceLog):
         disputes = []
         for worker_id, share in shares.items():
             is_doubted = worker_id in doubts.worker_ids
-            if worker_id in self.state.workers:
+            if worker_id in self.state.workers or worker_id in self._follow_up_ids:
                 result_count = OPEN_CASE_RESULT_COUNT
             elif is_doubted:
                 result_count = DOUBT_RESULT_COUNT
-            elif worker_id in suspect_ids or self._outvoted.get(worker_id):
+            elif worker_id in suspect_ids:
                 result_count = 1
             else:
                 continue
-            if worker_id in self._outvoted:
-                self._outvoted[worker_id] = False
+            self._follow_up_ids.discard(worker_id)
             reviewer_ids = self._order_reviewers(worker_id, capacities, generator)
             dispute = Dispute(
                 worker_id,
@@ -180,16 +184,19 @@ class DisputeLog(EvidenceLog):
             else:
                 log_e_value += math.log(1 - STAKE)
             if confirmations >= dispute.quorum:
-                for reviewer_id, opinion in opinions.items():
-                    if opinion.is_contradiction:
-                        self._outvoted.setdefault(reviewer_id, True)
+                outvoted_ids = {key for key, item in opinions.items() if item.is_contradiction}
+                self._follow_up_ids |= outvoted_ids - self._outvoted_ids
+                self._outvoted_ids |= outvoted_ids
+            if median_low(item.excess for item in opinions.values()) > FOLLOW_UP_EXCESS:
+                self._follow_up_ids.add(dispute.worker_id)
         log_e_values = np.array([[min(log_e_value, MAX_ATTEMPT_EVIDENCE)]])
         self.add_evidence([dispute.worker_id], log_e_values, step, lambda *_: detail)
         return dispute.share if is_lost else []
 
     def forget_worker(self, worker_id: int) -> None:
         super().forget_worker(worker_id)
-        self._outvoted.pop(worker_id, None)
+        self._outvoted_ids.discard(worker_id)
+        self._follow_up_ids.discard(worker_id)
 
     def _order_reviewers(
         self, worker_id: int, capacities: Mapping[int, float], generator: random.Random
@@ -198,7 +205,7 @@ class DisputeLog(EvidenceLog):
         return sorted(
             (reviewer_id for reviewer_id in capacities if reviewer_id != worker_id),
             key=lambda reviewer_id: (
-                reviewer_id in self._outvoted or reviewer_id in self.state.workers,
+                reviewer_id in self._outvoted_ids or reviewer_id in self.state.workers,
                 generator.expovariate(capacities[reviewer_id]),
             ),
         )

@@ -23,7 +23,11 @@ from stagewise.verification.fences import (
 from stagewise.verification.observation import Observation
 from stagewise.verification.ranks import Cohort, create_cohort
 from stagewise.verification.strikes import StrikeLog, StrikeState, Tally
-from stagewise.verification.suspicion import Doubts
+from stagewise.verification.suspicion import (
+    LAST_STAGE_SUSPICION_THRESHOLD,
+    SUSPICION_THRESHOLD,
+    Doubts,
+)
 
 MAX_BASELINE_MICROBATCHES = 24
 
@@ -133,6 +137,9 @@ class DirectionJudge:
         if results and self._find_doubts is not None:
             cohort = create_cohort([item.worker_id for item in results])
             doubts = self._find_doubts(self._stack_scalars(results), cohort, self._state.statistics)
+        threshold = (
+            SUSPICION_THRESHOLD if self._find_doubts is None else LAST_STAGE_SUSPICION_THRESHOLD
+        )
         shares = defaultdict(list)
         # Equal priorities keep the secret order of the cohort.
         for row in np.argsort(-doubts.priorities, kind="stable").tolist():
@@ -141,7 +148,7 @@ class DirectionJudge:
             is_forward,
             shares,
             doubts,
-            self.drift.suspicions.take_suspects(shares),
+            self.drift.suspicions.take_suspects(shares, threshold),
             capacities,
             len(context.worker_ids),
             random.Random(

@@ -73,10 +73,10 @@ def form_opinion(result: Tensor, repeated: Tensor) -> Opinion | None:
         disputed, precise, rounded = tensors / np.sqrt(energies)[:, None]
         reference = precise
     rounding = _measure_difference(rounded - precise, reference)
-    tolerances = FLOORS + ROUNDING_FACTORS * rounding
     # The two means can be small by chance, so the RMS of the rounding error bounds them too.
     noise = max(rounding[0], FLOORS[0])
-    tolerances[2:] += noise / math.sqrt(_count_distinct_tokens(reference)), noise
+    margins = np.array([0, 0, 1.5 * noise / math.sqrt(_count_distinct_tokens(reference)), noise])
+    tolerances = FLOORS + np.hypot(ROUNDING_FACTORS * rounding, margins)
     differences = np.minimum(
         _measure_difference(disputed - precise, reference),
         _measure_difference(disputed - rounded, reference),

@@ -19,6 +19,8 @@ from stagewise.verification.losses import LossFeature
 from stagewise.verification.ranks import Cohort
 
 SUSPICION_THRESHOLD = 3.0
+LAST_STAGE_SUSPICION_THRESHOLD = 1.5
+"""The features are weakest there, and second opinions end long before the backward pass does."""
 SUSPICION_ALLOWANCE = 0.4
 """Subtracted from each standard score, so that an honest worker's sum returns to zero."""
 MAX_SUSPECT_COUNT = 2
@@ -62,13 +64,12 @@ class SuspicionLog:
             previous = self._scores.get(worker_id, 0)
             self._scores[worker_id] = np.maximum(previous + scores - SUSPICION_ALLOWANCE, 0)
 
-    def take_suspects(self, worker_ids: Iterable[int]) -> list[int]:
+    def take_suspects(self, worker_ids: Iterable[int], threshold: float) -> list[int]:
         """Return the most suspected of `worker_ids`, and reset their scores."""
         peaks = [
             (peak, worker_id)
             for worker_id in worker_ids
-            if worker_id in self._scores
-            and (peak := self._scores[worker_id].max()) > SUSPICION_THRESHOLD
+            if worker_id in self._scores and (peak := self._scores[worker_id].max()) > threshold
         ]
         suspect_ids = [worker_id for _, worker_id in heapq.nlargest(MAX_SUSPECT_COUNT, peaks)]
         for worker_id in suspect_ids:
