@@ -9,6 +9,7 @@ import torch
 
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
+from stagewise.model.warm_up import warm_up_executor
 from stagewise.worker.errors import WorkerError
 
 # bfloat16 differs from float32 by about 1% over a stage.
@@ -44,6 +45,8 @@ def create_tested_executor(layout: StageLayout, device_name: str = "auto") -> St
     _check_memory(layout, device, dtype)
     executor = StageExecutor(layout, device, dtype)
     compare_with_reference(executor)
+    if device.type == "cpu":
+        warm_up_executor(layout.model)
     return executor
 
 
