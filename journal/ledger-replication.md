@@ -75,3 +75,21 @@ stages, 1 worker each, `failover_seconds = 2`, machine under other load):
 An append takes 12 ms with 16 verifier processes on one disk, where one `fsync` takes 1 ms. It is 4%
 of the smallest 16-stage step (0.3 s), so it was not tuned. The same append takes 56 ms with all
 mirrors in one process, and 54 ms on tmpfs: that figure is the interpreter lock, not the disk.
+
+## The stall of a bare majority
+
+With an odd number of verifiers and no etcd, a bare majority waited without limit after one of them
+restarted, if there were standbys or if the coordinator shared a verifier's host. We tried to remove
+the wait. Take verifiers A, B and C, with C down and B restarted.
+
+| Case | Outcome |
+|---|---|
+| A sole coordinator that still leads | Fixed. No newer leader can exist, and its election showed that its log is complete. |
+| A sole coordinator on A's or C's host, in an election | Fixed. If B's disk is the old one, the coordinator's is not. |
+| A sole coordinator on B's host, restarted with B | Not possible. A record on the coordinator, B and C is confirmed. After B's machine is restored, A and B look exactly as if that record had never been written. |
+| Standbys | Not possible in general. A standby on C's host can have been elected by B and C, and A cannot tell. |
+
+Rejected: asking the standbys for their logs. It needs a protocol between coordinators, and helps only
+if all of them are up and none shares a host with B, which the usual layout does not meet. Also
+rejected: not counting the mirror on the leader's host. Three machines could then not lose any of the
+other two.

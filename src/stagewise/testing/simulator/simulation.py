@@ -163,12 +163,15 @@ class Simulation:
         heal()
 
     async def fail_one_link(self) -> None:
-        """Steps must commit while the link between any two of three or more verifiers is out."""
+        """Steps must commit while a link of one of three or more verifiers is out."""
         await self.require_commits(1)
         await self._wait_for_progress(self._have_machines_rejoined, "all machines have rejoined")
         if len(self.cluster.verifiers) > 2 and self.durability.is_repaired:
             victim = self.world.random.choice(self.cluster.verifiers)
-            heal = await self._inject_fault(self.injector.cut_verifier_link, TRIGGER_LABELS, victim)
+            faults = [self.injector.cut_verifier_link, self.injector.cut_one_route]
+            heal = await self._inject_fault(
+                self.world.random.choice(faults), TRIGGER_LABELS, victim
+            )
             await self.require_commits(3)
             heal()
 
