@@ -1,12 +1,11 @@
 """Records a run on several machines, and checks the merged history against the guarantees.
 
     python -m benchmarks.fault_history run --index 0 --run-dir DIR [options of multi_machine.py]
-    python -m benchmarks.fault_history outage --run-dir DIR --seconds 10 verifier-1
     python -m benchmarks.fault_history pack --run-dir DIR ARCHIVE
     python -m benchmarks.fault_history check ARCHIVE...
 
 Inject faults with any tool, and repeat `run` without `--new` after a machine restarts. The clocks
-may differ or jump. See docs/guarantees.md.
+may differ or jump. `fault_outage.py` declares an outage. See docs/guarantees.md.
 """
 
 import contextlib
@@ -35,7 +34,6 @@ from stagewise.testing.history.checker import CHECKS, find_violations
 from stagewise.testing.history.events import (
     OPERATOR_NODE,
     EventWriter,
-    OutageEnded,
     StatusReceived,
     get_history_directory,
 )
@@ -110,19 +108,6 @@ def run_machine(
                 writer.write_event(describe_status(status, name))
             time.sleep(POLL_SECONDS)
     sys.exit(launcher.returncode)
-
-
-@main.command("outage")
-@run_directory_option
-@click.option("--seconds", type=float, required=True)
-@click.argument("names", nargs=-1, required=True)
-def record_outage(run_directory: RunDirectory, seconds: float, names: tuple[str, ...]) -> None:
-    """Declare, on a machine that is up, that the nodes are down or cut off for the next SECONDS."""
-    start_time = time.monotonic()
-    time.sleep(seconds)
-    writer = EventWriter(run_directory.path, f"outages-{time.time_ns()}", is_durable=True)
-    for name in names:
-        writer.write_event(OutageEnded(start_time, node=name))
 
 
 @main.command("pack")
