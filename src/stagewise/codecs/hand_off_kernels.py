@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 from numba import float32, int8, int32, types, uint16, uint32
+from numba.cpython.unsafe.numbers import trailing_zeros
 
 from stagewise.jit import compile_kernel, create_input_type
 
@@ -51,9 +52,9 @@ def find_block_maxima(blocks: np.ndarray) -> np.ndarray:
     return maxima.view(np.float32)
 
 
-@compile_kernel(int32(create_input_type(int32), types.intp, int32))
-def _select_magnitude(magnitudes: np.ndarray, rank: int, minimum: np.int32) -> np.int32:
-    """Return the `rank`-th largest of `magnitudes`, but at least `minimum`. Bisects on the bits."""
+@compile_kernel(int32(create_input_type(int32), types.intp))
+def _select_magnitude(magnitudes: np.ndarray, rank: int) -> np.int32:
+    """Return the `rank`-th largest of `magnitudes`, by bisection on its bits."""
     threshold = 0
     for bit in range(30, -1, -1):
         candidate, count = np.int32(threshold | 1 << bit), np.int32(0)
@@ -61,7 +62,7 @@ def _select_magnitude(magnitudes: np.ndarray, rank: int, minimum: np.int32) -> n
             count = np.int32(count + (magnitudes[index] >= candidate))
         if count >= rank:
             threshold = int(candidate)
-    return max(np.int32(threshold), minimum)
+    return np.int32(threshold)
 
 
 @compile_kernel(types.void(create_input_type(int32, 2), create_input_type(int32), uint32[::1]))
@@ -69,39 +70,48 @@ def _find_outliers(codes: np.ndarray, maxima: np.ndarray, indices: np.ndarray) -
     """Fill `indices` with those of the largest magnitudes, ascending. Earlier values win ties."""
     outlier_count, block_size = len(indices), codes.shape[1]
     # No outlier is below this bound, and fewer than `outlier_count` blocks exceed it.
-    bound = _select_magnitude(maxima, outlier_count, np.int32(0))
-    candidates, count = np.empty(outlier_count * block_size + 1, np.int32), 0
+    bound = _select_magnitude(maxima, outlier_count)
+    capacity = (outlier_count + 1) * (block_size + 1)
+    candidates, magnitudes = np.empty(capacity, np.int32), np.empty(capacity, np.int32)
+    count = tie_count = 0
     for block in range(len(codes)):
-        if maxima[block] > bound:
-            for column in range(block_size):
-                candidates[count] = magnitude = codes[block, column] & _MAGNITUDE_MASK
-                count += magnitude > bound
-    threshold = _select_magnitude(candidates[:count], outlier_count, bound)
-    tie_count = outlier_count
+        limit = np.int32(bound - (tie_count < outlier_count))
+        if maxima[block] <= limit:
+            continue
+        mask = 0  # A block has at most 64 columns.
+        for column in range(block_size):
+            mask |= (np.int32(codes[block, column] & _MAGNITUDE_MASK) > limit) << column
+        while mask:
+            column = trailing_zeros(mask)
+            candidates[count] = block * block_size + column
+            magnitudes[count] = codes[block, column] & _MAGNITUDE_MASK
+            tie_count += magnitudes[count] == bound
+            mask, count = mask & (mask - 1), count + 1
+    threshold = _select_magnitude(magnitudes[:count], outlier_count)
+    free_count, outlier = outlier_count, 0
     for index in range(count):
-        tie_count -= candidates[index] > threshold
-    count = 0
-    for block in range(len(codes)):
-        if maxima[block] > threshold or (maxima[block] == threshold and tie_count):
-            for column in range(block_size):
-                magnitude = codes[block, column] & _MAGNITUDE_MASK
-                if magnitude > threshold or (magnitude == threshold and tie_count):
-                    tie_count -= magnitude == threshold
-                    indices[count] = block * block_size + column
-                    count += 1
+        free_count -= magnitudes[index] > threshold
+    for index in range(count):
+        if magnitudes[index] > threshold or (magnitudes[index] == threshold and free_count):
+            free_count -= magnitudes[index] == threshold
+            indices[outlier] = candidates[index]
+            outlier += 1
 
 
-@compile_kernel(uint16(create_input_type(float32), int32, int8[::1]))
-def _quantize_block(values: np.ndarray, max_magnitude: np.int32, levels: np.ndarray) -> np.uint16:
-    """Fill `levels` and return the code of their scale."""
-    scale = np.float32(np.int32(max_magnitude).view(np.float32) / np.float32(MAX_LEVEL))
-    # Rounding a scale up to bfloat16 keeps every level within [-MAX_LEVEL, MAX_LEVEL].
-    code = np.uint16((scale.view(np.uint32) + 0xFFFF) >> 16)
-    scale = np.uint32(max(code, np.uint16(1)) << 16).view(np.float32)
-    for column in range(len(values)):
-        level = np.rint(values[column] / scale)
-        levels[column] = np.int32(level if abs(level) <= MAX_LEVEL else np.float32(0))
-    return code
+@compile_kernel(types.void(create_input_type(int32, 2), create_input_type(uint32), int32[::1]))
+def _exclude_outliers(codes: np.ndarray, indices: np.ndarray, maxima: np.ndarray) -> None:
+    """Recompute the `maxima` of the blocks that have one of the ascending `indices`."""
+    block_size, outlier = codes.shape[1], 0
+    while outlier < len(indices):
+        block, mask = np.intp(indices[outlier] // np.uint32(block_size)), 0
+        while outlier < len(indices) and indices[outlier] < (block + 1) * block_size:
+            mask |= 1 << (indices[outlier] - block * block_size)
+            outlier += 1
+        maximum = np.int32(0)
+        for column in range(block_size):
+            magnitude = np.int32(codes[block, column] & _MAGNITUDE_MASK)
+            maximum = max(maximum, np.int32(0) if mask >> column & 1 else magnitude)
+        maxima[block] = maximum
 
 
 @compile_kernel(
@@ -115,23 +125,21 @@ def encode_int8(
     levels: np.ndarray,
 ) -> None:
     """Fill the fields of one record from `blocks` [block count, block size]."""
-    block_size = blocks.shape[1]
-    maxima = find_block_maxima(blocks).view(np.int32)
-    _find_outliers(blocks.view(np.int32), maxima, outlier_indices)
-    inliers, outlier = np.empty(block_size, np.float32), 0
+    maxima = find_block_maxima(blocks)
+    _find_outliers(blocks.view(np.int32), maxima.view(np.int32), outlier_indices)
+    _exclude_outliers(blocks.view(np.int32), outlier_indices, maxima.view(np.int32))
     for block in range(len(blocks)):
-        start, stop = block * block_size, (block + 1) * block_size
-        if outlier == len(outlier_indices) or outlier_indices[outlier] >= stop:
-            scales[block] = _quantize_block(blocks[block], maxima[block], levels[block])
-            continue
-        for column in range(block_size):
-            inliers[column] = blocks[block, column]
-        while outlier < len(outlier_indices) and outlier_indices[outlier] < stop:
-            column = outlier_indices[outlier] - start
-            outlier_values[outlier], inliers[column] = inliers[column], 0
-            outlier += 1
-        maximum = _find_max_magnitude(inliers.view(np.int32))
-        scales[block] = _quantize_block(inliers, maximum, levels[block])
+        # Rounding a scale up to bfloat16 keeps every level within [-MAX_LEVEL, MAX_LEVEL].
+        scale = np.float32(maxima[block] / np.float32(MAX_LEVEL))
+        scales[block] = (scale.view(np.uint32) + 0xFFFF) >> 16
+    for block in range(len(blocks)):
+        scale = np.uint32(max(scales[block], np.uint16(1)) << 16).view(np.float32)
+        for column in range(blocks.shape[1]):
+            level = np.rint(blocks[block, column] / scale)
+            levels[block, column] = np.int32(level if abs(level) <= MAX_LEVEL else np.float32(0))
+    flat_values, flat_levels = blocks.reshape(-1), levels.reshape(-1)
+    for outlier, index in enumerate(outlier_indices):
+        outlier_values[outlier], flat_levels[index] = flat_values[index], 0
 
 
 @compile_kernel(types.boolean(Payloads, types.intp, types.intp))

@@ -37,7 +37,7 @@ HAS_BFLOAT16_PRODUCTS = "+avx512bf16" in _CPU_FEATURES
 # The sums of one tile fill half of the vector registers.
 _HAS_AVX512 = "+avx512f" in _CPU_FEATURES
 TILE_ROW_COUNT = 8 if _HAS_AVX512 else 4
-_PANEL_WIDTH = LANE_COUNT * (2 if _HAS_AVX512 else 1)
+PANEL_WIDTH = LANE_COUNT * (2 if _HAS_AVX512 else 1)
 _CACHE_LINE_BYTES = 64
 
 
@@ -95,7 +95,7 @@ multiply_tile = _create_tile_product(1)
 """`multiply_tile(left, right, row, column, start, stop)` returns, as one vector for each row,
 `left[row : row + TILE_ROW_COUNT, start:stop] @ right[start:stop, column : column + LANE_COUNT]`.
 `left` is float32 with any strides. `right` must have all these columns."""
-_multiply_panel_tile = _create_tile_product(_PANEL_WIDTH // LANE_COUNT)
+_multiply_panel_tile = _create_tile_product(PANEL_WIDTH // LANE_COUNT)
 
 
 @define_intrinsic
@@ -150,6 +150,32 @@ def copy_columns(target: np.ndarray, source: np.ndarray, first_column: int) -> N
             store_vector(target, row, column, width - column, vector)
 
 
+@compile_kernel(inline="always")
+def multiply_panel(
+    output: np.ndarray,
+    left: np.ndarray,
+    panel: np.ndarray,
+    first_column: int,
+    panel_column: int,
+    start: int,
+    stop: int,
+    accumulates: bool,
+) -> None:
+    """Assign or add `left[:, start:stop] @ panel[start:stop, panel_column:][:, :PANEL_WIDTH]` to
+    the columns of `output` from `first_column` on."""
+    row_count, column_count = output.shape
+    for first_row in range(0, row_count, TILE_ROW_COUNT):
+        tile = _multiply_panel_tile(left, panel, first_row, panel_column, start, stop)
+        for index in range(len(tile)):
+            row = first_row + index * LANE_COUNT // PANEL_WIDTH
+            column = first_column + index * LANE_COUNT % PANEL_WIDTH
+            if row < row_count:
+                vector, count = tile[index], column_count - column
+                if accumulates:
+                    vector += load_vector(output, row, column, count)
+                store_vector(output, row, column, count, vector)
+
+
 @compile_kernel()
 def pair_rows(rows: np.ndarray) -> np.ndarray:
     """Return [rows / 2, columns]: the bfloat16 values of two rows in each int32."""
@@ -180,19 +206,10 @@ def multiply_into(
     right_shape = (column_count, depth) if is_right_transposed else (depth, column_count)
     if len(factors) != row_count or right.shape != right_shape:
         raise ValueError("the shapes of output, left and right do not match")
-    panel = allocate_padded(depth, _PANEL_WIDTH)
-    for first_column in range(0, column_count, _PANEL_WIDTH):
+    panel = allocate_padded(depth, PANEL_WIDTH)
+    for first_column in range(0, column_count, PANEL_WIDTH):
         if is_right_transposed:
             copy_transposed(panel, right, first_column)
         else:
             copy_columns(panel, right, first_column)
-        for first_row in range(0, row_count, TILE_ROW_COUNT):
-            tile = _multiply_panel_tile(factors, panel, first_row, 0, 0, depth)
-            for index in range(len(tile)):
-                row = first_row + index * LANE_COUNT // _PANEL_WIDTH
-                column = first_column + index * LANE_COUNT % _PANEL_WIDTH
-                if row < row_count:
-                    vector, count = tile[index], column_count - column
-                    if accumulates:
-                        vector += load_vector(output, row, column, count)
-                    store_vector(output, row, column, count, vector)
+        multiply_panel(output, factors, panel, first_column, 0, 0, depth, accumulates)

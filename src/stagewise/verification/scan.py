@@ -13,6 +13,7 @@ from stagewise.codecs.hand_off_kernels import (
     find_block_maxima,
 )
 from stagewise.jit import compile_kernel
+from stagewise.model.vectors import LANE_COUNT, broadcast_scalar, load_vector, store_vector
 from stagewise.verification.tile_matmul import (
     VECTOR_MATH,
     Matrix,
@@ -21,7 +22,7 @@ from stagewise.verification.tile_matmul import (
     sum_squares,
 )
 
-L1_TILE_SIZE = 4096
+L1_TILE_SIZE = 16384
 PRODUCT_TILE_SIZE = 2**17
 """In values. A larger tile reads the projection less often, but must fit in the L2 cache."""
 
@@ -46,12 +47,17 @@ def project_tokens(hand_offs: EncodedHandOffs, projection: np.ndarray) -> np.nda
     return rows
 
 
-@compile_kernel(types.void(Vector, Vector, float32[::1]), fastmath=VECTOR_MATH)
-def _fold_token(values: np.ndarray, multipliers: np.ndarray, row: np.ndarray) -> None:
-    for start in range(0, len(values), len(row)):
-        part, factors = values[start : start + len(row)], multipliers[start:]
-        for column in range(len(part)):
-            row[column] += part[column] * factors[column]
+@compile_kernel(types.void(Matrix, Matrix, float32[:, ::1]))
+def _fold_tile(tile: np.ndarray, multipliers: np.ndarray, rows: np.ndarray) -> None:
+    hidden_size, width = tile.shape[1], rows.shape[1]
+    for token in range(len(tile)):
+        for column in range(0, width, LANE_COUNT):
+            total = broadcast_scalar(0.0)
+            for channel in range(column, hidden_size, width):
+                count = hidden_size - channel
+                values = load_vector(tile, token, channel, count)
+                total += values * load_vector(multipliers, 0, channel, count)
+            store_vector(rows, token, column, width - column, total)
 
 
 @compile_kernel(
@@ -74,8 +80,7 @@ def fold_tokens(
         for start in range(0, token_count, len(buffer)):
             tile = buffer[: token_count - start]
             decode_tile(hand_offs, index, start, tile)
-            for token in range(len(tile)):
-                _fold_token(tile[token], multipliers, rows[index, start + token])
+            _fold_tile(tile, multipliers[None], rows[index, start:])
             if block_size:
                 peaks = find_block_maxima(tile.reshape(-1, block_size)).reshape(len(tile), -1)
                 for token in range(len(tile)):
