@@ -124,3 +124,12 @@ def test_unaligned_payload_decodes(name):
     unaligned = memoryview(b"x" + payload)[1:]
     assert codec.is_finite(unaligned)
     assert torch.equal(codec.decode([unaligned]), codec.decode([payload]))
+
+
+def test_outlier_indices_wrap_around_and_the_last_duplicate_wins():
+    codec = HandOffCodec("int8", 4, 256)
+    record = np.zeros(1, codec.record_type)
+    record["outlier_indices"] = [1023, 7, 1024 + 7, 2**32 - 1024]
+    record["outlier_values"] = [1, 2, 3, 4]
+    values = codec.decode([record.tobytes()]).flatten()
+    assert {int(index): values[index] for index in values.nonzero()} == {0: 4, 7: 3, 1023: 1}

@@ -80,9 +80,9 @@ def _find_outliers(codes: np.ndarray, maxima: np.ndarray, indices: np.ndarray) -
             continue
         mask = 0  # A block has at most 64 columns.
         for column in range(block_size):
-            mask |= (np.int32(codes[block, column] & _MAGNITUDE_MASK) > limit) << column
+            mask |= int(np.int32(codes[block, column] & _MAGNITUDE_MASK) > limit) << column
         while mask:
-            column = trailing_zeros(mask)
+            column = trailing_zeros(mask)  # type: ignore[call-arg]
             candidates[count] = block * block_size + column
             magnitudes[count] = codes[block, column] & _MAGNITUDE_MASK
             tie_count += magnitudes[count] == bound

@@ -1,4 +1,4 @@
-"""The float32 linear algebra that the inspection's kernels call. See journal/inspection-kernels.md."""
+"""Float32 linear algebra for the inspection's kernels. See journal/inspection-kernels.md."""
 
 import numpy as np
 from numba import types

@@ -1,0 +1,68 @@
+import numpy as np
+import pytest
+import torch
+
+from stagewise.codecs.hand_off import HandOffCodec
+from stagewise.verification.scan import compute_mean_updates, fold_tokens, project_tokens
+from stagewise.verification.tile_matmul import compute_product
+
+pytestmark = pytest.mark.filterwarnings("error")
+CODEC_CASES = pytest.mark.parametrize("name", ["float32", "bfloat16", "int8"])
+# The last shape needs several tiles, of which the last one is partial.
+SHAPE_CASES = pytest.mark.parametrize("shape", [(5, 38), (7, 150), (32, 256), (250, 576)])
+
+
+def create_values(*shape, seed=0):
+    return np.random.default_rng(seed).standard_normal(shape, np.float32)
+
+
+def create_batch(name, shape, seed=0):
+    """Return a batch of two, encoded and as float64 values."""
+    codec = HandOffCodec(name, *shape)
+    payloads = codec.encode(torch.from_numpy(create_values(2, *shape, seed=seed) ** 3))
+    return codec.view_payloads(payloads), codec.decode(payloads).double().numpy()
+
+
+def assert_close(actual, expected):
+    np.testing.assert_allclose(actual, expected, atol=1e-5 * np.abs(expected).max())
+
+
+@pytest.mark.parametrize("shape", [(1, 1, 1), (7, 38, 83), (64, 64, 64), (9, 300, 16)])
+def test_product_matches_numpy_for_any_strides_of_the_left_operand(shape):
+    left, right = create_values(*shape[:2]), create_values(*shape[1:], seed=1)
+    for view in (left, np.asfortranarray(left), left.repeat(2, 1)[:, ::2]):
+        assert_close(compute_product(view, right), left @ right)
+
+
+def test_product_refuses_mismatched_shapes():
+    with pytest.raises(ValueError, match="shapes"):
+        compute_product(create_values(4, 5), create_values(6, 4))
+
+
+@CODEC_CASES
+@SHAPE_CASES
+def test_projection_matches_that_of_the_decoded_tensor(name, shape):
+    hand_offs, values = create_batch(name, shape)
+    projection = create_values(shape[1], 64, seed=1)
+    assert_close(project_tokens(hand_offs, projection), values @ projection)
+
+
+@CODEC_CASES
+@SHAPE_CASES
+def test_count_sketch_and_peaks_match_those_of_the_decoded_tensor(name, shape):
+    hand_offs, values = create_batch(name, shape)
+    width, multipliers = min(shape[1], 64), create_values(shape[1], seed=1)
+    matrix = np.eye(width)[np.arange(shape[1]) % width] * multipliers[:, None]
+    rows, peak_squares = fold_tokens(hand_offs, multipliers, width, 2)
+    assert_close(rows, values @ matrix)
+    assert_close(peak_squares, np.square(values).reshape(2, shape[0], -1, 2).max(3).mean(2))
+
+
+@CODEC_CASES
+@SHAPE_CASES
+def test_mean_updates_match_those_of_the_decoded_tensors(name, shape):
+    references, reference_values = create_batch(name, shape)
+    outputs, output_values = create_batch(name, shape, seed=1)
+    scales = create_values(2, shape[0], seed=2)
+    expected = 0.5 * (scales[..., None] * (output_values - reference_values)).mean(1)
+    assert_close(compute_mean_updates(references, outputs, scales, 0.5), expected)
