@@ -2,7 +2,7 @@
 
 
 class CodecError(ValueError):
-    """A payload does not have the size that its codec requires."""
+    """A payload does not have the size or the structure that its codec requires."""
 
 
 def check_payload_size(description: str, actual_size: int, expected_size: int) -> None:

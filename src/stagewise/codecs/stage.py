@@ -13,6 +13,7 @@ from torch import Tensor
 from stagewise.codecs.gradient import GradientCodec
 from stagewise.codecs.hand_off import HandOffCodec, HandOffs
 from stagewise.codecs.replica import ReplicaCodec
+from stagewise.codecs.residual import ResidualCodec
 from stagewise.codecs.tokens import decode_tokens
 from stagewise.config import CompressionConfig
 from stagewise.model.layout import StageLayout
@@ -31,6 +32,10 @@ class StageCodecs:
         self.hand_off_size = self._hand_off.payload_size
         self.output_size = self._loss.payload_size if layout.is_last else self.hand_off_size
         self.input_gradient_size = 0 if layout.is_first else self.hand_off_size
+        self.residual: ResidualCodec | None = None
+        """Compresses a result given its task's input. An end stage has no input of that shape."""
+        if compression.hand_off == "int8" and not (layout.is_first or layout.is_last):
+            self.residual = ResidualCodec(self._hand_off.record_type)
 
     def get_gradient_codec(self, name: str) -> GradientCodec:
         if name not in self._gradient_codecs:

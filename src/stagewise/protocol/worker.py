@@ -130,6 +130,11 @@ class Forward(Message, frozen=True):
     inputs: list[bytes]
     labels: list[bytes]
     """Empty except at the last stage."""
+    compress_results: bool = False
+    """Reply with the residual code of each output, given its input."""
+
+    def get_hand_offs(self) -> list[bytes]:
+        return self.inputs
 
     def get_payload_size(self) -> int:
         return sum(map(len, self.inputs))
@@ -141,6 +146,11 @@ class Backward(Message, frozen=True):
     attempt: AttemptId
     microbatches: list[int]
     output_gradients: list[bytes]
+    compress_results: bool = False
+    """Reply with the residual code of each input gradient, given its output gradient."""
+
+    def get_hand_offs(self) -> list[bytes]:
+        return self.output_gradients
 
     def get_payload_size(self) -> int:
         return sum(map(len, self.output_gradients))

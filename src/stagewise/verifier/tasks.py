@@ -11,6 +11,7 @@ from typing import TypeVar
 from blake3 import blake3
 from torch import Tensor
 
+from stagewise.codecs.errors import CodecError
 from stagewise.codecs.stage import StageCodecs
 from stagewise.protocol.records import AttemptId, Hop
 from stagewise.protocol.worker import Backward, Forward, Tensors, Upload, WeightGradient
@@ -32,6 +33,8 @@ INSPECTION_BATCH_ELEMENTS = 3 * 2**14
 # The approximate cost of decoding and inspecting one value of a hand-off or an upload.
 MULTIPLICATIONS_PER_VALUE = 256
 DIGEST_SIZE = 8
+# On a faster uplink, compressing a result takes longer than sending the bytes that it saves.
+MAX_COMPRESSING_UPLINK_BYTES_PER_SECOND = 20e6
 
 Result = TypeVar("Result")
 
@@ -123,6 +126,7 @@ class StageTasks:
             [work.microbatch for work in work_items],
             [work.input for work in work_items],
             [work.labels for work in work_items],
+            self._should_compress(work_items[0].link),
         )
         payloads = await self._request_tensors(work_items, request, self.codecs.output_size)
         if payloads is None:
@@ -137,6 +141,7 @@ class StageTasks:
             self.attempt,
             [work.microbatch for work in work_items],
             [work.output_gradient for work in work_items],
+            self._should_compress(work_items[0].link),
         )
         size = self.codecs.input_gradient_size
         payloads = await self._request_tensors(work_items, request, size)
@@ -249,22 +254,34 @@ class StageTasks:
         if reply is None:
             return None
         if was_idle:
-            link.record_latency(
-                loop.time() - start_time, len(work_items) * payload_size, len(work_items)
-            )
-        sizes = [len(payload) or payload_size for payload in reply.payloads]
+            link.record_latency(loop.time() - start_time, reply.get_payload_size(), len(work_items))
+        payloads = reply.payloads
+        if request.compress_results and self.codecs.residual is not None:
+            try:
+                payloads = await self._hand_off_host.run_blocking(
+                    self.codecs.residual.decompress, payloads, request.get_hand_offs()
+                )
+            except CodecError as error:
+                self._reject_malformed_reply(link, str(error))
+                return None
+        sizes = [len(payload) or payload_size for payload in payloads]
         return (
-            reply.payloads
-            if self._check_sizes(link, sizes, [payload_size] * len(work_items))
-            else None
+            payloads if self._check_sizes(link, sizes, [payload_size] * len(work_items)) else None
         )
+
+    def _should_compress(self, link: WorkerLink) -> bool:
+        is_slow = link.uplink < MAX_COMPRESSING_UPLINK_BYTES_PER_SECOND
+        return is_slow and self.codecs.residual is not None
 
     def _check_sizes(self, link: WorkerLink, sizes: list[int], expected: list[int]) -> bool:
         if sizes != expected:
             detail = f"the payload sizes were {sizes[:8]}, and {expected[:8]} were expected"
-            self.detector.add_malformed_strike(link.worker_id, detail)
-            link.connection.close(f"malformed reply: {detail}")
+            self._reject_malformed_reply(link, detail)
         return sizes == expected
+
+    def _reject_malformed_reply(self, link: WorkerLink, detail: str) -> None:
+        self.detector.add_malformed_strike(link.worker_id, detail)
+        link.connection.close(f"malformed reply: {detail}")
 
 
 def describe_hops(work_items: Sequence[WorkItem]) -> list[Hop]:

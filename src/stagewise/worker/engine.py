@@ -100,7 +100,7 @@ class Engine:
             self.codecs.decode_labels([payload for task in tasks for payload in task.labels]),
         )
         payloads = self._decline_non_finite(outputs, self.codecs.encode_outputs(outputs))
-        return _split_payloads(payloads, tasks)
+        return self._create_replies(payloads, tasks)
 
     def _run_backward(self, tasks: list[Backward]) -> list[Tensors]:
         self._check_attempt(tasks[0].attempt)
@@ -110,11 +110,11 @@ class Engine:
             microbatches, self.codecs.decode_output_gradients(payloads)
         )
         if gradients is None:
-            return _split_payloads([b""] * len(microbatches), tasks)
+            return self._create_replies([b""] * len(microbatches), tasks)
         payloads = self._decline_non_finite(
             gradients, self.codecs.encode_input_gradients(gradients)
         )
-        return _split_payloads(payloads, tasks)
+        return self._create_replies(payloads, tasks)
 
     def _repeat_task(self, request: Repeat) -> Repetition:
         codecs, is_forward = self.codecs, request.is_forward
@@ -179,7 +179,13 @@ class Engine:
             item if is_finite else b"" for item, is_finite in zip(payloads, are_finite, strict=True)
         ]
 
-
-def _split_payloads(payloads: list[bytes], tasks: Sequence[Forward | Backward]) -> list[Tensors]:
-    remaining = iter(payloads)
-    return [Tensors([next(remaining) for _ in task.microbatches]) for task in tasks]
+    def _create_replies(
+        self, payloads: list[bytes], tasks: Sequence[Forward | Backward]
+    ) -> list[Tensors]:
+        remaining, replies = iter(payloads), []
+        for task in tasks:
+            results = [next(remaining) for _ in task.microbatches]
+            if task.compress_results and self.codecs.residual is not None:
+                results = self.codecs.residual.compress(results, task.get_hand_offs())
+            replies.append(Tensors(results))
+        return replies

@@ -5,8 +5,10 @@ from unittest import mock
 
 from blake3 import blake3
 
+from stagewise.codecs.residual import ResidualCodec
+from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
-from stagewise.model.layout import StageLayout
+from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol.base import Message
 from stagewise.protocol.status import RunStatus
 from stagewise.protocol.worker import (
@@ -46,6 +48,7 @@ class WorkerRecorder:
         self._writer = EventWriter(run_path, name, is_durable)
         self._tasks: dict[tuple[int, int], Task] = {}
         self._committed_step_count = 0
+        self._residual_codec: ResidualCodec | None = None
 
     def record_message(self, tapped: TappedMessage) -> None:
         key, event = (tapped.connection_id, tapped.call_id), None
@@ -60,6 +63,8 @@ class WorkerRecorder:
 
     def _describe_incoming(self, verifier: str, message: Message) -> Event | None:
         if isinstance(message, Admission):
+            layout = create_layout(message.model, message.stage_index)
+            self._residual_codec = StageCodecs(layout, message.compression).residual
             return Joined(message.worker_id, message.eviction is not None, node=self._name)
         if isinstance(message, Task):
             replica_hash = message.replica_hash if isinstance(message, Forward) else None
@@ -79,7 +84,10 @@ class WorkerRecorder:
         operands = (
             (task.inputs, task.labels) if isinstance(task, Forward) else (task.output_gradients, [])
         )
-        digests = (tuple(map(compute_digest, items)) for items in (*operands, reply.payloads))
+        results = reply.payloads
+        if task.compress_results and self._residual_codec is not None:
+            results = self._residual_codec.decompress(results, task.get_hand_offs())
+        digests = (tuple(map(compute_digest, items)) for items in (*operands, results))
         return ResultSent(
             "forward" if is_forward else "backward", *address, *digests, node=self._name
         )
