@@ -29,6 +29,7 @@ from stagewise.training import optimizer
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.detector import StageDetector
 from stagewise.verification.uploads import UploadObservation, UploadVerdict
+from stagewise.verifier.capacity import CapacityModel
 from stagewise.verifier.link import WorkerLink
 from stagewise.verifier.pool import FREE_UPLOAD_SECONDS, WorkerPool
 
@@ -177,7 +178,7 @@ class VerifierObserver:
         observe_calls(StageDetector, "judge_shadow", self._count_shadow_share)
         observe_calls(StageDetector, "settle_dispute", self._count_dispute)
         observe_calls(StageDetector, "seal_uploads", self._count_rejections)
-        observe_calls(WorkerPool, "choose_gradient_codec", self._count_codec)
+        observe_calls(CapacityModel, "choose_gradient_codec", self._count_codec)
         observe_calls(WorkerLink, "abandon_requests", self._count_lost_share)
 
     def _begin_attempt(self, _: object, detector: StageDetector, context: AttemptContext) -> None:

@@ -13,6 +13,8 @@ rejoins the run. Machine 0 prints the JSON line of `goodput.py`.
 import argparse
 import hashlib
 import json
+import random
+import signal
 import time
 from pathlib import Path
 
@@ -37,6 +39,7 @@ from stagewise.storage.errors import LogDamagedError
 from stagewise.transport.identity import Credentials
 
 COORDINATOR_PORT_OFFSET = 100
+POLL_SECONDS = 1.0
 
 
 def assign_addresses(config: RunConfig, machines: list[str], first_port: int) -> RunConfig:
@@ -83,6 +86,21 @@ def count_committed_steps(run_directory: RunDirectory) -> int:
         return 0
 
 
+def wait_for_steps(
+    run_directory: RunDirectory,
+    supervisor: Supervisor,
+    specs: list[NodeSpec],
+    options: argparse.Namespace,
+) -> None:
+    """Apply the churn, from the first commit to the last."""
+    generator = random.Random(options.index)
+    while (step_count := count_committed_steps(run_directory)) < options.steps:
+        time.sleep(POLL_SECONDS)
+        for spec in specs:
+            if step_count and spec.worker and generator.random() < POLL_SECONDS / options.lifetime:
+                supervisor.signal_node(spec.name, signal.SIGKILL)
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--machines", required=True, help="host names, separated by commas")
@@ -97,6 +115,13 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--attack", action="append", default=[])
     parser.add_argument("--port", type=int, default=9000)
     parser.add_argument("--spread-workers", type=int, default=0, metavar="N")
+    parser.add_argument(
+        "--lifetime",
+        type=float,
+        default=float("inf"),
+        metavar="SECONDS",
+        help="kill each worker after this mean time; it restarts and downloads the weights again",
+    )
     parser.add_argument(
         "--hook",
         metavar="MODULE:FUNCTION",
@@ -132,8 +157,7 @@ def main() -> None:
         raise_open_file_limit()
         supervisor = Supervisor(run_directory, specs, lock_descriptor)
         try:
-            while count_committed_steps(run_directory) < options.steps:
-                time.sleep(1.0)
+            wait_for_steps(run_directory, supervisor, specs, options)
             if options.index == 0:
                 summary = create_summary(run_directory)
                 run_directory.summary_file.write_bytes(msgspec.json.encode(summary))

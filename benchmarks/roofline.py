@@ -6,7 +6,7 @@ Prints two figures for the links that `stagewise local` draws from the seed:
 
 - `bound`: no schedule with these codecs and this participation is faster. It adds the latency of
   the best possible path, the time for the busiest link to carry a step's hand-offs, and one upload.
-- `queue_model`: this scheduler, store-and-forward, with queueing on the workers' links.
+- `queue_model`: this scheduler, with queueing on the workers' and the verifiers' links.
 """
 
 import argparse
@@ -22,107 +22,133 @@ from stagewise.deployment.run_file import load_config
 from stagewise.launcher.topology import MEGABIT, draw_worker_link, format_worker_name
 from stagewise.model.layout import create_layout
 from stagewise.verifier.pool import WorkerPool
-from stagewise.verifier.routing import Router, compute_capacity
+from stagewise.verifier.routing import Router
 
 UPDATE_LOG_BYTES_PER_PARAMETER = 2
+STEP_COUNT = 20
+WARMUP_STEP_COUNT = 5
 
 
 @dataclass(frozen=True)
 class Worker:
-    """Rates are in bytes per second."""
+    """What a verifier measures of a worker, and its true link. Rates are in bytes per second."""
 
     uplink: float
     downlink: float
     round_trip_seconds: float
+    latency_seconds: float
+    delta_seconds: float
+    overhead_seconds: float = 0.0
 
 
-@dataclass(frozen=True)
 class StageModel:
-    workers: list[Worker]
-    hand_off_size: int
-    upload_size: int
-    delta_size: int
-    log_size: int
+    """The links of one stage. Time 0 is the end of the optimizer step, when the deltas leave."""
 
-    def get_hop_seconds(self, worker: Worker) -> float:
-        return self.hand_off_size / worker.uplink + self.get_latency_seconds(worker)
+    def __init__(self, config: RunConfig, stage_index: int, options: argparse.Namespace) -> None:
+        layout = create_layout(config.model, stage_index)
+        codecs = StageCodecs(layout, config.compression)
+        pool = WorkerPool(config, codecs)
+        self.verifier_rate = config.local.verifier_mbit * MEGABIT * config.local.rate_scale / 8
+        self.input_size, self.delta_size = codecs.hand_off_size, codecs.replica.delta_size
+        self.upload_sizes, self.capacity = pool.upload_sizes, pool.capacity
+        self.capacity.compression_ratio = options.compression_ratio if codecs.residual else 1.0
+        self.result_size = self.capacity.compression_ratio * self.input_size
+        slots = range(round(config.local.workers_per_stage * (1 - options.evicted_fraction)))
+        workers = [self._draw_worker(config, format_worker_name(stage_index, s)) for s in slots]
+        workers.sort(key=lambda worker: -worker.uplink)
+        self.workers = workers[: math.ceil(config.scheduling.participation * len(slots))]
+        self.capacity.set_upload_budget(self.workers, free_seconds=0.0)
+        log_size = UPDATE_LOG_BYTES_PER_PARAMETER * layout.parameter_count + self.delta_size
+        self.prepare_seconds = (len(self.workers) * self.delta_size + log_size) / self.verifier_rate
+        self._chunk_count = options.chunks
 
-    def get_latency_seconds(self, worker: Worker) -> float:
-        return self.hand_off_size / worker.downlink + worker.round_trip_seconds
+    def begin_step(self, generator: random.Random) -> None:
+        capacities = self.capacity.compute_capacities(dict(enumerate(self.workers)))
+        self._router, self._route = Router(capacities, generator), {}
+        self._verifier_free_time = self.prepare_seconds
+        self._downlink_free_times = [worker.delta_seconds for worker in self.workers]
+        self._uplink_free_times = [0.0] * len(self.workers)
 
-    def get_capacity(self, worker: Worker) -> float:
-        return compute_capacity(
-            self.hand_off_size / worker.uplink, self.get_latency_seconds(worker)
+    def run_task(
+        self, microbatch: int, arrival: tuple[float, float], has_input: bool, has_result: bool
+    ) -> tuple[float, float]:
+        """Map the arrival times of the input's first and last chunk to those of the result's."""
+        if microbatch not in self._route:
+            self._route[microbatch] = self._router.draw_worker()
+        slot = self._route[microbatch]
+        worker = self.workers[slot]
+        # The verifier sends the input to the worker, and later the result to its neighbour.
+        send_seconds = (has_input + has_result) * self.input_size / self.verifier_rate
+        start_time = max(self._verifier_free_time, arrival[0])
+        self._verifier_free_time = start_time + send_seconds
+        download_seconds = has_input * self.input_size / worker.downlink
+        self._downlink_free_times[slot] = received_time = max(
+            max(self._downlink_free_times[slot], start_time) + download_seconds,
+            arrival[1] + download_seconds / self._chunk_count,
+        )
+        upload_seconds = has_result * self.result_size / worker.uplink
+        upload_time = max(self._uplink_free_times[slot], received_time)
+        self._uplink_free_times[slot] = upload_time + upload_seconds
+        first_time = upload_time + worker.round_trip_seconds + upload_seconds / self._chunk_count
+        return first_time, upload_time + worker.round_trip_seconds + upload_seconds
+
+    def compute_upload_end_time(self, flow_end_time: float) -> float:
+        end_times, total_size = [], 0
+        for worker, free_time in zip(self.workers, self._uplink_free_times, strict=True):
+            size = self.upload_sizes[self.capacity.choose_gradient_codec(worker, is_early=True)]
+            is_slow = self.capacity.compute_upload_delay(worker) > 0
+            end_times.append((free_time if is_slow else flow_end_time) + size / worker.uplink)
+            total_size += size
+        return max(*end_times, flow_end_time + total_size / self.verifier_rate)
+
+    def _draw_worker(self, config: RunConfig, name: str) -> Worker:
+        link = draw_worker_link(config.local, random.Random(f"{config.training.seed}/{name}"))
+        uplink, downlink = link.uplink_bits_per_second / 8, link.downlink_bits_per_second / 8
+        latency_seconds = link.round_trip_seconds + self.input_size / downlink
+        return Worker(
+            uplink, downlink, link.round_trip_seconds, latency_seconds, self.delta_size / downlink
         )
 
 
-def create_stage_model(config: RunConfig, stage_index: int, evicted_fraction: float) -> StageModel:
-    slot_count = round(config.local.workers_per_stage * (1 - evicted_fraction))
-    workers = []
-    for slot in range(slot_count):
-        seed = f"{config.training.seed}/{format_worker_name(stage_index, slot)}"
-        link = draw_worker_link(config.local, random.Random(seed))
-        rates = link.uplink_bits_per_second / 8, link.downlink_bits_per_second / 8
-        workers.append(Worker(*rates, link.round_trip_seconds))
-    workers.sort(key=lambda worker: -worker.uplink)
-    layout = create_layout(config.model, stage_index)
-    codecs = StageCodecs(layout, config.compression)
-    return StageModel(
-        workers[: math.ceil(config.scheduling.participation * slot_count)],
-        codecs.hand_off_size,
-        min(WorkerPool(config, codecs).upload_sizes.values()),
-        codecs.replica.delta_size,
-        UPDATE_LOG_BYTES_PER_PARAMETER * layout.parameter_count + codecs.replica.delta_size,
-    )
-
-
-def compute_bound(stages: list[StageModel], microbatch_count: int, verifier_rate: float) -> float:
+def compute_bound(stages: list[StageModel], microbatch_count: int) -> float:
     first = stages[0]
-    download = min(first.delta_size / worker.downlink for worker in first.workers)
-    path = sum(2 * min(map(stage.get_hop_seconds, stage.workers)) for stage in stages[1:-1])
+    download = min(worker.delta_seconds for worker in first.workers)
+    path = sum(
+        2 * min(stage.result_size / w.uplink + w.latency_seconds for w in stage.workers)
+        for stage in stages[1:-1]
+    )
     hand_offs = max(
-        2 * microbatch_count * stage.hand_off_size / sum(worker.uplink for worker in stage.workers)
-        for stage in stages
+        2 * microbatch_count * stage.result_size / sum(worker.uplink for worker in stage.workers)
+        for stage in stages[1:-1]
     )
-    upload = first.upload_size / first.workers[-1].uplink
-    verifier_bytes = (
-        4 * microbatch_count * first.hand_off_size
-        + len(first.workers) * first.delta_size
-        + first.log_size
-    )
-    return max(download + max(path, hand_offs) + upload, verifier_bytes / verifier_rate)
+    upload = min(first.upload_sizes.values()) / first.workers[-1].uplink
+    verifier = 4 * microbatch_count * first.input_size / first.verifier_rate + first.prepare_seconds
+    return max(download + max(path, hand_offs) + upload, verifier)
 
 
 def simulate_step(
-    stages: list[StageModel], microbatch_count: int, verifier_rate: float, generator: random.Random
+    stages: list[StageModel], microbatch_count: int, generator: random.Random
 ) -> float:
-    """Time 0 is the end of the optimizer step, when the deltas and the update log leave."""
-    first = stages[0]
-    commit_time = (len(first.workers) * first.delta_size + first.log_size) / verifier_rate
-    times = [commit_time] * microbatch_count
-    downlink_free = [[s.delta_size / worker.downlink for worker in s.workers] for s in stages]
-    uplink_free = [[0.0] * len(stage.workers) for stage in stages]
-    routes: list[dict[int, int]] = [{} for _ in stages]
-    path = [(index, True) for index in range(len(stages))]
-    for index, is_forward in [*path, *((index, False) for index, _ in reversed(path))]:
-        stage = stages[index]
-        capacities = list(map(stage.get_capacity, stage.workers))
-        router = Router(dict(enumerate(capacities)), generator)
-        has_input = index != (0 if is_forward else len(stages) - 1)
-        has_output = index != (len(stages) - 1 if is_forward else 0)
-        for microbatch in sorted(range(microbatch_count), key=times.__getitem__):
-            slot = routes[index][microbatch] if not is_forward else router.draw_worker()
-            routes[index][microbatch], worker = slot, stage.workers[slot]
-            received = max(downlink_free[index][slot], times[microbatch])
-            received += has_input * stage.hand_off_size / worker.downlink
-            sent = max(uplink_free[index][slot], received)
-            sent += has_output * stage.hand_off_size / worker.uplink
-            downlink_free[index][slot], uplink_free[index][slot] = received, sent
-            times[microbatch] = sent + worker.round_trip_seconds
-    return max(
-        max(free_times) + stage.upload_size / stage.workers[-1].uplink
-        for stage, free_times in zip(stages, uplink_free, strict=True)
-    )
+    commit_time = max(stage.prepare_seconds for stage in stages)
+    arrivals = [(commit_time, commit_time)] * microbatch_count
+
+    def run_pass(stage: StageModel, has_input: bool, has_result: bool) -> float:
+        for index in sorted(range(microbatch_count), key=arrivals.__getitem__):
+            arrivals[index] = stage.run_task(index, arrivals[index], has_input, has_result)
+        return max(last_time for _, last_time in arrivals)
+
+    for stage in stages:
+        stage.begin_step(generator)
+        stage.capacity.lead_times.append(min(arrivals)[0])
+        run_pass(stage, stage is not stages[0], stage is not stages[-1])
+    flow_end_times = {
+        stage: run_pass(stage, stage is not stages[-1], stage is not stages[0])
+        for stage in reversed(stages)
+    }
+    step_seconds = max(stage.compute_upload_end_time(end) for stage, end in flow_end_times.items())
+    for stage, end_time in flow_end_times.items():
+        stage.capacity.spare_times.append(flow_end_times[stages[0]] - end_time)
+    return step_seconds
 
 
 def main() -> None:
@@ -130,17 +156,19 @@ def main() -> None:
     parser.add_argument("--preset", default="home")
     parser.add_argument("--set", action="append", default=[])
     parser.add_argument("--evicted-fraction", type=float, default=0.1)
+    parser.add_argument(
+        "--compression-ratio", type=float, default=0.6, help="the relative size of a result"
+    )
+    parser.add_argument(
+        "--chunks", type=int, default=1, help="model hand-offs that stream in this many chunks"
+    )
     options = parser.parse_args()
     config = load_config(preset=options.preset, overrides=options.set)
-    stages = [
-        create_stage_model(config, index, options.evicted_fraction)
-        for index in range(config.model.stage_count)
-    ]
-    verifier_rate = config.local.verifier_mbit * MEGABIT * config.local.rate_scale / 8
-    arguments = stages, config.training.microbatch_count, verifier_rate
-    steps = [simulate_step(*arguments, random.Random(seed)) for seed in range(15)]
-    bound = compute_bound(*arguments)
-    queue_model = max(bound, statistics.median(steps))
+    stages = [StageModel(config, index, options) for index in range(config.model.stage_count)]
+    microbatch_count, generator = config.training.microbatch_count, random.Random(0)
+    steps = [simulate_step(stages, microbatch_count, generator) for _ in range(STEP_COUNT)]
+    bound = compute_bound(stages, microbatch_count)
+    queue_model = max(bound, statistics.median(steps[WARMUP_STEP_COUNT:]))
     print(json.dumps({"bound": round(bound, 3), "queue_model": round(queue_model, 3)}))
 
 

@@ -177,6 +177,8 @@ class LocalConfig(Section, frozen=True, kw_only=True):
     min_round_trip_ms: NonNegativeFloat = 20.0
     """Workers' round-trip times are uniform between this value and `max_round_trip_ms`."""
     max_round_trip_ms: NonNegativeFloat = 150.0
+    link_change_seconds: PositiveFloat | None = None
+    """If set, each worker's link is drawn anew at random times, with this mean interval."""
     verifier_mbit: PositiveFloat = 10_000.0
     """The rate of a verifier's link in each direction, in Mbit/s."""
     rate_scale: PositiveFloat = 1.0

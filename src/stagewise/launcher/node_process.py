@@ -16,6 +16,7 @@ from stagewise.deployment.trusted_nodes import run_until_signal, serve_coordinat
 from stagewise.files import create_directory
 from stagewise.launcher.attackers import FirstAttack, record_first_attack
 from stagewise.launcher.messages import NodeSpec, WorkerSpec
+from stagewise.launcher.topology import schedule_link_change
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.testing.attack import parse_attack_spec
@@ -48,8 +49,15 @@ def _run_worker_process(run_directory: RunDirectory, spec: NodeSpec, worker: Wor
     host = create_host(directory, worker.invitation.authority_certificate, spec.link)
     key = WorkerKey(worker.private_key)
     create_executor = functools.partial(_create_executor, run_directory, spec.name, worker)
+
+    async def run_with_link_changes() -> None:
+        if host.link is not None:
+            local = run_directory.read_config().local
+            schedule_link_change(host.link, local, random.Random(worker.seed))
+        await run_worker(host, worker.invitation, key, create_executor, name=spec.name)
+
     try:
-        run_event_loop(run_worker(host, worker.invitation, key, create_executor, name=spec.name))
+        run_event_loop(run_with_link_changes())
     except EvictedError as error:
         print(error)
         return EXIT_EVICTED

@@ -1,5 +1,6 @@
 """Derives the nodes of a local cluster from the configuration, with links drawn from the seed."""
 
+import asyncio
 import os
 import random
 from collections.abc import Mapping
@@ -8,7 +9,7 @@ from stagewise.config import LocalConfig, RunConfig
 from stagewise.launcher.messages import NodeSpec, WorkerSpec
 from stagewise.transport.identity import Credentials, derive_secret
 from stagewise.transport.invitation import create_invitation
-from stagewise.transport.link import LinkProfile
+from stagewise.transport.link import Link, LinkProfile
 
 MEGABIT = 1e6
 WORKER_NICENESS = 5
@@ -75,3 +76,15 @@ def draw_worker_link(local: LocalConfig, generator: random.Random) -> LinkProfil
     downlink = local.downlink_median_mbit * generator.lognormvariate(0, local.downlink_sigma)
     round_trip_ms = generator.uniform(local.min_round_trip_ms, local.max_round_trip_ms)
     return LinkProfile(uplink * scale, downlink * scale, round_trip_ms / 1000 * local.delay_scale)
+
+
+def schedule_link_change(link: Link, local: LocalConfig, generator: random.Random) -> None:
+    """Redraw a worker's link at exponential intervals, for as long as the event loop runs."""
+
+    def change_link() -> None:
+        link.set_profile(draw_worker_link(local, generator))
+        schedule_link_change(link, local, generator)
+
+    if local.link_change_seconds is not None:
+        delay_seconds = generator.expovariate(1 / local.link_change_seconds)
+        asyncio.get_running_loop().call_later(delay_seconds, change_link)

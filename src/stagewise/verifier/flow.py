@@ -17,6 +17,7 @@ from stagewise.protocol.trusted import Direction, FlowReport, HandOff, Plan, Sea
 from stagewise.verification.observation import Observation
 from stagewise.verifier.shares import Shares
 from stagewise.verifier.tasks import WorkItem, describe_hops
+from stagewise.verifier.upload_requests import MIN_EARLY_UPLOAD_FRACTION, UploadRequests
 
 MIN_NEIGHBOUR_STALL_SECONDS = 3.0
 
@@ -57,20 +58,29 @@ class Flow:
     """Runs both passes of one attempt."""
 
     def __init__(
-        self, layout: StageLayout, plan: Plan, shares: Shares, inbox: Inbox, send: Sender
+        self,
+        layout: StageLayout,
+        plan: Plan,
+        shares: Shares,
+        upload_requests: UploadRequests,
+        inbox: Inbox,
+        send: Sender,
     ) -> None:
         self._layout = layout
         self._plan = plan
         self._shares = shares
         self._tasks = shares.tasks
+        self._upload_requests = upload_requests
         self._inbox = inbox
         self._send = send
         self._flags: dict[int, int] = {}
         self._drop_count = 0
+        self.first_arrival_time: float | None = None
         self._seal_times: dict[int, float] = {}
         """By neighbouring stage, when this stage sent a `Seal` that is not confirmed yet."""
         self._group = asyncio.TaskGroup()
         self._worker_tasks: list[asyncio.Task[None]] = []
+        self._forward_inspections: dict[WorkItem, asyncio.Event] = {}
 
     async def run(self) -> FlowReport:
         plan = self._plan
@@ -81,7 +91,7 @@ class Flow:
             self._inbox.put(Direction.FORWARD, Seal(*address, microbatches))
         async with self._group:
             self._group.create_task(self._tasks.prepare_uploads())
-            self._group.create_task(self._run_pass(Direction.FORWARD))
+            self._group.create_task(self._run_forward_pass())
             passed = await self._run_pass(Direction.BACKWARD)
             for task in self._worker_tasks:  # Only tasks of tainted microbatches can remain.
                 task.cancel()
@@ -99,6 +109,12 @@ class Flow:
             if seconds > max(MIN_NEIGHBOUR_STALL_SECONDS, self._shares.pool.flow_seconds):
                 return f"the verifier of stage {stage_index} has not answered for {seconds:.0f} s"
         return None
+
+    async def _run_forward_pass(self) -> None:
+        passed = await self._run_pass(Direction.FORWARD)
+        if len(passed) >= MIN_EARLY_UPLOAD_FRACTION * len(self._plan.sample_ids):
+            work_items = self._shares.work_items
+            self._upload_requests.expect_work_items([work_items[index] for index in passed])
 
     async def _run_pass(self, direction: Direction) -> list[int]:
         """Return the microbatches that are untainted after this stage in `direction`."""
@@ -133,6 +149,8 @@ class Flow:
                         returned += event.returned
                         pending.difference_update(work.microbatch for work in event.finished)
             self._hand_on(direction, returned)
+            if direction is Direction.BACKWARD:
+                self._upload_requests.record_backward_results(returned)
             uninspected += returned
             if len(uninspected) >= batch_size:
                 inspections.append(
@@ -148,6 +166,8 @@ class Flow:
     def _accept_hand_off(self, hand_off: HandOff) -> None:
         arrivals = zip(hand_off.microbatches, hand_off.payloads, strict=True)
         work_items = self._shares.work_items
+        if self.first_arrival_time is None:
+            self.first_arrival_time = asyncio.get_running_loop().time()
         if hand_off.direction is Direction.FORWARD:
             for index, payload in arrivals:
                 labels = self._plan.labels[index] if self._layout.is_last else b""
@@ -201,8 +221,15 @@ class Flow:
         self, direction: Direction, work_items: list[WorkItem]
     ) -> list[Observation]:
         """A backward result can overtake the inspection of its forward result, which it needs."""
-        if uninspected := [work for work in work_items if work.forward is None]:
-            await self._tasks.map_batches(self._tasks.inspect_forward, uninspected)
+        running = self._forward_inspections
+        if unstarted := [w for w in work_items if w.forward is None and w not in running]:
+            has_finished = asyncio.Event()
+            running.update(dict.fromkeys(unstarted, has_finished))
+            await self._tasks.map_batches(self._tasks.inspect_forward, unstarted)
+            has_finished.set()
+        for work in work_items:
+            if work.forward is None:
+                await running[work].wait()
         if direction is Direction.FORWARD:
             return [work.forward for work in work_items if work.forward is not None]
         return await self._tasks.map_batches(self._tasks.inspect_backward, work_items)

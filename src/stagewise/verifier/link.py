@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from stagewise.protocol.base import Message, RequestError
-from stagewise.protocol.worker import Ready
+from stagewise.protocol.worker import Ready, WeightsDelta
 from stagewise.transport.connection import Connection, Reply
 from stagewise.verifier.reliability import Reliability
 
@@ -18,6 +18,7 @@ logger = logging.getLogger(__name__)
 MAX_UPLINK_BYTES_PER_SECOND = 125e6
 OVERHEAD_SMOOTHING = 0.1
 LATENCY_SAMPLE_COUNT = 32
+DELTA_SAMPLE_COUNT = 3
 # Shorter latencies count as equal: they are scheduling noise.
 MIN_LATENCY_SECONDS = 0.005
 
@@ -40,6 +41,7 @@ class PendingRequest:
     """The bytes of the larger of request and reply."""
     microbatch_count: int
     result: asyncio.Future[Any]
+    is_delta: bool
 
 
 class WorkerLink:
@@ -73,6 +75,7 @@ class WorkerLink:
         """The smoothed time of a hand-off task that its transfer does not explain."""
         self._head_start_time = 0.0
         self._latencies: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
+        self._delta_durations: deque[float] = deque(maxlen=DELTA_SAMPLE_COUNT)
 
     @property
     def is_open(self) -> bool:
@@ -92,6 +95,11 @@ class WorkerLink:
         )
         return max(lower_quartile, MIN_LATENCY_SECONDS)
 
+    @property
+    def delta_seconds(self) -> float | None:
+        """The time to download and apply one weight delta. It measures the downlink."""
+        return min(self._delta_durations, default=None)
+
     def record_latency(self, seconds: float, reply_size: int, microbatch_count: int) -> None:
         """Record the duration of a task that was sent while no other request was pending."""
         self._latencies.append((seconds - reply_size / self.uplink) / microbatch_count)
@@ -107,7 +115,13 @@ class WorkerLink:
         loop = asyncio.get_running_loop()
         if not self.pending:
             self._head_start_time, self.waited_seconds = loop.time(), 0.0
-        pending = PendingRequest(kind, transfer_size, microbatch_count, loop.create_future())
+        pending = PendingRequest(
+            kind,
+            transfer_size,
+            microbatch_count,
+            loop.create_future(),
+            isinstance(message, WeightsDelta),
+        )
         self.pending.append(pending)
         call = self.connection.call(message, reply_type)
         call.add_done_callback(lambda call: self._finish_request(pending, call))
@@ -138,6 +152,8 @@ class WorkerLink:
 
     def _record_duration(self, pending: PendingRequest, seconds: float) -> None:
         self.peak_seconds[pending.kind] = max(self.peak_seconds.get(pending.kind, 0.0), seconds)
+        if pending.is_delta:
+            self._delta_durations.append(seconds)
         # An abandoned task already counts in `reliability`, and may have waited for any time.
         if pending.kind is RequestKind.HAND_OFF and not pending.result.done():
             overhead = max(0.0, seconds - pending.transfer_size / self.uplink)

@@ -10,11 +10,10 @@ from collections.abc import Iterable
 from stagewise.codecs.gradient import INTEGER_CODECS
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
+from stagewise.verifier.capacity import CapacityModel
 from stagewise.verifier.link import RequestKind, WorkerLink
 from stagewise.verifier.reliability import Reliability
 from stagewise.verifier.routing import (
-    choose_gradient_codec,
-    compute_capacity,
     compute_upload_budget,
 )
 
@@ -32,9 +31,6 @@ MIN_FLOPS_PER_SECOND = 5e9
 # An upload that takes less than this, or than this fraction of the flow, excludes no worker.
 FREE_UPLOAD_SECONDS = 0.05
 FREE_UPLOAD_FLOW_FRACTION = 0.1
-# Overheads below this multiple of the stage's median are scheduling noise.
-OVERHEAD_TOLERANCE = 3.0
-MIN_OVERHEAD_SECONDS = 0.002
 PEAK_DECAY = 0.8
 # A worker controls its measured uplink, so slow replies extend its deadlines by at most this ratio.
 MAX_UPLINK_DECLINE_RATIO = 2
@@ -45,7 +41,6 @@ class WorkerPool:
 
     def __init__(self, config: RunConfig, codecs: StageCodecs) -> None:
         self._config = config
-        self._hand_off_size = codecs.hand_off_size
         pass_flops = 2 * codecs.layout.parameter_count * config.model.sequence_length
         self._max_pass_seconds = pass_flops / MIN_FLOPS_PER_SECOND
         configured = config.compression.weight_gradient
@@ -63,7 +58,7 @@ class WorkerPool:
         """The workers that the current attempt can still use."""
         self.flow_seconds = 0.0
         self.second_opinion_count = 0
-        self._upload_budget_seconds = 0.0
+        self.capacity = CapacityModel(config, codecs, self.upload_sizes)
         self._attempt_number = 0
         self._min_active_count = 0
         self._min_uplinks: dict[int, float] = {}
@@ -93,15 +88,17 @@ class WorkerPool:
         if not candidates:
             return
         upload_size = min(self.upload_sizes.values())
-        self._upload_budget_seconds = compute_upload_budget(
+        free_seconds = max(FREE_UPLOAD_SECONDS, FREE_UPLOAD_FLOW_FRACTION * self.flow_seconds)
+        budget_seconds = compute_upload_budget(
             [link.uplink for link in candidates],
             upload_size,
             math.ceil(self._config.scheduling.participation * len(available)),
-            max(FREE_UPLOAD_SECONDS, FREE_UPLOAD_FLOW_FRACTION * self.flow_seconds),
+            free_seconds,
         )
         for link in candidates:
-            if upload_size <= link.uplink * self._upload_budget_seconds:
+            if upload_size <= link.uplink * budget_seconds:
                 self.selected[link.worker_id] = link
+        self.capacity.set_upload_budget(self.selected.values(), free_seconds)
 
     def get_ready_links(self, replica_hash: str) -> dict[int, WorkerLink]:
         """Return the selected workers that have the weights, or will before their first task."""
@@ -139,24 +136,7 @@ class WorkerPool:
 
     def get_capacities(self) -> dict[int, float]:
         """Return the relative share of each active worker."""
-        overheads = [link.overhead_seconds for link in self.active.values()]
-        usual_overhead = max(statistics.median_low(overheads), MIN_OVERHEAD_SECONDS)
-        capacities = {}
-        for worker_id, link in self.active.items():
-            excess = max(0.0, link.overhead_seconds - OVERHEAD_TOLERANCE * usual_overhead)
-            transfer_seconds = self._hand_off_size / link.uplink
-            capacities[worker_id] = compute_capacity(
-                transfer_seconds + excess, link.latency_seconds
-            )
-        return capacities
-
-    def choose_gradient_codec(self, link: WorkerLink, spare_seconds: float = 0.0) -> str:
-        """`spare_seconds` is how long before the Reduce phase the upload starts."""
-        # The stages' budgets differ by about a factor of two, and the smallest should set the pace.
-        # Uploads that could be smaller end before the others, so their checks do not queue up.
-        budget_seconds = self._upload_budget_seconds
-        target_seconds = max(0.8 * budget_seconds, spare_seconds + 0.4 * budget_seconds)
-        return choose_gradient_codec(self.upload_sizes, link.uplink, target_seconds)
+        return self.capacity.compute_capacities(self.active)
 
     def find_stall_cause(self) -> str | None:
         """Return a cause if the attempt waits for late workers that nobody can replace."""

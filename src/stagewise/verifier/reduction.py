@@ -22,6 +22,7 @@ from stagewise.protocol.trusted import ReduceReport
 from stagewise.verification.uploads import UploadObservation
 from stagewise.verifier.shares import Shares
 from stagewise.verifier.tasks import EncodedGradient, WorkItem, group_by_worker
+from stagewise.verifier.upload_requests import UploadRequests
 
 # Each decoded gradient is as large as the stage's weights.
 MAX_DECODED_GRADIENT_COUNT = 3
@@ -48,6 +49,7 @@ class Reduction:
         self._layout = layout
         self._shares = shares
         self._tasks = shares.tasks
+        self.upload_requests = UploadRequests(shares)
         self._contributions: list[_Contribution] = []
         self._added_workers: dict[int, list[int]] = {}
         self._rejected: list[int] = []
@@ -63,9 +65,9 @@ class Reduction:
         self.gradient_sum: Tensor | None = None
         """The sum over `admitted`, if the last round rejected nothing."""
 
-    def collect_early(self, expected: list[int], spare_seconds: float) -> None:
+    def collect_early(self, expected: list[int]) -> None:
         """Start the uploads for `expected`, while the backward pass is still at earlier stages."""
-        self._early_collection = asyncio.create_task(self._collect_uploads(expected, spare_seconds))
+        self._early_collection = asyncio.create_task(self._collect_uploads(expected))
 
     def reject_later(self, disputes: Coroutine[Any, Any, list[int]]) -> None:
         """Start `disputes`. Every round waits for them, and rejects what they return."""
@@ -74,6 +76,7 @@ class Reduction:
     def cancel(self) -> None:
         if self._disputes is not None:
             self._disputes.cancel()
+        self.upload_requests.cancel()
         if self._early_collection is not None:
             self._early_collection.cancel()
             self._early_collection.add_done_callback(
@@ -83,9 +86,10 @@ class Reduction:
     async def run_round(self, admitted: list[int]) -> ReduceReport:
         if self._early_collection is not None:
             await self._early_collection
+        self.upload_requests.is_early = False
         self.admitted, self.gradient_sum = admitted, None
         self._rejected = sorted(set(self._rejected).intersection(admitted))
-        await self._collect_uploads(self._discard_outdated(admitted), spare_seconds=0.0)
+        await self._collect_uploads(self._discard_outdated(admitted))
         self._spare_gradients.clear()
         if self._disputes is not None:
             self._rejected += sorted(set(await self._disputes).intersection(admitted))
@@ -117,19 +121,16 @@ class Reduction:
         )
         return [index for index in admitted if index not in covered]
 
-    async def _collect_uploads(self, microbatches: list[int], spare_seconds: float) -> None:
+    async def _collect_uploads(self, microbatches: list[int]) -> None:
         async with asyncio.TaskGroup() as group:
             for work_items in group_by_worker(
                 [self._shares.work_items[index] for index in microbatches]
             ):
-                group.create_task(self._collect_share(work_items, spare_seconds))
+                group.create_task(self._collect_share(work_items))
 
-    async def _collect_share(self, work_items: list[WorkItem], spare_seconds: float = 0.0) -> None:
+    async def _collect_share(self, work_items: list[WorkItem]) -> None:
         pool, link = self._shares.pool, work_items[0].link
-        encoded = None
-        if pool.is_active(link):
-            codec = pool.choose_gradient_codec(link, spare_seconds)
-            encoded = await self._tasks.request_upload(work_items, codec)
+        encoded = await self.upload_requests.fetch_upload(work_items)
         if encoded is None:
             pool.deactivate_link(link)
             part_count = min(REDO_WORKER_COUNT, len(work_items), max(1, len(pool.active)))

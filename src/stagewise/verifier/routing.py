@@ -18,8 +18,8 @@ MIN_SHARE_RATIO = 0.1
 SELECTION_SLACK = 1.05
 # A slow worker adds its latency to a path as well as limiting throughput, so shares grow faster
 # than speed. See journal/scheduler.md.
-CAPACITY_EXPONENT = 1.5
-LATENCY_WEIGHT = 0.7
+HOP_TIME_EXPONENT = 0.5
+MIN_DELAY_FACTOR = 0.02
 
 
 class Router:
@@ -63,7 +63,12 @@ def compute_capacity(busy_seconds: float, latency_seconds: float) -> float:
 
     `busy_seconds` delays the worker's next microbatch too, and `latency_seconds` mostly does not.
     """
-    return (busy_seconds + LATENCY_WEIGHT * latency_seconds) ** -CAPACITY_EXPONENT
+    return (busy_seconds + latency_seconds) ** -HOP_TIME_EXPONENT / busy_seconds
+
+
+def compute_delay_factor(delay_seconds: float, max_delay_seconds: float) -> float:
+    """Return the multiplier of a worker's capacity, if it starts or ends later than its peers."""
+    return min(max(1 - delay_seconds / max_delay_seconds, MIN_DELAY_FACTOR), 1.0)
 
 
 def compute_upload_budget(

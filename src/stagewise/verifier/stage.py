@@ -1,7 +1,6 @@
 """One stage on its verifier. A step is `run_flow`, `reduce_gradients` and `prepare_step`."""
 
 import asyncio
-from collections import deque
 from dataclasses import dataclass
 
 from stagewise.codecs.stage import StageCodecs
@@ -31,11 +30,8 @@ from stagewise.verifier.reduction import Reduction
 from stagewise.verifier.second_opinions import settle_disputes
 from stagewise.verifier.shares import Shares
 from stagewise.verifier.tasks import StageTasks
+from stagewise.verifier.upload_requests import MIN_EARLY_UPLOAD_FRACTION
 from stagewise.verifier.workers import StageWorkers
-
-# With more drops than this, earlier stages probably drop more, and early uploads would be wasted.
-MIN_EARLY_UPLOAD_FRACTION = 0.95
-SPARE_TIME_SAMPLE_COUNT = 4
 
 
 @dataclass
@@ -81,8 +77,8 @@ class Stage:
         self._open: _OpenAttempt | None = None
         self._prepared: _PreparedStep | None = None
         self._flow_end_time = 0.0
-        self._spare_seconds: deque[float] = deque(maxlen=SPARE_TIME_SAMPLE_COUNT)
-        """Recent times from the end of this stage's flow to the start of Reduce."""
+        self._delta_time: float | None = None
+        """When the deltas of the last step were sent, until the next flow has ended."""
         self.state = state
         self.workers = StageWorkers(config, self._codecs, state)
 
@@ -109,20 +105,25 @@ class Stage:
         self.workers.maintenance.begin_attempt(tasks)
         shares = Shares(pool, tasks)
         reduction = Reduction(self._layout, shares)
-        flow = Flow(self._layout, plan, shares, inbox, send)
+        flow = Flow(self._layout, plan, shares, reduction.upload_requests, inbox, send)
         self._open = _OpenAttempt(plan.attempt, shares, flow, reduction)
         report = await flow.run()
         self._flow_end_time = asyncio.get_running_loop().time()
         pool.flow_seconds = self._flow_end_time - start_time
         reduction.reject_later(settle_disputes(shares, report.hops))
+        pool.capacity.compression_ratio = tasks.get_compression_ratio()
+        if self._delta_time is not None and flow.first_arrival_time is not None:
+            pool.capacity.lead_times.append(flow.first_arrival_time - self._delta_time)
+        self._delta_time = None
         if len(report.hops) >= MIN_EARLY_UPLOAD_FRACTION * len(plan.sample_ids):
-            reduction.collect_early(list(report.hops), min(self._spare_seconds, default=0.0))
+            reduction.collect_early(list(report.hops))
         return report
 
     async def reduce_gradients(self, request: Reduce) -> ReduceReport:
         reduction = self._get_open_attempt(request.attempt).reduction
         if not reduction.admitted:
-            self._spare_seconds.append(asyncio.get_running_loop().time() - self._flow_end_time)
+            spare_seconds = asyncio.get_running_loop().time() - self._flow_end_time
+            self.workers.pool.capacity.spare_times.append(spare_seconds)
         return await reduction.run_round(request.admitted)
 
     async def prepare_step(self, request: Prepare, ledger: LedgerState) -> Prepared:
@@ -133,6 +134,7 @@ class Stage:
         arguments = (self.state, self._layout, self._config, gradient_sum, request.gradient_norm)
         update = await self._host.run_blocking(apply_gradient, *arguments, len(admitted))
         self.workers.announce_step(update)
+        self._delta_time = asyncio.get_running_loop().time()
         await asyncio.sleep(0)  # The deltas leave before the detector occupies the event loop.
         detector_state = self._update_detector(admitted)
         work_items = [attempt.shares.work_items[index] for index in admitted]

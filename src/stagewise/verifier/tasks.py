@@ -105,9 +105,14 @@ class StageTasks:
         self.codecs = codecs
         self.detector = detector
         self._inspector = inspector
+        self._compressed_size = self._decompressed_size = 0
         element_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
         self.inspection_batch_size = max(1, INSPECTION_BATCH_ELEMENTS // element_count)
         self._hand_off_host = select_compute_host(host, MULTIPLICATIONS_PER_VALUE * element_count)
+
+    def get_compression_ratio(self) -> float:
+        """Return the relative size of the compressed results so far, or 1 if there were none."""
+        return self._compressed_size / self._decompressed_size if self._decompressed_size else 1.0
 
     def split_into_batches(self, work_items: Sequence[WorkItem]) -> list[list[WorkItem]]:
         """Split `work_items` into the batches of `request_forward` and `request_backward`."""
@@ -264,6 +269,8 @@ class StageTasks:
             except CodecError as error:
                 self._reject_malformed_reply(link, str(error))
                 return None
+            self._compressed_size += reply.get_payload_size()
+            self._decompressed_size += sum(map(len, payloads))
         sizes = [len(payload) or payload_size for payload in payloads]
         return (
             payloads if self._check_sizes(link, sizes, [payload_size] * len(work_items)) else None

@@ -1,0 +1,66 @@
+"""Requests a slow worker's upload as soon as its own share is through the backward pass.
+
+Slow workers have small shares, which end before the stage's flow does, so the longest uploads
+start first. Such an upload is used only if it covers exactly the work items that `Reduction` asks
+for. A large share too often contains a microbatch that another stage drops, so the other workers
+upload after the flow. See journal/scheduler.md.
+"""
+
+import asyncio
+from collections.abc import Iterable
+
+from stagewise.verifier.link import WorkerLink
+from stagewise.verifier.shares import Shares
+from stagewise.verifier.tasks import EncodedGradient, WorkItem, group_by_worker
+
+# With more drops than this, other stages probably drop more, and early uploads would be wasted.
+MIN_EARLY_UPLOAD_FRACTION = 0.95
+
+
+class UploadRequests:
+    """The upload requests of one attempt at one stage."""
+
+    def __init__(self, shares: Shares) -> None:
+        self._shares = shares
+        self.is_early = True
+        """False once the Reduce phase has begun, so that no spare time is left."""
+        self._unrequested: dict[WorkerLink, list[WorkItem]] = {}
+        self._returned: set[WorkItem] = set()
+        self._requests: dict[frozenset[WorkItem], asyncio.Task[EncodedGradient | None]] = {}
+
+    def expect_work_items(self, work_items: list[WorkItem]) -> None:
+        """Name the work items that passed the forward seal, and will probably be admitted."""
+        capacity = self._shares.pool.capacity
+        self._unrequested = {
+            share[0].link: share
+            for share in group_by_worker(work_items)
+            if capacity.compute_upload_delay(share[0].link) > 0
+        }
+        self._request_finished_shares(list(self._unrequested))
+
+    def record_backward_results(self, work_items: list[WorkItem]) -> None:
+        self._returned.update(work_items)
+        self._request_finished_shares(work.link for work in work_items)
+
+    async def fetch_upload(self, work_items: list[WorkItem]) -> EncodedGradient | None:
+        """Return the upload for one worker's `work_items`, or None if it does not deliver."""
+        if (request := self._requests.get(frozenset(work_items))) is not None:
+            return await request
+        return await self._request_upload(work_items)
+
+    def cancel(self) -> None:
+        for request in self._requests.values():
+            request.cancel()
+
+    def _request_finished_shares(self, links: Iterable[WorkerLink]) -> None:
+        for link in links:
+            if link in self._unrequested and self._returned.issuperset(self._unrequested[link]):
+                share = self._unrequested.pop(link)
+                self._requests[frozenset(share)] = asyncio.create_task(self._request_upload(share))
+
+    async def _request_upload(self, work_items: list[WorkItem]) -> EncodedGradient | None:
+        pool, link = self._shares.pool, work_items[0].link
+        if not pool.is_active(link):
+            return None
+        codec = pool.capacity.choose_gradient_codec(link, self.is_early)
+        return await self._shares.tasks.request_upload(work_items, codec)

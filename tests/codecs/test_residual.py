@@ -1,0 +1,52 @@
+"""The lossless compression of results."""
+
+import random
+import zlib
+
+import pytest
+import torch
+
+from stagewise.codecs.errors import CodecError
+from stagewise.codecs.hand_off import HandOffCodec
+from stagewise.codecs.residual import RAW_DEFLATE, ResidualCodec
+
+SHAPE = (32, 256)
+HAND_OFF = HandOffCodec("int8", *SHAPE)
+CODEC = ResidualCodec(HAND_OFF.record_type)
+
+
+def create_payloads(update_size: float, scale: float = 1.0) -> tuple[list[bytes], list[bytes]]:
+    inputs, updates = torch.randn(2, 3, *SHAPE, generator=torch.Generator().manual_seed(0))
+    return HAND_OFF.encode(scale * (inputs + update_size * updates)), HAND_OFF.encode(inputs)
+
+
+@pytest.mark.parametrize(("update_size", "max_ratio"), [(0.03, 0.4), (0.2, 0.72), (100.0, 1.0)])
+def test_size_falls_with_the_update(update_size, max_ratio):
+    outputs, inputs = create_payloads(update_size)
+    compressed = CODEC.compress(outputs, inputs)
+    assert max(map(len, compressed)) < max_ratio * HAND_OFF.payload_size
+    assert CODEC.decompress(compressed, inputs) == outputs
+
+
+@pytest.mark.parametrize("scale", [0.0, 1e-40, 1e-3, 1e30, float("inf"), float("nan")])
+def test_any_scale_is_restored(scale):
+    outputs, inputs = create_payloads(0.1, scale)
+    assert CODEC.decompress(CODEC.compress(outputs, inputs), inputs) == outputs
+    assert CODEC.decompress(CODEC.compress(inputs, outputs), outputs) == inputs
+
+
+def test_arbitrary_and_declined_payloads_are_restored():
+    generator = random.Random(0)
+    payload, *references = (generator.randbytes(HAND_OFF.payload_size) for _ in range(3))
+    compressed = CODEC.compress([payload, b""], references)
+    assert compressed[1] == b""
+    assert CODEC.decompress(compressed, references) == [payload, b""]
+
+
+def test_malformed_replies_are_refused():
+    outputs, inputs = create_payloads(0.1)
+    valid = CODEC.compress(outputs, inputs)[0]
+    short, huge = (zlib.compress(bytes(size), wbits=RAW_DEFLATE) for size in (100, 10**7))
+    for payloads in ([], [valid, valid], [valid[:-1]], [valid + b"0"], [short], [huge], [b"\xff"]):
+        with pytest.raises(CodecError):
+            CODEC.decompress(payloads, inputs[:1])
