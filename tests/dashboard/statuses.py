@@ -56,7 +56,7 @@ def create_status(step_count=50, workers_per_stage=30, **changes):
         goodput=85.0 if step_count else None,
         stalls=(),
         stages=tuple(
-            StageStatus(index, f"verifier-{index}", "verifier-0", "ab" * 32, 27, 20, None)
+            StageStatus(index, f"verifier-{index}", "verifier-0", "ab" * 32, 27, 20, None, index)
             for index in range(16)
         ),
         workers=tuple(workers),

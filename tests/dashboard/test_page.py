@@ -48,6 +48,7 @@ def test_page_shows_a_run_and_keeps_names_as_text():
         async with serve_dashboard(lambda: status, "127.0.0.1:0") as url, open_page(url) as page:
             await expect(page.locator(".stage")).to_have_count(16)
             await expect(page.locator(".stage .marker")).to_have_count(480)
+            await expect(page.locator("#second-opinion-count")).to_have_text("120 second opinions")
             await expect(page.locator(".chart svg")).to_have_count(3)
             await expect(page.locator("#phase-legend")).to_contain_text("reduce 33%")
             await expect(page.locator("#evictions tr")).to_have_count(48)

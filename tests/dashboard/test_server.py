@@ -38,6 +38,7 @@ def test_metrics_describe_the_run():
     assert (
         metrics["stagewise_run_state", "training"] == metrics["stagewise_stage_stalled", "8"] == 0
     )
+    assert metrics["stagewise_second_opinions_total", "7"] == 7
     assert metrics["stagewise_phase_seconds", "reduce"] == 1.0
     assert sum(value for key, value in metrics.items() if key[0] == "stagewise_workers") == 480
 

@@ -95,7 +95,7 @@ def test_batches_hold_one_kind_of_one_attempt():
 
 def test_stage_that_does_not_fit_is_refused_with_the_remedy():
     model = ModelConfig(hidden_size=2**18, intermediate_size=2**20, head_count=2**11)
-    with pytest.raises(WorkerError, match=r"Stage 1 needs .* GiB on cpu.*--device"):
+    with pytest.raises(WorkerError, match=r"Stage 1 needs .* GiB of system memory.*--device"):
         device.create_tested_executor(create_layout(model, 1), "cpu")
 
 

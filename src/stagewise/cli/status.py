@@ -63,7 +63,9 @@ def _format_overview(status: RunStatus) -> str:
 
 
 def _create_stage_table(status: RunStatus) -> Table:
-    table = Table("stage", "verifier", "backup", "live", "active", "weights", box=None)
+    table = Table(
+        "stage", "verifier", "backup", "live", "active", "second opinions", "weights", box=None
+    )
     for stage in status.stages:
         table.add_row(
             str(stage.stage_index),
@@ -71,6 +73,7 @@ def _create_stage_table(status: RunStatus) -> Table:
             stage.backup or "-",
             str(stage.live_worker_count),
             str(stage.active_worker_count),
+            "-" if stage.second_opinion_count is None else f"{stage.second_opinion_count:,}",
             (stage.weights_hash or "-")[:12],
             style="red" if stage.stall_cause else None,
         )

@@ -36,8 +36,8 @@ def create_run_status(
         for worker_id in ledger.workers
     ]
     stages = [
-        _create_stage_status(ledger, stage_index, workers, causes.get(stage_index))
-        for stage_index in range(len(ledger.stages))
+        _create_stage_status(ledger, stage_index, workers, causes.get(stage_index), report)
+        for stage_index, report in enumerate(reports or [None] * len(ledger.stages))
     ]
     return RunStatus(
         run_id=ledger.run_id,
@@ -87,7 +87,11 @@ def _create_worker_status(
 
 
 def _create_stage_status(
-    ledger: LedgerState, stage_index: int, workers: Sequence[WorkerStatus], stall_cause: str | None
+    ledger: LedgerState,
+    stage_index: int,
+    workers: Sequence[WorkerStatus],
+    stall_cause: str | None,
+    report: StageReport | None,
 ) -> StageStatus:
     states = [worker.state for worker in workers if worker.stage_index == stage_index]
     placement = ledger.placements[stage_index] if ledger.placements else None
@@ -100,4 +104,5 @@ def _create_stage_status(
         live_worker_count=sum(state not in ("offline", "evicted") for state in states),
         active_worker_count=states.count("active"),
         stall_cause=stall_cause,
+        second_opinion_count=report.second_opinion_count if report else None,
     )

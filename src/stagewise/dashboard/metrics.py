@@ -71,6 +71,17 @@ def _collect_stages(status: RunStatus) -> Iterator[Metric]:
             for state in typing.get_args(WorkerState)
         },
     )
+    yield _create_family(
+        CounterMetricFamily,
+        "second_opinions",
+        "Results that other workers repeated, since the verifier loaded the stage.",
+        ["stage"],
+        {
+            (str(stage.stage_index),): stage.second_opinion_count
+            for stage in status.stages
+            if stage.second_opinion_count is not None
+        },
+    )
     stalled_indices = {stall.stage_index for stall in status.stalls}
     yield _create_family(
         GaugeMetricFamily,

@@ -13,7 +13,7 @@ from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.model.layout import create_layout
 from stagewise.verifier.reduction import MAX_DECODED_GRADIENT_COUNT
-from stagewise.worker.device import estimate_memory_bytes
+from stagewise.worker.device import HOST_BYTES_PER_PARAMETER, estimate_memory_bytes
 
 PROCESS_BYTES = 400_000_000
 """An interpreter with PyTorch loaded."""
@@ -32,7 +32,7 @@ class Requirements(NamedTuple):
 
 
 def estimate_requirements(config: RunConfig, workers_per_stage: int) -> dict[str, Requirements]:
-    """Return the requirements by role. A worker's memory is that of a GPU, in bfloat16."""
+    """Return the requirements by role. A worker computes on a GPU, in bfloat16."""
     model, training = config.model, config.training
     verifier_count = len(config.cluster.verifiers)
     stages, workers = zip(
@@ -45,11 +45,14 @@ def estimate_requirements(config: RunConfig, workers_per_stage: int) -> dict[str
         _combine_requirements(sum, [base, *stages[index::verifier_count]])
         for index in range(verifier_count)
     ]
+    layouts = (create_layout(model, index) for index in range(model.stage_count))
+    gpu_bytes = max(estimate_memory_bytes(layout, torch.bfloat16) for layout in layouts)
     token_bytes = 2 * 4 * training.microbatch_count * model.sequence_length
     return {
         "coordinator": base._replace(sent_bytes=token_bytes),
         "verifier": _combine_requirements(max, verifiers),
         "worker": _combine_requirements(max, workers),
+        "worker's GPU": Requirements(gpu_bytes, 0, 0, 0),
     }
 
 
@@ -86,5 +89,5 @@ def _estimate_stage(
         received_bytes=2 * hand_offs + worker_count * upload + replication,
     )
     share = hand_offs / worker_count
-    worker_memory = estimate_memory_bytes(layout, torch.bfloat16)
+    worker_memory = PROCESS_BYTES + HOST_BYTES_PER_PARAMETER * layout.parameter_count
     return verifier, Requirements(worker_memory, 0, share + upload, share + delta)

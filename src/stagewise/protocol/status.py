@@ -41,6 +41,8 @@ class StageStatus(msgspec.Struct, frozen=True):
     live_worker_count: int
     active_worker_count: int
     stall_cause: str | None
+    second_opinion_count: int | None = None
+    """Results that other workers repeated since `owner` loaded the stage. None without a report."""
 
 
 class StepSummary(msgspec.Struct, frozen=True):

@@ -154,6 +154,7 @@ class StageReport(msgspec.Struct, frozen=True):
     stall_cause: str | None
     """None if the stage can run an attempt."""
     workers: list[WorkerReport]
+    second_opinion_count: int = 0
 
 
 class VerifierReport(Message, frozen=True):

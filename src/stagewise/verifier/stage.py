@@ -189,13 +189,16 @@ class Stage:
     def create_report(self, ledger: LedgerState) -> StageReport:
         if self._open is not None:
             cause = self.workers.pool.find_stall_cause() or self._open.flow.find_stall_cause()
-            return StageReport(cause, self.workers.report_workers())
+            return self._create_report(cause)
         self._refresh_selection()
         enrolled_count = len(ledger.eligible_worker_ids[self._layout.stage_index])
         # After an eviction, the stage may never reach `min_workers_per_stage` again.
         is_first_attempt = ledger.attempt_count == 0 and not ledger.evictions
-        cause = self.workers.find_stall_cause(enrolled_count, is_first_attempt)
-        return StageReport(cause, self.workers.report_workers())
+        return self._create_report(self.workers.find_stall_cause(enrolled_count, is_first_attempt))
+
+    def _create_report(self, stall_cause: str | None) -> StageReport:
+        workers = self.workers
+        return StageReport(stall_cause, workers.report_workers(), workers.pool.second_opinion_count)
 
     def _refresh_selection(self) -> None:
         convictions = self._detector.get_convictions()

@@ -16,6 +16,8 @@ from stagewise.worker.errors import WorkerError
 MAX_SELF_TEST_ERROR = 0.05
 # The share of a step for which saved activations must fit.
 PLANNED_MICROBATCH_COUNT = 16
+# In float32: two replicas during an update, and a weight gradient.
+HOST_BYTES_PER_PARAMETER = 12
 GIBIBYTE = 2**30
 
 
@@ -51,24 +53,32 @@ def create_tested_executor(layout: StageLayout, device_name: str = "auto") -> St
 
 
 def _check_memory(layout: StageLayout, device: torch.device, dtype: torch.dtype) -> None:
-    required = estimate_memory_bytes(layout, dtype)
+    device_bytes = estimate_memory_bytes(layout, dtype)
+    host_bytes = HOST_BYTES_PER_PARAMETER * layout.parameter_count
+    checks = []
     if device.type == "cuda":
-        available = torch.cuda.mem_get_info(device)[0]
+        checks.append((f"on {device}", device_bytes, torch.cuda.mem_get_info(device)[0]))
+    elif device.type == "cpu":
+        # The executor computes on the replica itself, and returns its gradient without a copy.
+        host_bytes += device_bytes - 8 * layout.parameter_count
     else:
-        available = psutil.virtual_memory().available
-    if required > available:
-        raise WorkerError(
-            f"Stage {layout.stage_index} needs {required / GIBIBYTE:.1f} GiB on {device}, and "
-            f"{available / GIBIBYTE:.1f} GiB is free. Close other programs, or select another "
-            "device with --device. The invitation stays valid for this state directory."
-        )
+        host_bytes += device_bytes
+    checks.append(("of system memory", host_bytes, psutil.virtual_memory().available))
+    for location, required, available in checks:
+        if required > available:
+            raise WorkerError(
+                f"Stage {layout.stage_index} needs {required / GIBIBYTE:.1f} GiB {location}, and "
+                f"{available / GIBIBYTE:.1f} GiB is free. Close other programs, or select another "
+                "device with --device. The invitation stays valid for this state directory."
+            )
 
 
 def compare_with_reference(executor: StageExecutor) -> None:
     """Run one random microbatch on `executor` and in float32 on the CPU."""
     layout, model = executor.layout, executor.layout.model
     generator = torch.Generator().manual_seed(0)
-    weights = torch.randn(layout.parameter_count, generator=generator) * model.hidden_size**-0.5
+    weights = torch.randn(layout.parameter_count, generator=generator)
+    weights *= model.hidden_size**-0.5
     for tensor in layout.split(weights).values():
         if tensor.dim() == 1:
             tensor.fill_(1.0)
@@ -87,7 +97,7 @@ def compare_with_reference(executor: StageExecutor) -> None:
 
     expected_results = compute_results(StageExecutor(layout))
     for actual, expected in zip(compute_results(executor), expected_results, strict=True):
-        error = float((actual - expected).norm() / expected.norm())
+        error = float(actual.sub_(expected).norm() / expected.norm())
         if not error <= MAX_SELF_TEST_ERROR:
             raise WorkerError(
                 f"The self-test of {executor.device} failed: its results differ from the CPU's by "

@@ -167,6 +167,7 @@ function createStage(stage, workers, stallCause) {
   const title = [
     `Stage ${stage.stage_index}: ${stage.active_worker_count} active of ${stage.live_worker_count} live workers`,
     `Verifier: ${stage.owner ?? "none"}, backup: ${stage.backup ?? "none"}`,
+    `Second opinions: ${stage.second_opinion_count ?? "unknown"}`,
     `Weights: ${stage.weights_hash ?? "not committed"}`,
     stallCause ?? "",
   ].join("\n");
@@ -191,6 +192,8 @@ function renderStages(status) {
     return createStage(stage, status.workers.filter(isInStage), stallCause);
   });
   updateChildren("stages", stages);
+  const opinionCount = sumValues(status.stages.map((stage) => stage.second_opinion_count ?? 0));
+  getElement("second-opinion-count").textContent = `${formatCount(opinionCount)} second opinions`;
   const legend = Object.entries(WORKER_STATES).map(([state, description]) =>
     createLabelledMarker(
       { class: `marker ${state}` },
