@@ -13,7 +13,7 @@ from stagewise.protocol.records import AttemptId
 from stagewise.protocol.status import EvictWorker
 from stagewise.protocol.storage import RequestPromise
 from stagewise.protocol.trusted import Direction, Seal
-from stagewise.protocol.worker import Drain, Forward, Hello, Ready, Tensors
+from stagewise.protocol.worker import PROTOCOL_VERSION, Drain, Forward, Hello, Ready, Tensors
 from stagewise.transport.identity import WorkerKey
 from tests.promises.recorded_cluster import RecordedCluster, check_history
 from tests.promises.worker_client import WorkerClient, connect_client, invite_worker
@@ -154,7 +154,7 @@ def test_replayed_join_is_refused(cluster):
         request = await client.create_join(WorkerKey.generate(), invitation)
         await client.call_verifier(request)
         async with connect_client(invitation, VERIFIER) as other:
-            await other.call_verifier(Hello(1))
+            await other.call_verifier(Hello(PROTOCOL_VERSION))
             return await other.call_verifier(request)
 
     assert run_client(cluster, replay_join).code == "invalid_signature"

@@ -1,0 +1,63 @@
+"""Shares and upload codecs from measured links."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from stagewise.codecs.stage import StageCodecs
+from stagewise.deployment.run_file import load_config
+from stagewise.model.layout import create_layout
+from stagewise.verifier.capacity import CapacityModel
+from stagewise.verifier.pool import WorkerPool
+
+
+def create_links(**last_link: float) -> dict[int, SimpleNamespace]:
+    """Return 16 links that are equal, apart from the `last_link` attributes of link 15."""
+    usual = {"uplink": 4e5, "delta_seconds": 0.1, "latency_seconds": 0.02, "overhead_seconds": 0.0}
+    links = {worker_id: SimpleNamespace(**usual) for worker_id in range(15)}
+    return {**links, 15: SimpleNamespace(**{**usual, **last_link})}
+
+
+def create_model(links: dict[int, SimpleNamespace]) -> CapacityModel:
+    config = load_config(preset="home")
+    codecs = StageCodecs(create_layout(config.model, 1), config.compression)
+    model = WorkerPool(config, codecs).capacity
+    model.set_upload_budget(links.values(), free_seconds=0.05)
+    return model
+
+
+def compute_relative_share(model: CapacityModel, links: dict[int, SimpleNamespace]) -> float:
+    capacities = model.compute_capacities(links)
+    return capacities[15] / capacities[0]
+
+
+def test_slow_downlink_limits_a_fast_uplink():
+    links = create_links(uplink=4e6, delta_seconds=1.0)
+    assert compute_relative_share(create_model(links), links) < 1
+
+
+def test_late_delta_matters_only_where_the_flow_arrives_first():
+    links = create_links(delta_seconds=0.5)
+    model = create_model(links)
+    model.lead_times.append(0.6)
+    assert compute_relative_share(model, links) == pytest.approx(1)
+    model.lead_times.append(0.2)
+    assert compute_relative_share(model, links) < 0.5
+
+
+def test_slow_upload_matters_only_without_spare_time():
+    links = create_links(uplink=1.5e5)
+    model = create_model(links)
+    assert model.compute_upload_delay(links[0]) < 0 < model.compute_upload_delay(links[15])
+    assert compute_relative_share(model, links) < 0.1
+    model.spare_times.append(1.0)
+    assert compute_relative_share(model, links) > 0.2
+
+
+def test_spare_time_buys_bits_and_a_slow_peer_does_not():
+    links = create_links(uplink=1e4)
+    model = create_model(links)
+    assert model.choose_gradient_codec(links[0], is_early=True) == "int0.5"
+    model.spare_times.append(1.0)
+    assert model.choose_gradient_codec(links[0], is_early=True) == "int2"
+    assert model.choose_gradient_codec(links[0], is_early=False) == "int0.5"

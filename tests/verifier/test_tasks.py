@@ -1,0 +1,93 @@
+"""A verifier's tasks, answered by a real engine."""
+
+import asyncio
+from collections.abc import Callable
+from unittest import mock
+
+import torch
+
+from stagewise.codecs.replica import hash_weights
+from stagewise.codecs.stage import StageCodecs
+from stagewise.config import RunConfig
+from stagewise.model.executor import StageExecutor
+from stagewise.model.initialization import create_initial_weights
+from stagewise.model.layout import create_layout
+from stagewise.protocol.base import Message
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.trusted import Direction
+from stagewise.protocol.worker import Tensors, WeightsChunk
+from stagewise.verifier.flow import Flow
+from stagewise.verifier.tasks import StageTasks, WorkItem
+from stagewise.worker.engine import Engine
+
+CONFIG = RunConfig()
+LAYOUT = create_layout(CONFIG.model, 1)
+CODECS = StageCodecs(LAYOUT, CONFIG.compression)
+
+
+def run_both_passes(
+    uplink: float, alter_reply: Callable[[Message], Message] = lambda reply: reply
+) -> tuple[StageTasks, list[WorkItem]]:
+    weights = create_initial_weights(LAYOUT, seed=0)
+    replica_hash = hash_weights(weights)
+    engine = Engine(LAYOUT, CONFIG.compression, StageExecutor(LAYOUT, "cpu", torch.float32))
+    content = bytes(CODECS.replica.encode_full(weights))
+    engine.execute_batch([WeightsChunk(replica_hash, 0, content)])
+
+    async def send_request(request: Message, *_: object) -> Message:
+        return alter_reply(engine.execute_batch([request])[0])
+
+    link = mock.Mock(uplink=uplink, send_request=send_request)
+    tasks = StageTasks(
+        mock.Mock(), AttemptId(0, 0, 0), replica_hash, CODECS, mock.Mock(), mock.Mock()
+    )
+    shape = (4, CONFIG.model.sequence_length, CONFIG.model.hidden_size)
+    payloads = CODECS.encode_outputs(torch.randn(shape, generator=torch.Generator().manual_seed(0)))
+    work_items = [
+        WorkItem(index, payloads[index], b"", link, output_gradient=payloads[index + 2])
+        for index in range(2)
+    ]
+
+    async def request_results() -> None:
+        if await tasks.request_forward(work_items):
+            await tasks.request_backward(work_items)
+
+    asyncio.run(request_results())
+    return tasks, work_items
+
+
+def test_slow_uplink_sends_fewer_bytes_for_identical_results():
+    (fast_tasks, expected), (slow_tasks, actual) = run_both_passes(1e9), run_both_passes(1e6)
+    assert slow_tasks.get_compression_ratio() < 0.8 < fast_tasks.get_compression_ratio()
+    for first, second in zip(expected, actual, strict=True):
+        assert len(first.input_gradient) == CODECS.hand_off_size
+        assert (first.output, first.input_gradient) == (second.output, second.input_gradient)
+
+
+def test_invalid_compressed_result_is_a_malformed_reply():
+    tasks, work_items = run_both_passes(1e6, lambda _: Tensors([b"\xff", b"\xff"]))
+    assert work_items[0].output == b""
+    tasks.detector.add_malformed_strike.assert_called_once()
+    work_items[0].link.connection.close.assert_called_once()
+
+
+def test_backward_result_waits_for_a_running_forward_inspection():
+    calls = []
+
+    async def map_batches(name: str, work_items: list[WorkItem]) -> list[str]:
+        calls.append((name, work_items[0].forward))
+        await asyncio.sleep(0)
+        work_items[0].forward = "observation"
+        return [name]
+
+    tasks = mock.Mock(
+        map_batches=map_batches, inspect_forward="forward", inspect_backward="backward"
+    )
+    flow = Flow(LAYOUT, mock.Mock(), mock.Mock(tasks=tasks), *(mock.Mock() for _ in range(3)))
+    work_items = [WorkItem(0, b"", b"", mock.Mock())]
+
+    async def inspect_both_results() -> None:
+        await asyncio.gather(*(flow._inspect_results(item, work_items) for item in Direction))
+
+    asyncio.run(inspect_both_results())
+    assert calls == [("forward", None), ("backward", "observation")]

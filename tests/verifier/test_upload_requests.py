@@ -1,0 +1,55 @@
+"""Uploads that start before the flow has ended."""
+
+import asyncio
+from unittest import mock
+
+from stagewise.verifier.tasks import WorkItem
+from stagewise.verifier.upload_requests import UploadRequests
+
+
+def create_requests(upload_delay_seconds: float) -> tuple[UploadRequests, list[list[int]]]:
+    """Also return the microbatches of each request. An upload's value is its microbatches."""
+    requested = []
+
+    async def request_upload(work_items: list[WorkItem], codec: str) -> list[int]:
+        requested.append([work.microbatch for work in work_items])
+        return requested[-1]
+
+    shares = mock.Mock()
+    shares.pool.capacity.compute_upload_delay.return_value = upload_delay_seconds
+    shares.tasks.request_upload = request_upload
+    return UploadRequests(shares), requested
+
+
+def create_share() -> list[WorkItem]:
+    link = mock.Mock()
+    return [WorkItem(microbatch, b"", b"", link) for microbatch in range(3)]
+
+
+def test_early_upload_is_used_only_for_exactly_its_share():
+    async def run_attempt() -> None:
+        (requests, requested), share = create_requests(1.0), create_share()
+        requests.record_backward_results(share[:1])
+        requests.expect_work_items(share)
+        requests.record_backward_results(share[1:2])
+        await asyncio.sleep(0)
+        assert requested == []
+        requests.record_backward_results(share[2:])
+        await asyncio.sleep(0)
+        assert requested == [[0, 1, 2]]
+        assert await requests.fetch_upload(share[::-1]) == [0, 1, 2]
+        assert await requests.fetch_upload(share[:2]) == [0, 1]
+        assert requested == [[0, 1, 2], [0, 1]]
+
+    asyncio.run(run_attempt())
+
+
+def test_fast_worker_uploads_only_on_demand():
+    async def run_attempt() -> None:
+        (requests, requested), share = create_requests(-1.0), create_share()
+        requests.expect_work_items(share)
+        requests.record_backward_results(share)
+        await asyncio.sleep(0)
+        assert requested == []
+
+    asyncio.run(run_attempt())
