@@ -1,11 +1,12 @@
 """Records a run on several machines, and checks the merged history against the guarantees.
 
     python -m benchmarks.fault_history run --index 0 --run-dir DIR [options of multi_machine.py]
-    python -m benchmarks.fault_history pack --run-dir DIR ARCHIVE
+    tar czhf ARCHIVE -C DIR --exclude credentials .
     python -m benchmarks.fault_history check ARCHIVE...
 
 Inject faults with any tool, and repeat `run` without `--new` after a machine restarts. The clocks
-may differ or jump. `fault_outage.py` declares an outage. See docs/guarantees.md.
+may differ or jump. `fault_outage.py` declares an outage. Archive each machine's directory after
+its nodes have stopped. Of a machine that will be destroyed, archive only the history, beforehand.
 """
 
 import contextlib
@@ -108,22 +109,6 @@ def run_machine(
                 writer.write_event(describe_status(status, name))
             time.sleep(POLL_SECONDS)
     sys.exit(launcher.returncode)
-
-
-@main.command("pack")
-@run_directory_option
-@click.option("--history-only", is_flag=True, help="For a machine that is about to be destroyed.")
-@click.argument("archive", type=Path)
-def pack_records(run_directory: RunDirectory, history_only: bool, archive: Path) -> None:
-    """Archive this machine's history and, after its nodes have stopped, their disks."""
-    paths = [get_history_directory(run_directory.path), run_directory.path / "logs"]
-    if not history_only:
-        paths += [run_directory.run_file, run_directory.launcher_directory]
-        paths += run_directory.list_node_directories("coordinator")
-        paths += run_directory.list_node_directories("verifier")
-    with tarfile.open(archive, "w:gz", compresslevel=3, dereference=True) as file:
-        for path in paths:
-            file.add(path, path.relative_to(run_directory.path))
 
 
 @main.command("check")
