@@ -7,7 +7,12 @@ import pytest
 import torch
 
 from stagewise.codecs.hand_off import HandOffCodec
-from stagewise.verification.disputes import MAX_DEFAULT_COUNT, DisputeLog, compute_quorum
+from stagewise.verification.disputes import (
+    MAX_DEFAULT_COUNT,
+    MAX_RESULT_COUNT,
+    DisputeLog,
+    compute_quorum,
+)
 from stagewise.verification.evidence import EvidenceState
 from stagewise.verification.opinions import Opinion, form_opinion
 from stagewise.verification.suspicion import Doubts
@@ -107,13 +112,14 @@ def test_an_honest_result_costs_one_repetition():
     assert (stage.request_count, stage.log.get_peak_evidence()) == (1, {})
 
 
-def test_a_wrong_share_is_dropped_at_once_and_convicts_after_several_attempts():
+@pytest.mark.parametrize(("is_gross", "expected_count"), [(False, 3), (True, 1)])
+def test_a_wrong_share_is_dropped_at_once_and_convicts(is_gross, expected_count):
     stage, attempt_count = Stage(), 0
     while not stage.log.get_convictions():
-        assert stage.run_attempt(lambda _: CONTRADICTION) == SHARE
+        assert stage.run_attempt(lambda _: CONTRADICTION._replace(is_gross=is_gross)) == SHARE
         attempt_count += 1
     [conviction] = stage.log.get_convictions()
-    assert (conviction.worker_id, attempt_count) == (ACCUSED_ID, 4)
+    assert (conviction.worker_id, attempt_count) == (ACCUSED_ID, expected_count)
     assert "29 of 29 workers" in conviction.evidence.detail
 
 
@@ -131,7 +137,7 @@ def test_p7_hostile_reviewers_drop_nothing_and_are_asked_last():
         assert not stage.run_attempt(
             lambda reviewer_id: CONTRADICTION if reviewer_id <= 8 else CONFIRMATION
         )
-    assert stage.request_count == 99 + 29
+    assert stage.request_count <= 100 + MAX_RESULT_COUNT * 29
 
 
 def test_one_colluding_reviewer_does_not_clear_a_doubted_share():

@@ -12,7 +12,7 @@ The detector does no I/O, and its randomness derives from `secret`. docs/verific
 the method.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Container, Mapping
 from typing import Any
 
 import msgspec
@@ -133,7 +133,7 @@ class StageDetector:
         return self._backward.seal_cohort(observations, self._get_context(), self._is_untrained())
 
     def open_disputes(
-        self, microbatches: Collection[int], capacities: Mapping[int, float]
+        self, microbatches: Container[int], capacities: Mapping[int, float]
     ) -> list[Dispute]:
         """Return the disputes about the results of `microbatches`, once both seals are done.
 
@@ -142,12 +142,17 @@ class StageDetector:
         context = self._get_context()
         convicted = {conviction.worker_id for conviction in self.get_convictions()}
         capacities = {key: value for key, value in capacities.items() if key not in convicted}
-        disputes = self._forward.open_disputes(microbatches, capacities, context, is_forward=True)
-        if self._layout.is_last:
-            microbatches = set(microbatches) - find_memorized(self._forward.get_passed())
-        return disputes + self._backward.open_disputes(
-            microbatches, capacities, context, is_forward=False
-        )
+        memorized = find_memorized(self._forward.passed) if self._layout.is_last else set()
+
+        def is_excluded(item: Observation) -> bool:
+            return item.worker_id in convicted or item.microbatch in memorized
+
+        return [
+            *self._forward.open_disputes(
+                microbatches, lambda item: item.worker_id in convicted, capacities, context, True
+            ),
+            *self._backward.open_disputes(microbatches, is_excluded, capacities, context, False),
+        ]
 
     def settle_dispute(self, dispute: Dispute) -> list[int]:
         """Add the evidence of a finished dispute, and return the microbatches to drop."""

@@ -1,8 +1,8 @@
 """Settles suspicions with second opinions from other workers. The verifier repeats no work.
 
 A dispute is about a few results that a worker has already returned. One random reviewer repeats
-them. If it contradicts one, all other active workers repeat that one too, and vote. Opening a
-dispute costs an honest worker nothing, so far weaker evidence opens one than evicts.
+them. If it contradicts one, a few more results are repeated, and all other active workers vote on
+each contradicted one. A dispute costs an honest worker nothing, so weak evidence opens one.
 
     for dispute in log.open_disputes(...):
         while requests := dispute.create_requests():
@@ -12,6 +12,7 @@ dispute costs an honest worker nothing, so far weaker evidence opens one than ev
 """
 
 import math
+import operator
 import random
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -24,15 +25,14 @@ from stagewise.verification.opinions import Opinion
 from stagewise.verification.suspicion import Doubts
 
 THRESHOLD = 20.0
-CONTRADICTION_PROBABILITY = 0.01
-"""The assumed probability that a quorum contradicts an honest result."""
+CHECKS = ("second opinions", "second opinions: gross")
+PROBABILITIES = np.array([0.01, 1e-4])
+"""For each check, the assumed probability that a quorum contradicts an honest result."""
 STAKE = 0.35
-MAX_ATTEMPT_EVIDENCE = 7.0
-"""The results of one attempt can have a common fault, so it takes three attempts to evict."""
-MAX_VOTED_COUNT = 2
-"""This many contradicted results reach `MAX_ATTEMPT_EVIDENCE`."""
-OPEN_CASE_RESULT_COUNT = 3
-"""The results that are repeated in each attempt for a worker with evidence or a follow-up."""
+MAX_ATTEMPT_EVIDENCE = np.array([7.0, np.inf])
+"""Small errors of one attempt can have a common cause, so they take three attempts to evict."""
+MAX_RESULT_COUNT = 3
+"""The results that are repeated after a contradiction. Three gross ones evict."""
 FOLLOW_UP_EXCESS = 0.6
 """Fewer than 1% of honest results reach this fraction of the tolerance."""
 DOUBT_RESULT_COUNT = 2
@@ -58,9 +58,10 @@ class Dispute:
 
     worker_id: int
     is_forward: bool
-    microbatches: list[int]
     share: list[int]
-    """All that the worker returned in this direction. A lost dispute drops these."""
+    """The worker's microbatches, in the order of repetition. A lost dispute drops them all."""
+    result_count: int
+    """How many are repeated if none is contradicted."""
     reviewer_ids: list[int]
     """The other active workers, in the order in which they are asked."""
     quorum: int
@@ -73,16 +74,14 @@ class Dispute:
 
     def create_requests(self) -> list[tuple[int, int]]:
         """Return the next pairs of reviewer and microbatch, or none if the dispute is over."""
-        requests, voted_count = [], 0
-        for microbatch in self.microbatches:
+        is_contested = any(self.count_votes(microbatch)[0] for microbatch in self.opinions)
+        requests = []
+        for microbatch in self.share[: MAX_RESULT_COUNT if is_contested else self.result_count]:
             opinions = self.opinions.setdefault(microbatch, {})
-            unasked = [reviewer for reviewer in self.reviewer_ids if reviewer not in opinions]
+            reviewers = [reviewer for reviewer in self.reviewer_ids if reviewer not in opinions]
             contradictions, confirmations = self.count_votes(microbatch)
-            if contradictions:
-                voted_count += 1
-                reviewers = unasked if voted_count <= MAX_VOTED_COUNT else []
-            else:
-                reviewers = unasked[: max(self.required_confirmations - confirmations, 0)]
+            if not contradictions:
+                reviewers = reviewers[: max(self.required_confirmations - confirmations, 0)]
             requests += [(reviewer, microbatch) for reviewer in reviewers]
         return requests
 
@@ -94,21 +93,12 @@ class Dispute:
         votes = [item.is_contradiction for item in self.opinions[microbatch].values() if item]
         return sum(votes), len(votes) - sum(votes)
 
-    def find_decided(self) -> list[int]:
-        """Return the microbatches that were confirmed at once, or that all reviewers have seen."""
-        return [
-            microbatch
-            for microbatch, opinions in self.opinions.items()
-            if any(opinions.values())
-            and (len(opinions) == len(self.reviewer_ids) or not self.count_votes(microbatch)[0])
-        ]
-
 
 class DisputeLog(EvidenceLog):
     """The disputes of one direction of a stage."""
 
     def __init__(self, result_name: str, state: EvidenceState) -> None:
-        super().__init__([f"{result_name} second opinions"], THRESHOLD, state)
+        super().__init__([f"{result_name} {check}" for check in CHECKS], THRESHOLD, state)
         self._outvoted_ids: set[int] = set()
         """The reviewers that a quorum has overruled."""
         self._follow_up_ids: set[int] = set()
@@ -137,7 +127,7 @@ class DisputeLog(EvidenceLog):
         for worker_id, share in shares.items():
             is_doubted = worker_id in doubts.worker_ids
             if worker_id in self.state.workers or worker_id in self._follow_up_ids:
-                result_count = OPEN_CASE_RESULT_COUNT
+                result_count = MAX_RESULT_COUNT
             elif is_doubted:
                 result_count = DOUBT_RESULT_COUNT
             elif worker_id in suspect_ids:
@@ -149,8 +139,8 @@ class DisputeLog(EvidenceLog):
             dispute = Dispute(
                 worker_id,
                 is_forward,
-                microbatches=list(share[:result_count]),
                 share=list(share),
+                result_count=result_count,
                 reviewer_ids=reviewer_ids,
                 quorum=compute_quorum(len(reviewer_ids) + 1, enrolled_count),
                 required_confirmations=DOUBT_CONFIRMATION_COUNT if is_doubted else 1,
@@ -165,38 +155,48 @@ class DisputeLog(EvidenceLog):
 
         A majority of the reviewers drops the worker's share. Only a quorum gives evidence.
         """
-        decided = dispute.find_decided()
-        if not decided and dispute.is_lost_by_default:
-            self._default_count += 1
-            return dispute.share if self._default_count <= MAX_DEFAULT_COUNT else []
-        log_e_value, is_lost, detail = 0.0, False, ""
-        for microbatch in decided:
-            contradictions, confirmations = dispute.count_votes(microbatch)
-            opinions = {key: item for key, item in dispute.opinions[microbatch].items() if item}
-            is_lost |= contradictions > confirmations
-            if contradictions >= dispute.quorum:
-                log_e_value += math.log(1 - STAKE + STAKE / CONTRADICTION_PROBABILITY)
-                weakest = sorted(opinions.values(), reverse=True)[dispute.quorum - 1]
-                detail = (
-                    f"{contradictions} of {len(opinions)} workers that repeated a task"
-                    f" contradicted the result: {weakest.detail}"
-                )
-            else:
-                log_e_value += math.log(1 - STAKE)
-            if confirmations >= dispute.quorum:
-                outvoted_ids = {key for key, item in opinions.items() if item.is_contradiction}
-                self._follow_up_ids |= outvoted_ids - self._outvoted_ids
-                self._outvoted_ids |= outvoted_ids
-            if median_low(item.excess for item in opinions.values()) > FOLLOW_UP_EXCESS:
-                self._follow_up_ids.add(dispute.worker_id)
-        log_e_values = np.array([[min(log_e_value, MAX_ATTEMPT_EVIDENCE)]])
-        self.add_evidence([dispute.worker_id], log_e_values, step, lambda *_: detail)
+        votes = [
+            delivered
+            for opinions in dispute.opinions.values()
+            if (delivered := {key: item for key, item in opinions.items() if item})
+        ]
+        if not votes:
+            self._default_count += dispute.is_lost_by_default
+            is_lost = dispute.is_lost_by_default and self._default_count <= MAX_DEFAULT_COUNT
+            return dispute.share if is_lost else []
+        for opinions in votes:
+            self._schedule_follow_ups(dispute, opinions)
+        self._weigh_votes(dispute, [list(opinions.values()) for opinions in votes], step)
+        is_lost = any(operator.gt(*dispute.count_votes(index)) for index in dispute.opinions)
         return dispute.share if is_lost else []
 
     def forget_worker(self, worker_id: int) -> None:
         super().forget_worker(worker_id)
         self._outvoted_ids.discard(worker_id)
         self._follow_up_ids.discard(worker_id)
+
+    def _weigh_votes(self, dispute: Dispute, votes: list[list[Opinion]], step: int) -> None:
+        """`votes` holds the delivered opinions on each result."""
+        log_e_values, detail = np.zeros(len(CHECKS)), ""
+        for opinions in votes:
+            contradictions = sorted(item for item in opinions if item.is_contradiction)
+            counts = np.array([len(contradictions), sum(item.is_gross for item in opinions)])
+            log_e_values += np.log(1 - STAKE + STAKE * (counts >= dispute.quorum) / PROBABILITIES)
+            if len(contradictions) >= dispute.quorum:
+                detail = (
+                    f"{len(contradictions)} of {len(opinions)} workers that repeated a task"
+                    f" contradicted the result: {contradictions[-dispute.quorum].detail}"
+                )
+        log_e_values = np.minimum(log_e_values, MAX_ATTEMPT_EVIDENCE)
+        self.add_evidence([dispute.worker_id], log_e_values[None], step, lambda *_: detail)
+
+    def _schedule_follow_ups(self, dispute: Dispute, opinions: dict[int, Opinion]) -> None:
+        contradicting_ids = {key for key, item in opinions.items() if item.is_contradiction}
+        if len(opinions) - len(contradicting_ids) >= dispute.quorum:
+            self._follow_up_ids |= contradicting_ids - self._outvoted_ids
+            self._outvoted_ids |= contradicting_ids
+        if median_low(item.excess for item in opinions.values()) > FOLLOW_UP_EXCESS:
+            self._follow_up_ids.add(dispute.worker_id)
 
     def _order_reviewers(
         self, worker_id: int, capacities: Mapping[int, float], generator: random.Random

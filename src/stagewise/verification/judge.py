@@ -91,7 +91,9 @@ class DirectionJudge:
         self._find_doubts = find_doubts
         self._secret = secret
         self._state = state
-        self._passed: list[Observation] = []
+        self.passed: list[Observation] = []
+        """The measured results that the last seal did not flag."""
+        self._flagged: list[Observation] = []
 
     @np.errstate(over="ignore")
     def seal_cohort(
@@ -113,36 +115,32 @@ class DirectionJudge:
         self.filtered_microbatches = {
             item.microbatch for item in measured if item.worker_id in distrusted
         }
-        self._passed = [item for item in measured if item not in flags]
+        self.passed = [item for item in measured if item not in flags]
+        self._flagged = [item for item in measured if item in flags]
         return {item.microbatch for item in observations if item.violation or item in flags}
-
-    def get_passed(self) -> list[Observation]:
-        """Return the measured results that the last seal did not flag."""
-        return self._passed
 
     def open_disputes(
         self,
-        microbatches: Container[int],
+        untainted: Container[int],
+        is_excluded: Callable[[Observation], bool],
         capacities: Mapping[int, float],
         context: AttemptContext,
         is_forward: bool,
     ) -> list[Dispute]:
-        """Return the disputes about the last cohort's passed results among `microbatches`."""
-        results = [
-            item
-            for item in self._passed
-            if item.microbatch in microbatches and item.microbatch not in self.filtered_microbatches
-        ]
-        doubts = Doubts([], np.zeros(len(results)), [])
+        """Return the disputes about the last cohort's flagged and `untainted` results."""
+        results = [item for item in self.passed if item.microbatch in untainted] + self._flagged
+        results = [item for item in results if not is_excluded(item)]
+        doubts, threshold = Doubts([], np.zeros(len(results)), []), SUSPICION_THRESHOLD
         if results and self._find_doubts is not None:
             cohort = create_cohort([item.worker_id for item in results])
             doubts = self._find_doubts(self._stack_scalars(results), cohort, self._state.statistics)
-        threshold = (
-            SUSPICION_THRESHOLD if self._find_doubts is None else LAST_STAGE_SUSPICION_THRESHOLD
-        )
+            threshold = LAST_STAGE_SUSPICION_THRESHOLD
+        flagged = set(self._flagged)
+        doubts.worker_ids.extend(item.worker_id for item in self._flagged)
+        priorities = np.where([item in flagged for item in results], np.inf, doubts.priorities)
         shares = defaultdict(list)
         # Equal priorities keep the secret order of the cohort.
-        for row in np.argsort(-doubts.priorities, kind="stable").tolist():
+        for row in np.argsort(-priorities, kind="stable").tolist():
             shares[results[row].worker_id].append(results[row].microbatch)
         return self.disputes.open_disputes(
             is_forward,
@@ -173,10 +171,10 @@ class DirectionJudge:
         state = self._state
         clean = [
             item
-            for item in self._passed
+            for item in self.passed
             if item.microbatch in clean_microbatches and item.attempt_number == attempt_number
         ]
-        self._passed = []
+        self.passed, self._flagged = [], []
         if not clean:
             return
         cohort = create_cohort([item.worker_id for item in clean], MAX_BASELINE_MICROBATCHES)

@@ -15,6 +15,7 @@ STATISTIC_NAMES = ("RMS difference", "worst token's difference", "mean differenc
 ROUNDING_FACTORS = np.array([3.0, 5.0, 2.0, 2.0])
 FLOORS = np.array([0.005, 0.02, 0.0005, 0.0])
 """For each statistic, the tolerance for the hand-off codec when both precisions agree exactly."""
+GROSS_EXCESS, GROSS_DIFFERENCE = 5.0, 0.25
 COMPARED_CHANNEL_COUNT = 64
 MAX_REPEAT_DISTANCE = 0.02
 MIN_TOKEN_ENERGY = 1e-50
@@ -27,6 +28,8 @@ class Opinion(NamedTuple):
     excess: float
     """The highest ratio of a difference to its tolerance."""
     detail: str
+    is_gross: bool = False
+    """Whether the result is far beyond the tolerance, and also largely different."""
 
     @property
     def is_contradiction(self) -> bool:
@@ -86,4 +89,5 @@ def form_opinion(result: Tensor, repeated: Tensor) -> Opinion | None:
         f"the {STATISTIC_NAMES[index]} was {differences[index]:.3g},"
         f" and rounding explains at most {tolerances[index]:.3g}"
     )
-    return Opinion(float(differences[index] / tolerances[index]), detail)
+    is_gross = differences[0] > max(GROSS_EXCESS * tolerances[0], GROSS_DIFFERENCE)
+    return Opinion(float(differences[index] / tolerances[index]), detail, bool(is_gross))

@@ -18,12 +18,13 @@ from stagewise.verification.fences import Statistics, compute_votes
 from stagewise.verification.losses import LossFeature
 from stagewise.verification.ranks import Cohort
 
-SUSPICION_THRESHOLD = 3.0
-LAST_STAGE_SUSPICION_THRESHOLD = 1.5
+SUSPICION_THRESHOLD = 4.0
+LAST_STAGE_SUSPICION_THRESHOLD = 2.0
 """The features are weakest there, and second opinions end long before the backward pass does."""
 SUSPICION_ALLOWANCE = 0.4
 """Subtracted from each standard score, so that an honest worker's sum returns to zero."""
 MAX_SUSPECT_COUNT = 2
+MIN_RANK_DEVIATION = 0.01
 
 MAX_SLOPE_RATIO = 1.25
 MIN_CORRELATION_SCORE = 5.5
@@ -58,8 +59,12 @@ class SuspicionLog:
         """`higher_counts` is [tests, workers, slots], as `count_higher_scores` returns it."""
         peer_counts = cohort.counts.sum() - cohort.counts
         set_sizes = peer_counts[:, None] + np.arange(1, cohort.rows.shape[1] + 1)
-        deviations = (0.5 - np.minimum((higher_counts + 0.5) / set_sizes, 1)) * cohort.is_valid
-        standard_scores = (deviations.sum(2) * np.sqrt(12 / cohort.counts)).T
+        ranks = np.minimum(higher_counts / set_sizes, 1)
+        # The rounding tolerances compress the ranks, so their mean and deviation are measured.
+        valid_ranks = ranks[:, cohort.is_valid]
+        deviations = (valid_ranks.mean(1)[:, None, None] - ranks) * cohort.is_valid
+        standard_scores = deviations.sum(2).T / np.sqrt(cohort.counts)[:, None]
+        standard_scores /= valid_ranks.std(1) + MIN_RANK_DEVIATION
         for worker_id, scores in zip(cohort.worker_ids, standard_scores, strict=True):
             previous = self._scores.get(worker_id, 0)
             self._scores[worker_id] = np.maximum(previous + scores - SUSPICION_ALLOWANCE, 0)
