@@ -6,6 +6,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from stagewise.codecs.buffers import allocate_bytes
 from stagewise.model.parallel import map_row_ranges
 from stagewise.protocol.parts import Buffer
 
@@ -27,7 +28,7 @@ def copy_to_tensor(payload: Buffer, dtype: torch.dtype) -> Tensor:
 def concatenate_buffers(buffers: Iterable[Buffer]) -> memoryview:
     """Like `bytes.join`, but other threads run during the copy."""
     parts = [np.frombuffer(buffer, np.uint8) for buffer in buffers]
-    result, offset = np.empty(sum(map(len, parts)), np.uint8), 0
+    result, offset = allocate_bytes(sum(map(len, parts))), 0
     for part in parts:
         map_row_ranges(np.copyto, result[offset : offset + len(part)], part)
         offset += len(part)
@@ -40,7 +41,7 @@ def allocate_floats(count: int, dtype: torch.dtype = torch.float32) -> Tensor:
     That requests huge pages for large arrays. It also reuses a freed array of the same size, which
     glibc cannot do for torch's aligned allocations once small objects surround them.
     """
-    return torch.from_numpy(np.empty(count * dtype.itemsize, np.uint8)).view(dtype)
+    return torch.from_numpy(allocate_bytes(count * dtype.itemsize)).view(dtype)
 
 
 def encode_floats(values: Tensor, name: str) -> bytes:

@@ -1,0 +1,33 @@
+"""Reuses the memory of large arrays, which the C allocator would return to the kernel.
+
+Each step of a real stage allocates 10 GB in arrays of the same few sizes. The page faults of new
+memory cost more than the optimizer's arithmetic, most of all in a virtual machine.
+"""
+
+import weakref
+
+import numpy as np
+
+REUSE_MIN_BYTES = 1 << 25
+SIZE_MULTIPLE = 1 << 21
+"""Update logs differ in size by a few bytes."""
+
+_spare_buffers: dict[int, list[np.ndarray]] = {}
+"""By size. Each access is one atomic operation, since finalizers run on any thread."""
+
+
+def allocate_bytes(count: int) -> np.ndarray:
+    """Return an uninitialized uint8 array. Its memory is reused once no view of it remains."""
+    if count < REUSE_MIN_BYTES:
+        return np.empty(count, np.uint8)
+    size = count + -count % SIZE_MULTIPLE
+    try:
+        buffer = _spare_buffers[size].pop()
+    except (KeyError, IndexError):
+        # Spare buffers must never add to the peak.
+        _spare_buffers.clear()
+        buffer = np.empty(size, np.uint8)
+    # Views of an array refer to its base if that is an array too, and otherwise to the array.
+    array = np.frombuffer(buffer.data, np.uint8, count)
+    weakref.finalize(array, lambda: _spare_buffers.setdefault(size, []).append(buffer))
+    return array
