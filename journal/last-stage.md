@@ -1,7 +1,8 @@
 # Dropping last-stage results without evidence
 
 Two attacks committed wrong data at the last stage. The eviction rules had to stay as they were, so
-the only option was to drop microbatches sooner.
+the only option was to drop microbatches sooner. [Second opinions](second-opinions.md) have since
+replaced the slope filter and closed the loss gap. Commit `7e82538` has the code that is described here.
 
 ## Doubled input gradients
 
