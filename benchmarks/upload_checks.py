@@ -10,6 +10,7 @@ consist entirely of padded, constant or duplicated samples.
 
 import argparse
 import collections
+import functools
 import itertools
 from collections.abc import Callable
 from pathlib import Path
@@ -30,9 +31,11 @@ from stagewise.testing.shares import (
     observe_share,
     transmit_gradient,
 )
-from stagewise.verification.checksum import Checksum
+from stagewise.verification.checksum import Checksum, list_checkable_codecs
+from stagewise.verification.checksum_gradients import create_grid, create_reader
 from stagewise.verification.checksum_hand_offs import Probes, sum_sketches
 from stagewise.verification.uploads import UploadJudge
+from stagewise.verification.uploads_inspector import MAX_RESIDUAL_SCORE
 
 CODECS = ("float32", *reversed(INTEGER_CODECS[:-2]))
 DEGENERATE_KINDS = ("padded", "constant", "duplicated")
@@ -52,23 +55,29 @@ class Results:
         layout = shares[0][1].operands.layout
         position = "first" if layout.is_first else "last" if layout.is_last else "middle"
         context = pipeline.create_context(layout.stage_index, next(self._seeds))
-        judge = UploadJudge(layout, pipeline.config, b"secret", None)
-        inspector = judge.begin_attempt(context)
+        create_judge = functools.partial(UploadJudge, layout, pipeline.config, b"secret", None)
+        judge = create_judge()
         probes = Probes(layout, context.replica, next(self._seeds))
-        checksum = Checksum(layout, pipeline.config.compression.hand_off, context.replica, probes)
+        hand_off_codec = pipeline.config.compression.hand_off
+        block_factors = np.zeros(create_grid(layout).block_count, np.float32)
+        checksum = Checksum(layout, hand_off_codec, context.replica, probes, block_factors)
         for codec in CODECS:
-            cohort = []
-            for worker_id, (kind, share) in enumerate(shares):
-                self._record_margins(checksum, share, codec)
+            if codec != "float32" and codec not in list_checkable_codecs(layout):
+                continue
+            cohort, inspector = [], judge.begin_attempt(context)
+            for worker_id, (_, share) in enumerate(shares):
+                self._record_margins(checksum, probes, share, codec)
                 cohort.append(observe_share(inspector, worker_id, share, codec, next(self._seeds)))
-                rows = self.rejections[f"honest, {kind}", f"{position} {codec}"]
-                rows.append(not cohort[-1].passed_checksum)
             for (kind, _), verdict in zip(shares, judge.seal_uploads(cohort), strict=True):
+                rows = self.rejections[f"honest, {kind}", f"{position} {codec}"]
+                rows.append(not verdict.is_accepted)
                 self.clips[kind].append(bool(verdict.scales))
-            for _, share in [item for item in shares if item[0] == "ordinary"][::2]:
+            for index in [i for i, item in enumerate(shares) if item[0] == "ordinary"][::2]:
+                share, peers = shares[index][1], cohort[:index] + cohort[index + 1 :]
                 for name, corrupted in create_corrupted_shares(share, stale).items():
-                    upload = observe_share(inspector, 0, corrupted, codec, next(self._seeds))
-                    self.rejections[name, f"{position} {codec}"].append(not upload.passed_checksum)
+                    upload = observe_share(inspector, index, corrupted, codec, next(self._seeds))
+                    verdict = create_judge().seal_uploads([upload, *peers])[0]
+                    self.rejections[name, f"{position} {codec}"].append(not verdict.is_accepted)
 
     def print_tables(self) -> None:
         rows, columns = (list(dict.fromkeys(keys)) for keys in zip(*self.rejections, strict=True))
@@ -81,14 +90,19 @@ class Results:
         for description, peak in self.peaks.items():
             print(f"highest honest fraction of the limit, {description}: {peak:.2f}")
 
-    def _record_margins(self, checksum: Checksum, share: Share, codec: str) -> None:
-        forward = checksum.probes.sketch_forward(share.operands.inputs, share.outputs)
-        backward = checksum.probes.sketch_backward(
+    def _record_margins(self, checksum: Checksum, probes: Probes, share: Share, codec: str) -> None:
+        forward = probes.sketch_forward(share.operands.inputs, share.outputs)
+        backward = probes.sketch_backward(
             forward, share.operands.output_gradients, share.input_gradients
         )
         gradient = transmit_gradient(share, codec, next(self._seeds))
-        result = checksum.check_upload(sum_sketches(backward), gradient, codec)
-        for description, value, limit in result.comparisons:
+        result = checksum.check_upload(sum_sketches(backward), create_reader(gradient), codec)
+        scores = [
+            ("the rotation residual's score", result.rotation_energy_score, MAX_RESIDUAL_SCORE),
+            ("the scale residual's score", result.energy_scores.max(), MAX_RESIDUAL_SCORE),
+            ("the scale imbalance's score", result.balance_scores.max(), MAX_RESIDUAL_SCORE),
+        ]
+        for description, value, limit in (*result.comparisons, *scores):
             self.peaks[description] = max(
                 self.peaks[description], value / limit if limit else value
             )

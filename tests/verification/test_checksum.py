@@ -2,14 +2,18 @@
 
 import functools
 
+import numpy as np
 import pytest
 import torch
 
 from stagewise.codecs.gradient import INTEGER_CODECS
 from stagewise.config import ModelConfig, OptimizerConfig, RunConfig
 from stagewise.data.sampler import Sampler
-from stagewise.model.layout import EMBEDDING_NAME
-from stagewise.testing.shares import GROSS_CORRUPTIONS, Pipeline, observe_share
+from stagewise.model import parallel
+from stagewise.model.layout import EMBEDDING_NAME, create_layout
+from stagewise.testing.shares import GROSS_CORRUPTIONS, Pipeline, observe_share, transmit_gradient
+from stagewise.verification import checksum_gradients
+from stagewise.verification.checksum import list_checkable_codecs
 from stagewise.verification.uploads import UploadJudge
 
 MODEL = ModelConfig(stage_count=3, layer_count=4, key_value_head_count=2, sequence_length=24)
@@ -192,3 +196,41 @@ def test_model_with_one_stage_has_no_hand_offs_but_still_rejects_noise():
     for codec_name in ("float32", "int2"):
         assert setup.observe(share, codec_name).passed_checksum
         assert setup.observe(noisy, codec_name).violation
+
+
+@pytest.mark.parametrize(
+    ("hidden_size", "middle_codec", "last_codec"),
+    [(16, "int2", "int8"), (32, "int1", "int4"), (64, "int0.5", "int2"), (256, "int0.5", "int1")],
+)
+def test_narrow_models_need_more_precise_codecs(hidden_size, middle_codec, last_codec):
+    model = ModelConfig(stage_count=3, hidden_size=hidden_size)
+    codecs = [list_checkable_codecs(create_layout(model, index))[0] for index in (1, 2)]
+    assert codecs == [middle_codec, last_codec]
+
+
+@STAGES
+@pytest.mark.parametrize(("hidden_size", "intermediate_size"), [(24, 50), (136, 203)])
+def test_tiles_and_threads_do_not_change_the_result(
+    monkeypatch, stage_index, hidden_size, intermediate_size
+):
+    model = ModelConfig(
+        stage_count=3,
+        layer_count=3,
+        hidden_size=hidden_size,
+        intermediate_size=intermediate_size,
+        sequence_length=24,
+    )
+    setup = Setup(RunConfig(model=model), 0)
+    share = setup.compute_share(stage_index)
+    share = share._replace(gradient=transmit_gradient(share, "int8", seed=0))
+    expected = setup.observe(share)
+    monkeypatch.setattr(checksum_gradients, "create_grid", checksum_gradients.BlockGrid)
+    monkeypatch.setattr(checksum_gradients, "TILE_SIZE", 100)
+    monkeypatch.setattr(checksum_gradients, "TASK_TILE_COUNT", 3)
+    monkeypatch.setattr(parallel, "PARALLEL_MIN_ELEMENTS", 1)
+    monkeypatch.setattr(parallel, "_task_thread_count", 3)
+    actual = setup.observe(share)
+    assert expected.passed_checksum
+    assert actual.rotation.energy_ratio == pytest.approx(expected.rotation.energy_ratio, rel=1e-3)
+    np.testing.assert_allclose(actual.residuals, expected.residuals, atol=1e-3)
+    np.testing.assert_allclose(actual.log_norms, expected.log_norms, atol=1e-5)

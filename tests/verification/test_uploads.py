@@ -1,13 +1,14 @@
 """Verdicts, clipping and convictions for uploads."""
 
+import msgspec
 import pytest
 import torch
 
 from stagewise.config import ModelConfig, RunConfig
 from stagewise.data.sampler import Sampler
 from stagewise.testing.shares import GROSS_CORRUPTIONS, Pipeline, observe_share
-from stagewise.verification.influence import CLIP_FACTOR
-from stagewise.verification.uploads import SUPPRESSION_SCALE, UploadJudge, UploadVerdict
+from stagewise.verification.influence import CLIP_FACTOR, MAX_CLIP_DEBT
+from stagewise.verification.uploads import CHECKS, SUPPRESSION_SCALE, UploadJudge, UploadVerdict
 
 CONFIG = RunConfig(model=ModelConfig(stage_count=3, layer_count=3, sequence_length=24))
 GATE_NAME = "model.layers.1.mlp.gate_proj.weight"
@@ -109,7 +110,7 @@ def test_shadow_uploads_convict_after_their_attempt_has_ended(stage):
     assert [conviction.worker_id for conviction in stage.judge.get_convictions()] == [0]
 
 
-@pytest.mark.parametrize(("factor", "check"), [(1.12, "too large"), (0.88, "too small")])
+@pytest.mark.parametrize(("factor", "check"), [(1.07, "too large"), (0.93, "too small")])
 def test_bias_below_the_codec_noise_accumulates(stage, factor, check):
     scaled = stage.shares[0]._replace(gradient=factor * stage.shares[0].gradient)
     assert stage.run_attempt([scaled], "int1")[0].is_accepted
@@ -152,7 +153,8 @@ def test_null_space_noise_does_not_hide_a_missing_gradient(stage, relative_norm)
 
 def test_large_tensor_that_passes_the_checksum_is_clipped_and_convicted(stage):
     hostile = stage.add_null_space_noise(stage.shares[0], relative_norm=10)
-    verdict, *others = stage.run_attempt([hostile, *stage.shares[1:]])
+    for _ in range(3):  # The first two uploads use up the worker's allowance.
+        verdict, *others = stage.run_attempt([hostile, *stage.shares[1:]])
     assert others == [UploadVerdict(True)] * 4
     assert verdict.is_accepted
     assert list(verdict.scales) == [GATE_NAME]
@@ -178,7 +180,94 @@ def test_norm_counts_more_where_the_second_moment_is_small(stage):
 def test_without_a_quorum_only_clean_history_sets_the_limit(stage):
     hostile = stage.add_null_space_noise(stage.shares[0], relative_norm=30)
     stage.run_attempt(stage.shares)
-    first = stage.run_attempt([hostile], clean_microbatches=[])
+    for _ in range(2):  # The first upload uses up the worker's allowance.
+        first = stage.run_attempt([hostile], clean_microbatches=[])
     assert list(first[0].scales) == [GATE_NAME]
     second = stage.run_attempt([hostile], clean_microbatches=[])
     assert second[0].scales == pytest.approx(first[0].scales, rel=0.2)
+
+
+def test_isolated_large_tensor_is_not_clipped(stage):
+    large = stage.add_null_space_noise(stage.shares[0], relative_norm=5)
+    assert stage.run_attempt([large, *stage.shares[1:]])[0] == UploadVerdict(True)
+    verdicts = [stage.run_attempt([large, *stage.shares[1:]])[0] for _ in range(3)]
+    assert list(verdicts[-1].scales) == [GATE_NAME]
+
+
+def test_allowance_is_bounded_and_charged_once_over_the_rounds_of_an_attempt(stage):
+    hostile = stage.add_null_space_noise(stage.shares[0], relative_norm=30)
+    uploads = stage.observe_shares([hostile, *stage.shares[1:]])
+    first, second = (stage.judge.seal_uploads(uploads)[0].scales[GATE_NAME] for _ in range(2))
+    later = stage.run_attempt([hostile, *stage.shares[1:]])[0].scales[GATE_NAME]
+    assert first == second == pytest.approx((1 + MAX_CLIP_DEBT) * later, rel=0.1)
+
+
+def test_outlier_below_a_violation_is_rejected_without_a_strike(stage):
+    scaled = stage.shares[0]._replace(gradient=1.14 * stage.shares[0].gradient)
+    (upload,) = stage.observe_shares([scaled], "int1")
+    assert stage.judge.seal_uploads([upload]) == [UploadVerdict(False)]
+    assert upload.violation is None
+
+
+def test_gradient_of_similar_samples_is_rejected(stage):
+    operands = stage.shares[4].operands
+    share, stale, *peers = (
+        stage.pipeline.compute_share(operands.select_rows([0] * 5 + [row])) for row in range(1, 6)
+    )
+    uploads = stage.observe_shares([share._replace(gradient=stale.gradient), *peers], "int1")
+    verdicts = stage.judge.seal_uploads(uploads)
+    assert [verdict.is_accepted for verdict in verdicts] == [False, True, True, True]
+    assert uploads[0].staleness_score > 4.5
+
+
+@pytest.mark.parametrize("is_replayed", [False, True])
+def test_second_round_must_leave_out_the_dropped_microbatch(stage, is_replayed):
+    first, second = (
+        stage.pipeline.compute_share(stage.shares[4].operands.select_rows(list(range(count))))
+        for count in (8, 7)
+    )
+    if is_replayed:
+        second = second._replace(gradient=first.gradient)
+    inspector = stage.judge.begin_attempt(stage.pipeline.create_context(1, 0))
+    for seed, share in enumerate((first, second)):
+        upload = observe_share(inspector, 0, share, "int1", seed)
+        (verdict,) = stage.judge.seal_uploads([upload])
+    assert verdict.is_accepted != is_replayed
+    assert (upload.staleness_score > 4.5) == is_replayed
+
+
+def test_fresh_noise_outside_the_rotation_identity_is_convicted(stage):
+    share, generator = stage.shares[0], torch.Generator().manual_seed(0)
+    weights = stage.layout.split(stage.pipeline.states[1].replica)
+    while not stage.judge.get_convictions() and stage.attempt_count < 20:
+        gradient = share.gradient.clone()
+        for name, tensor in stage.layout.split(gradient).items():
+            if ".mlp." in name:
+                is_down = "down_proj" in name
+                matrix, weight = (tensor.T, weights[name].T) if is_down else (tensor, weights[name])
+                basis = torch.linalg.qr(weight).Q
+                noise = matrix.std() * torch.randn(matrix.shape, generator=generator) - matrix
+                matrix += noise - basis @ basis.T @ noise
+        stage.run_attempt([share._replace(gradient=gradient)], "int1")
+    (conviction,) = stage.judge.get_convictions()
+    assert conviction.evidence.check == "weight gradient residual"
+
+
+def test_negated_gains_below_the_codec_noise_are_convicted(stage):
+    gradient = stage.shares[0].gradient.clone()
+    for tensor in stage.layout.split(gradient).values():
+        if tensor.ndim == 1:
+            tensor.neg_()
+    stage.run_until_conviction([stage.shares[0]._replace(gradient=gradient)], "int0.5")
+
+
+def test_scores_stored_with_fewer_checks_keep_counting(stage):
+    negated = stage.shares[0]._replace(gradient=-stage.shares[0].gradient)
+    stage.run_attempt([negated])
+    state = msgspec.msgpack.decode(stage.judge.encode_state())
+    del state["clip_debts"]
+    workers = state["evidence"][0]
+    workers[0] = [values[: CHECKS.index("weight gradient residual")] for values in workers[0]]
+    stage.judge = UploadJudge(stage.layout, CONFIG, b"secret", msgspec.msgpack.encode(state))
+    stage.run_until_conviction([negated])
+    assert stage.attempt_count == 3

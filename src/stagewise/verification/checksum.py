@@ -11,10 +11,9 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
-import torch
 from torch import Tensor
 
-from stagewise.codecs.gradient import RELATIVE_ERRORS, GradientCodec
+from stagewise.codecs.gradient import INTEGER_CODECS, RELATIVE_ERRORS, GradientCodec
 from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.model.layout import FINAL_NORM_NAME, StageLayout
 from stagewise.verification.checksum_gradients import (
@@ -22,48 +21,48 @@ from stagewise.verification.checksum_gradients import (
     MIN_ENERGY,
     GradientSketch,
     GradientSketcher,
+    ValueReader,
 )
 from stagewise.verification.checksum_hand_offs import (
-    MAX_PROBE_COUNT,
     BackwardSketch,
     LossBounds,
     Probes,
+    get_probe_count,
 )
-from stagewise.verification.checksum_scales import ScaleIdentities
+from stagewise.verification.checksum_rotation import RotationResidual, Slope
+from stagewise.verification.checksum_scales import ScaleResiduals, create_scale_identities
 
-ARITHMETIC_ERROR = 0.02
-"""The relative error allowed in a weight gradient: about five times that of bfloat16."""
 INNER_PRODUCT_ERROR = 0.1
-"""The same for inner products with the weights, in which rounding errors are correlated."""
+"""The relative error allowed in a weight gradient for inner products with the weights, in which
+rounding errors are correlated."""
 MIN_HAND_OFF_ERROR = 0.005
 """Above the error of bfloat16, which is concentrated in the largest values."""
 MAX_STANDARD_SCORE = 7.0
 MAX_ENERGY_RATIO = 8.0
 """The residual's squared norm over its expectation. Safe even if one block dominates the noise."""
-ERASED_UPDATE_FACTOR = 3.0
-"""An update smaller than the codec's step rounds back to the input, which is a coherent error."""
-MAX_WHITENED_ENERGY_RATIO = 2.2
-WHITENING_NOISE_FRACTION = 0.05
-"""The residual is whitened if the noise has more than this fraction of the signal's energy."""
-SUBSAMPLING_VARIANCE_FACTOR = 3.0
-"""Below 1 bit, all blocks drop the same rotated coordinates, so their errors are correlated."""
-SLOPE_TOLERANCE = 0.02
+MAX_WHITENED_EXCESS = 54.0
+"""The excess of the whitened residual's mean square over 1, times the root of its entry count."""
+ENERGY_TOLERANCE = 1.1
+"""The factor by which honest noise may exceed its predicted energy."""
 MAX_SLOPE_DEVIATION = 0.7
-"""Applies down to 1 bit and with `MAX_PROBE_COUNT` probes. It grows with the noise beyond that."""
-ONE_BIT_ERROR = RELATIVE_ERRORS["int1"]
+"""It grows with the noise of a codec that is coarser than those of `list_checkable_codecs`."""
+MAX_ERROR_PER_PROBE = 0.024
+"""A codec's relative error over the probe count. The slope's standard error is 1 to 3 times it."""
+LAST_STAGE_NOISE_FACTOR = 4.0
+"""The terms of the head and of the layers cancel in the rotation sum, but their noise adds."""
 LOSS_TOLERANCE = 0.25
 """In nats per microbatch."""
 
 
-class Slope(NamedTuple):
-    """The regression of the upload's side of the rotation identity on the hand-offs' side."""
+def list_checkable_codecs(layout: StageLayout) -> tuple[str, ...]:
+    """Return the integer codecs whose noise does not hide a doubled gradient, smallest first."""
+    max_error = _compute_max_codec_error(layout)
+    return tuple(name for name in INTEGER_CODECS if RELATIVE_ERRORS[name] <= max_error)
 
-    deviation: float
-    """The slope minus 1, moved toward 0 by as much as rounded hand-offs can explain."""
-    standard_error: float
-    is_confirmed: bool
-    """Whether `deviation` is within a fixed limit. The standard error grows with the upload's
-    norm, which the worker chooses; this limit does not."""
+
+def _compute_max_codec_error(layout: StageLayout) -> float:
+    noise_factor = LAST_STAGE_NOISE_FACTOR if layout.is_last else 1
+    return MAX_ERROR_PER_PROBE * get_probe_count(layout) / noise_factor
 
 
 class Comparison(NamedTuple):
@@ -75,13 +74,24 @@ class Comparison(NamedTuple):
 
 
 class ChecksumResult(NamedTuple):
-    """The outcome for one upload."""
+    """The outcome for one upload. The defaults are for one that is too large to measure."""
 
     comparisons: list[Comparison]
-    slope: Slope
-    scale_scores: np.ndarray
+    sketch: GradientSketch
     squared_norms: np.ndarray
     """[blocks]: the energy of the gradient before the codec's noise."""
+    rotation: RotationResidual | None = None
+    slope: Slope = Slope(0.0, math.inf)
+    is_confirmed: bool = False
+    """Whether the slope is within a fixed limit. Its standard error grows with the upload's norm,
+    which the worker chooses; this limit does not."""
+    scale_scores: np.ndarray = np.zeros(1)
+    """For each channel of the scale identities."""
+    balance_scores: np.ndarray = np.zeros(1)
+    """For each kind of scale identity: whether one side is larger than the other."""
+    energy_scores: np.ndarray = np.zeros(1)
+    """For each scale identity: whether the residual exceeds the predicted noise."""
+    rotation_energy_score: float = 0.0
 
     def find_violation(self) -> str | None:
         """Describe the first value that exceeds its limit or is NaN."""
@@ -94,15 +104,21 @@ class ChecksumResult(NamedTuple):
 class Checksum:
     """Checks the uploads of one attempt. Immutable and thread-safe."""
 
-    def __init__(self, layout: StageLayout, hand_off_codec: str, replica: Tensor, probes: Probes):
-        self.probes = probes
+    def __init__(
+        self,
+        layout: StageLayout,
+        hand_off_codec: str,
+        replica: Tensor,
+        probes: Probes,
+        block_factors: np.ndarray,
+    ) -> None:
         self._layout = layout
-        self._sketcher = GradientSketcher(layout, replica, self.probes)
-        self.grid = self._sketcher.grid
+        self._sketcher = GradientSketcher(layout, replica, probes, block_factors)
+        self._grid = self._sketcher.grid
         model = layout.model
         codec = HandOffCodec(hand_off_codec, model.sequence_length, model.hidden_size)
-        self._hand_off_error = max(codec.relative_error, MIN_HAND_OFF_ERROR)
-        self._scale_identities = ScaleIdentities(layout, replica, self.grid)
+        self._hand_off_variance = max(codec.relative_error, MIN_HAND_OFF_ERROR) ** 2
+        self._scale_identities = create_scale_identities(layout)
         self._max_head_input_norm = 0.0
         if layout.is_last:
             max_gain = layout.split(replica)[FINAL_NORM_NAME].abs().max().item()
@@ -110,92 +126,56 @@ class Checksum:
 
     @np.errstate(all="ignore")
     def check_upload(
-        self, share: BackwardSketch, gradient: Tensor, codec_name: str
+        self, share: BackwardSketch, read_values: ValueReader, codec_name: str
     ) -> ChecksumResult:
-        """Compare a decoded `gradient` with the sum of its microbatches' sketches."""
-        sketch = self._sketcher.sketch_gradient(gradient)
-        codec_variance = GradientCodec(self._layout, codec_name).relative_error ** 2
-        squared_norms = sketch.block_energies / np.float32(1 + codec_variance)
+        """Compare a decoded gradient with the sum of its microbatches' sketches."""
+        sketch = self._sketcher.sketch_gradient(read_values)
+        codec_error = GradientCodec(self._layout, codec_name).relative_error
+        squared_norms = sketch.block_energies / np.float32(1 + codec_error**2)
         energy = sketch.rotation_energy + float(squared_norms.sum()) + share.get_squared_norm()
         energy += share.token_energy + share.rounding_energy
         if not energy <= MAX_ENERGY:
-            overflow = Comparison(
-                "the squared norm of the gradient and the hand-offs", energy, MAX_ENERGY
-            )
-            return ChecksumResult(
-                [overflow], Slope(0.0, math.inf, False), np.zeros(1), squared_norms
-            )
-        slope, comparisons = self._compare_rotation_sums(share, sketch, codec_variance)
-        block_noise = squared_norms * (codec_variance + INNER_PRODUCT_ERROR**2)
-        scale_scores = self._scale_identities.compute_scores(gradient, block_noise)
-        scale_residual = self._scale_identities.compute_residual(scale_scores)
-        comparisons.append(Comparison("the scale residual", scale_residual, 1))
+            description = "the squared norm of the gradient and the hand-offs"
+            overflow = Comparison(description, energy, MAX_ENERGY)
+            return ChecksumResult([overflow], sketch, squared_norms)
+        variances = (codec_error**2, self._hand_off_variance)
+        rotation = RotationResidual(self._sketcher, sketch, share, *variances)
+        slope = rotation.fit_scale()
+        noise_fraction = (codec_error**2 + INNER_PRODUCT_ERROR**2) / (1 + codec_error**2)
+        scales = self._scale_identities.compute_residuals(sketch, noise_fraction)
+        comparisons = [
+            *_compare_residuals(rotation, slope, scales),
+            *self._compare_operands(share, sketch, noise_fraction, squared_norms),
+        ]
+        noise_scale = max(codec_error / _compute_max_codec_error(self._layout), 1)
+        return ChecksumResult(
+            *(comparisons, sketch, squared_norms, rotation, slope),
+            abs(slope.deviation) <= MAX_SLOPE_DEVIATION * noise_scale,
+            scales.scores,
+            scales.balance_scores,
+            _standardize_mean_square(scales.mean_squares, scales.channel_counts),
+            float(_standardize_mean_square(rotation.whitened_ratio, rotation.entry_count)),
+        )
+
+    def _compare_operands(
+        self,
+        share: BackwardSketch,
+        sketch: GradientSketch,
+        noise_fraction: float,
+        squared_norms: np.ndarray,
+    ) -> Iterator[Comparison]:
         if sketch.rotation_energy == 0:
             description = "with a weight gradient of zero, the hand-offs' squared norm"
-            comparisons.append(Comparison(description, share.token_energy, math.sqrt(MIN_ENERGY)))
+            yield Comparison(description, share.token_energy, math.sqrt(MIN_ENERGY))
         if share.token_ids is not None:
-            comparisons.append(self._compare_embedding_rows(share.token_ids, squared_norms))
+            yield self._compare_embedding_rows(share.token_ids, squared_norms)
         if share.loss_bounds is not None:
-            product, error = self._scale_identities.compute_head_product(gradient, block_noise)
-            comparisons += self._compare_losses(share.loss_bounds, product, error, squared_norms)
-        return ChecksumResult(comparisons, slope, scale_scores, squared_norms)
-
-    def _compare_rotation_sums(
-        self, share: BackwardSketch, sketch: GradientSketch, codec_variance: float
-    ) -> tuple[Slope, list[Comparison]]:
-        expected = _antisymmetrize(share.products[0] - share.products[1])
-        residual = _antisymmetrize(sketch.rotation_sum) - expected
-        signal = float(np.vdot(expected, expected)) + MIN_ENERGY
-        noise_fraction = (codec_variance + ARITHMETIC_ERROR**2) / (1 + codec_variance)
-        gradient_noise = 2 * noise_fraction * sketch.rotation_energy
-        hand_off_noise = 2 * self._hand_off_error**2 * share.compute_rounding_noise() + MIN_ENERGY
-        noise = gradient_noise + ERASED_UPDATE_FACTOR * hand_off_noise
-        energy_ratio = float(np.vdot(residual, residual)) / noise
-        comparisons = [Comparison("the rotation residual", energy_ratio, MAX_ENERGY_RATIO)]
-
-        # Noise of rank 1 occupies one row and one column, which bounds the variance of any entry.
-        row_and_column_size = 2 * (self.probes.count - 1)
-        if WHITENING_NOISE_FRACTION * signal < gradient_noise:
-            basis, variances = self._diagonalize_noise(sketch, noise_fraction)
-            weights = (variances + hand_off_noise / row_and_column_size) ** -0.5
-            expected = basis.T @ expected @ basis * weights
-            residual = basis.T @ residual @ basis * weights
-            information = float(np.vdot(expected, expected)) + MIN_ENERGY
-            variance = 2 / information
-            ratio = float(np.vdot(residual, residual)) / residual.size
-            limit = 1 + (MAX_WHITENED_ENERGY_RATIO - 1) * math.sqrt(
-                MAX_PROBE_COUNT**2 / residual.size
-            )
-            comparisons.append(Comparison("the whitened rotation residual", ratio, limit))
-        else:
-            information = signal
-            variance = 2 * (gradient_noise + hand_off_noise) / row_and_column_size / signal
-        if codec_variance > 1:
-            variance *= SUBSAMPLING_VARIANCE_FACTOR
-        deviation = float(np.vdot(expected, residual)) / information
-        excess = max(abs(deviation) - _compute_max_bias(deviation, hand_off_noise / signal), 0.0)
-        noise_scale = (
-            math.sqrt(codec_variance) / ONE_BIT_ERROR * MAX_PROBE_COUNT / self.probes.count
-        )
-        is_confirmed = excess <= MAX_SLOPE_DEVIATION * max(noise_scale, 1)
-        slope = Slope(math.copysign(excess, deviation), math.sqrt(variance), is_confirmed)
-        description = "the relative difference in size between the gradient and the hand-offs"
-        limit = MAX_STANDARD_SCORE * slope.standard_error
-        return slope, [Comparison(description, excess, limit), *comparisons]
-
-    def _diagonalize_noise(
-        self, sketch: GradientSketch, noise_fraction: float
-    ) -> tuple[np.ndarray, np.ndarray]:
-        """Return a basis in which the residual's entries are uncorrelated, and their variances."""
-        covariance = self._sketcher.compute_noise_covariance(sketch).double().nan_to_num_()
-        eigenvalues, basis = (tensor.numpy() for tensor in torch.linalg.eigh(covariance))
-        # The floor covers the approximation that each row of the rotation sum has white noise.
-        variances = noise_fraction * (eigenvalues + 0.01 * eigenvalues.mean())
-        return basis, variances[:, None] + variances
+            product, error = self._scale_identities.compute_head_product(sketch, noise_fraction)
+            yield from self._compare_losses(share.loss_bounds, product, error, squared_norms)
 
     def _compare_embedding_rows(self, token_ids: np.ndarray, energies: np.ndarray) -> Comparison:
         vocabulary_size = self._layout.model.vocabulary_size
-        row_energies = energies[: self.grid.tensor_starts[1]].reshape(vocabulary_size, -1).sum(1)
+        row_energies = energies[: self._grid.tensor_starts[1]].reshape(vocabulary_size, -1).sum(1)
         row_energies[token_ids] = 0
         description = "the number of embedding rows with a gradient but no assigned token"
         return Comparison(description, int(np.count_nonzero(row_energies)), 0)
@@ -212,20 +192,27 @@ class Checksum:
         error_probability = bounds.error_probability + 1e-6 * bounds.microbatch_count
         yield Comparison(
             "for the reported losses, the norm of the head's gradient",
-            math.sqrt(energies[self.grid.tensor_starts[-1] :].sum()),
+            math.sqrt(energies[self._grid.tensor_starts[-1] :].sum()),
             3 * error_probability * self._max_head_input_norm,
         )
 
 
-def _compute_max_bias(deviation: float, hand_off_noise_fraction: float) -> float:
-    """Return how far rounded hand-offs can move an honest slope in the direction of `deviation`.
+def _compare_residuals(
+    rotation: RotationResidual, slope: Slope, scales: ScaleResiduals
+) -> Iterator[Comparison]:
+    description = "the relative difference in size between the gradient and the hand-offs"
+    yield Comparison(description, abs(slope.deviation), MAX_STANDARD_SCORE * slope.standard_error)
+    yield Comparison("the rotation residual", rotation.energy_ratio, MAX_ENERGY_RATIO)
+    limit = 1 + MAX_WHITENED_EXCESS / math.sqrt(rotation.entry_count)
+    yield Comparison("the whitened rotation residual", rotation.whitened_ratio, limit)
+    # A mean of n squared standard scores has the deviation sqrt(2 / n).
+    limits = 1.25 + 10 * np.sqrt(2 / scales.channel_counts)
+    yield Comparison("the scale residual", float((scales.mean_squares / limits).max()), 1)
 
-    Their noise is in the regressor, which lowers the slope. Only erased updates raise it.
-    """
-    if deviation < 0:
-        return SLOPE_TOLERANCE + 1.5 * hand_off_noise_fraction
-    return SLOPE_TOLERANCE + min(0.6 * hand_off_noise_fraction, 0.25)
 
-
-def _antisymmetrize(matrix: np.ndarray) -> np.ndarray:
-    return (matrix - matrix.T).astype(np.float64)
+def _standardize_mean_square(
+    mean_square: np.ndarray | float, count: np.ndarray | int
+) -> np.ndarray:
+    """Return the standard score of a mean of `count` squared scores, after Wilson and Hilferty."""
+    variance = 2 / (9 * count)
+    return (np.cbrt(mean_square / ENERGY_TOLERANCE) - 1 + variance) / np.sqrt(variance)

@@ -137,6 +137,11 @@ def _sum_token_terms(
     return float(token_energy), float(rounding_energy)
 
 
+def get_probe_count(layout: StageLayout) -> int:
+    """The last stage has twice the probes, because its rotation sum has the most noise."""
+    return min(layout.model.hidden_size, MAX_PROBE_COUNT * (2 if layout.is_last else 1))
+
+
 class Probes:
     """The secret probe vectors of one attempt: orthonormal columns, scaled by channel weights.
 
@@ -147,7 +152,7 @@ class Probes:
     def __init__(self, layout: StageLayout, replica: Tensor, seed: int) -> None:
         self._layout = layout
         hidden_size = layout.model.hidden_size
-        self.count = min(hidden_size, MAX_PROBE_COUNT)
+        self.count = get_probe_count(layout)
         self._block_size = select_block_size(hidden_size, MAX_BLOCK_SIZE)
         self._is_identity = self.count == hidden_size
         self.basis = torch.eye(hidden_size, self.count)

@@ -6,126 +6,103 @@ sum on both sides. These sums include every parameter but the embedding, also th
 the part of a matrix that the rotation identity cannot see.
 """
 
-import itertools
+import functools
 import math
 from typing import NamedTuple
 
 import numpy as np
-from torch import Tensor
 
 from stagewise.model.layout import FINAL_NORM_NAME, HEAD_NAME, StageLayout
-from stagewise.model.parallel import compute_column_products, compute_row_products
-from stagewise.verification.checksum_gradients import MIN_ENERGY, BlockGrid
+from stagewise.verification.checksum_gradients import MIN_ENERGY, GradientSketch, create_grid
 
 MAX_SCORE = 3.0
 """Limits the effect of one channel, whose noise can have heavy tails."""
+BALANCE_TOLERANCE = 0.1
+"""The relative difference in size that is allowed between the two sides."""
+GAIN_KIND, VALUE_KIND, UP_KIND = range(3)
 
 
-class _Side(NamedTuple):
-    """Adjacent tensors with equal widths, as one matrix."""
+class ScaleResiduals(NamedTuple):
+    """The residuals of one upload."""
 
-    values: slice
-    blocks: slice
-    weights: np.ndarray
-
-
-class _Identity(NamedTuple):
-    """The rows of `producer` are the channels, and so are the columns of `consumer`."""
-
-    producer: _Side
-    consumer: _Side
-    column_groups: tuple[int, ...] | None
-    """For grouped-query attention: [key/value heads, query heads in a group, head size]."""
-    noise_fractions: np.ndarray
-    """[channels]: each channel's part of the consumer's noise."""
+    scores: np.ndarray
+    """[channels]: each residual divided by its standard error."""
+    mean_squares: np.ndarray
+    """[identities]: of the `scores`."""
+    channel_counts: np.ndarray
+    balance_scores: np.ndarray
+    """[kinds]: the standard score of the residuals along the sums themselves. It is large if
+    one side is scaled or negated, even if the sums are smaller than their noise."""
 
 
 class ScaleIdentities:
-    """The identities of one stage under the weights of one attempt."""
+    """The identities of one stage, as sums of the lines of a `GradientSketch`."""
 
-    def __init__(self, layout: StageLayout, replica: Tensor, grid: BlockGrid) -> None:
-        self._layout, self._grid, self._weights = layout, grid, replica.numpy()
-        blocks = grid.view_blocks(replica)
-        self._weight_mean_squares = compute_row_products(blocks, blocks) / grid.block_size
-        offsets = itertools.accumulate(layout.sizes, initial=0)
-        self._offsets = dict(zip(layout.shapes, offsets, strict=False))
-        self._identities: list[_Identity] = []
-        head_groups = (layout.key_value_head_count, -1, layout.head_size)
+    def __init__(self, layout: StageLayout) -> None:
+        self._grid = create_grid(layout)
+        identities = []
         for layer_index in layout.layer_indices:
             prefix = f"model.layers.{layer_index}."
             names = [name for name in layout.shapes if name.startswith(prefix)]
             attention_norm, query, key, value, output, mlp_norm, gate, up, down = names
-            self._add_identity(attention_norm, [query, key, value])
-            self._add_identity(value, [output], head_groups)
-            self._add_identity(mlp_norm, [gate, up])
-            self._add_identity(up, [down])
+            # With grouped-query attention, several query heads consume a value channel.
+            heads = self._get_columns(output).reshape(
+                layout.key_value_head_count, -1, layout.head_size
+            )
+            identities += [
+                list(map(self._get_columns, (attention_norm, query, key, value))),
+                [self._get_rows(value), *(group.ravel() for group in heads.swapaxes(0, 1))],
+                list(map(self._get_columns, (mlp_norm, gate, up))),
+                [self._get_rows(up), self._get_columns(down)],
+            ]
+        kinds = [GAIN_KIND, VALUE_KIND, GAIN_KIND, UP_KIND] * len(layout.layer_indices)
         if layout.is_last:
-            self._add_identity(FINAL_NORM_NAME, [HEAD_NAME])
-        channel_counts = np.array([len(item.noise_fractions) for item in self._identities])
-        self._score_starts = channel_counts.cumsum() - channel_counts
-        # A sum of n squared standard scores has the mean n and the deviation sqrt(2 * n).
-        self._score_limits = 1.25 * channel_counts + 10 * np.sqrt(2 * channel_counts)
+            kinds.append(GAIN_KIND)
+            identities.append(list(map(self._get_columns, (FINAL_NORM_NAME, HEAD_NAME))))
+        self._channel_counts = np.array([len(sides[0]) for sides in identities])
+        self._score_starts = self._channel_counts.cumsum() - self._channel_counts
+        self._kinds = np.repeat(kinds, self._channel_counts)
+        self._producers = np.concatenate([sides[0] for sides in identities])
+        consumers = [
+            (lines, start + np.arange(len(lines)))
+            for start, sides in zip(self._score_starts, identities, strict=True)
+            for lines in sides[1:]
+        ]
+        self._consumers, self._channels = map(np.concatenate, zip(*consumers, strict=True))
 
-    def compute_scores(self, gradient: Tensor, block_noise: np.ndarray) -> np.ndarray:
-        """Return the residual of each channel of each identity, divided by its standard error.
-
-        `block_noise` is the expected squared error of each block of `gradient`.
-        """
-        values, variances = gradient.numpy(), block_noise * self._weight_mean_squares
-        scores = []
-        for producer, consumer, column_groups, noise_fractions in self._identities:
-            rows = values[producer.values].reshape(producer.weights.shape)
-            columns = values[consumer.values].reshape(consumer.weights.shape)
-            column_sums = _sum_groups(
-                compute_column_products(columns, consumer.weights), column_groups
-            )
-            residuals = compute_row_products(rows, producer.weights) - column_sums
-            # A norm's gain has many channels in a block. A matrix has whole blocks in a channel.
-            if rows.size == len(rows):
-                row_variances = block_noise[producer.blocks].repeat(self._grid.block_size)
-                row_variances *= producer.weights[:, 0] ** 2 / self._grid.block_size
-            else:
-                row_variances = variances[producer.blocks].reshape(len(rows), -1).sum(1)
-            row_variances += noise_fractions * variances[consumer.blocks].sum()
-            scores.append(residuals / np.sqrt(row_variances + MIN_ENERGY))
-        return np.concatenate(scores).clip(-MAX_SCORE, MAX_SCORE)
-
-    def compute_residual(self, scores: np.ndarray) -> float:
-        """Return the largest sum of an identity's squared `scores`, as a fraction of its limit."""
-        return float((np.add.reduceat(scores**2, self._score_starts) / self._score_limits).max())
-
-    def compute_head_product(
-        self, gradient: Tensor, block_noise: np.ndarray
-    ) -> tuple[float, float]:
-        """Return the inner product of the head with its gradient, and its standard error."""
-        head = self._identities[-1].consumer
-        rows = gradient.numpy()[head.values].reshape(head.weights.shape)
-        variance = block_noise[head.blocks] @ self._weight_mean_squares[head.blocks]
-        return float(compute_row_products(rows, head.weights).sum()), math.sqrt(variance)
-
-    def _add_identity(
-        self, producer: str, consumers: list[str], column_groups: tuple[int, ...] | None = None
-    ) -> None:
-        shapes = self._layout.shapes
-        consumer = self._create_side(consumers, (-1, shapes[consumers[0]][1]))
-        energies = compute_column_products(consumer.weights, consumer.weights)
-        # The noise may be concentrated in a row that is unlike the others, hence the floor.
-        fractions = np.maximum(energies / (energies.sum() + MIN_ENERGY), 1 / len(energies))
-        self._identities.append(
-            _Identity(
-                self._create_side([producer], (shapes[producer][0], -1)),
-                consumer,
-                column_groups,
-                _sum_groups(fractions, column_groups),
-            )
+    def compute_residuals(self, sketch: GradientSketch, noise_fraction: float) -> ScaleResiduals:
+        """`noise_fraction` is the expected squared error of a block, divided by its energy."""
+        products, variances, _ = sketch.line_sums.T
+        produced, producer_variances = products[self._producers], variances[self._producers]
+        residuals = produced - np.bincount(self._channels, products[self._consumers])
+        totals = producer_variances + np.bincount(self._channels, variances[self._consumers])
+        errors = np.sqrt(noise_fraction * totals + MIN_ENERGY)
+        scores = (residuals / errors).clip(-MAX_SCORE, MAX_SCORE)
+        # The best estimate of each true sum, whose noise is uncorrelated with the residual.
+        sums = (produced - residuals * producer_variances / (totals + MIN_ENERGY)) / errors
+        norms = np.sqrt(np.bincount(self._kinds, sums * sums) + MIN_ENERGY)
+        balances = np.abs(np.bincount(self._kinds, sums * scores)) / norms
+        return ScaleResiduals(
+            scores,
+            np.add.reduceat(scores * scores, self._score_starts) / self._channel_counts,
+            self._channel_counts,
+            balances - BALANCE_TOLERANCE * norms,
         )
 
-    def _create_side(self, names: list[str], shape: tuple[int, int]) -> _Side:
-        start = self._offsets[names[0]]
-        stop = self._offsets[names[-1]] + math.prod(self._layout.shapes[names[-1]])
-        blocks = slice(start // self._grid.block_size, stop // self._grid.block_size)
-        return _Side(slice(start, stop), blocks, self._weights[start:stop].reshape(shape))
+    def compute_head_product(
+        self, sketch: GradientSketch, noise_fraction: float
+    ) -> tuple[float, float]:
+        """Return the inner product of the head with its gradient, and its standard error."""
+        product, variance = sketch.line_sums[self._get_columns(HEAD_NAME), :2].sum(0).tolist()
+        return product, math.sqrt(noise_fraction * variance)
+
+    def _get_rows(self, name: str) -> np.ndarray:
+        tensor = self._grid.tensors[name]
+        return np.arange(tensor.lines.start, tensor.lines.start + tensor.shape[0])
+
+    def _get_columns(self, name: str) -> np.ndarray:
+        tensor = self._grid.tensors[name]
+        return np.arange(tensor.lines.start + tensor.shape[0], tensor.lines.stop)
 
 
-def _sum_groups(columns: np.ndarray, groups: tuple[int, ...] | None) -> np.ndarray:
-    return columns if groups is None else columns.reshape(groups).sum(1).ravel()
+create_scale_identities = functools.cache(ScaleIdentities)

@@ -17,6 +17,10 @@ from stagewise.verification.checksum_gradients import MIN_ENERGY, BlockGrid
 CLIP_FACTOR = 8.0
 EMBEDDING_CLIP_FACTOR = 64.0
 """A rare token has a small embedding, and the first norm makes its gradient large."""
+MAX_CLIP_DEBT = 15.0
+CLIP_DEBT_REPAYMENT = 0.05
+"""Honest norms have a heavy tail, so a worker may exceed the limits now and then. An upload at `n`
+times its limit adds `n - 1` to the worker's debt, and each upload repays this much."""
 MIN_TENSOR_FRACTION = 0.015
 """A tensor's reference norm is at least this fraction of the whole gradient's. The query and key
 gradients of saturated attention are close to zero for most samples, and large for a few."""

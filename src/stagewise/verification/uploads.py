@@ -15,6 +15,8 @@ from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.records import Conviction
 from stagewise.verification import influence
+from stagewise.verification.checksum_gradients import MIN_ENERGY
+from stagewise.verification.checksum_rotation import RotationResidual
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.evidence import EvidenceLog, EvidenceState
 from stagewise.verification.uploads_drift import (
@@ -33,9 +35,11 @@ CHECKS = (
     "weight gradient too small",
     "weight gradient residual drift",
     "weight gradient norm",
+    "weight gradient residual",
+    "weight gradient imbalance",
 )
-THRESHOLD = 22.0
-MIN_STANDARD_ERROR = 0.01
+"""The stored scores are in this order, so a new check goes at the end."""
+THRESHOLD = 22.3
 MAX_SCORE_EVIDENCE = 6.0
 SUPPRESSION_SCORE = 8.0
 MAX_DRIFT_SCORE = 20.0
@@ -75,6 +79,7 @@ class _UploadState(msgspec.Struct):
     residual_sums: dict[int, bytes] = {}
     gradient_sums: dict[int, bytes] = {}
     drift_scores: dict[int, float] = {}
+    clip_debts: dict[int, float] = {}
 
 
 class UploadJudge:
@@ -85,23 +90,31 @@ class UploadJudge:
     ) -> None:
         self._layout, self._config, self._secret = layout, config, secret
         self._state = msgspec.msgpack.decode(state, type=_UploadState) if state else _UploadState()
+        for entry in self._state.evidence.workers.values():
+            missing = [0] * (len(CHECKS) - len(entry.scores))  # Release 0.1.0 had fewer checks.
+            entry.scores += missing
+            entry.first_steps += missing
         self._evidence = EvidenceLog(CHECKS, THRESHOLD, self._state.evidence)
         self._residual_memory = DirectionMemory(self._state.residual_sums)
         self._gradient_memory = DirectionMemory(self._state.gradient_sums)
         self._step = 0
         self._cohort: list[UploadObservation] = []
+        self._earlier_rotations: dict[int, RotationResidual] = {}
+        """By worker, the last upload of an earlier round of this attempt."""
 
     def begin_attempt(self, context: AttemptContext) -> UploadInspector:
         """Draw the attempt's probes, which no worker can predict without the secret."""
-        self._step, self._cohort = context.step, []
+        self._step, self._cohort, self._earlier_rotations = context.step, [], {}
         self._residual_memory.retain_workers(context.worker_ids)
         self._gradient_memory.retain_workers(context.worker_ids)
-        for worker_id in self._state.drift_scores.keys() - context.worker_ids:
-            del self._state.drift_scores[worker_id]
+        for values in (self._state.drift_scores, self._state.clip_debts):
+            for worker_id in values.keys() - context.worker_ids:
+                del values[worker_id]
         return UploadInspector(self._layout, self._config, context, self._secret)
 
     def seal_uploads(self, uploads: list[UploadObservation]) -> list[UploadVerdict]:
         """Judge a round's uploads. One that was passed before adds no more evidence."""
+        self._measure_staleness(uploads)
         self._cohort = [upload for upload in uploads if upload.passed_checksum]
         reference = self._compute_reference(self._cohort)
         scales = np.ones((len(uploads), len(self._layout.shapes)))
@@ -112,6 +125,9 @@ class UploadJudge:
                 ratios = influence.compute_norm_ratios(log_norms, reference).tolist()
                 for upload, ratio in zip(uploads, ratios, strict=True):
                     upload.norm_ratio = ratio
+        for upload, tensor_scales in zip(uploads, scales, strict=True):
+            if not upload.is_counted and upload.is_accepted:
+                upload.clip_allowance = self._add_clip_debt(upload.worker_id, tensor_scales.min())
         self._add_evidence(uploads)
         return list(map(self._create_verdict, uploads, scales.tolist()))
 
@@ -154,10 +170,39 @@ class UploadJudge:
     def _create_verdict(self, upload: UploadObservation, scales: list[float]) -> UploadVerdict:
         if not upload.is_accepted:
             return UploadVerdict(False)
+        scales = [min(scale * upload.clip_allowance, 1.0) for scale in scales]
         if self._state.drift_scores.get(upload.worker_id, 0.0) >= SUPPRESSION_SCORE:
             scales = [SUPPRESSION_SCALE * scale for scale in scales]
         named_scales = zip(self._layout.shapes, scales, strict=True)
         return UploadVerdict(True, {name: scale for name, scale in named_scales if scale < 1})
+
+    def _add_clip_debt(self, worker_id: int, min_scale: float) -> float:
+        """Return the factor by which an upload may exceed its limits, and record what it uses."""
+        debt = max(self._state.clip_debts.pop(worker_id, 0.0) - influence.CLIP_DEBT_REPAYMENT, 0.0)
+        allowance = 1 + influence.MAX_CLIP_DEBT - debt
+        if debt := debt + 1 / max(float(min_scale), 1 / allowance) - 1:
+            self._state.clip_debts[worker_id] = debt
+        return allowance
+
+    def _measure_staleness(self, uploads: list[UploadObservation]) -> None:
+        """Test each new upload against the other workers' shares, and against its earlier one."""
+        rotations = {
+            item: item.rotation for item in uploads if item.rotation and not item.violation
+        }
+        directions = {
+            upload: rotation.expected / (np.linalg.norm(rotation.expected) + MIN_ENERGY)
+            for upload, rotation in rotations.items()
+        }
+        total = sum(directions.values())
+        new_rotations = {
+            item: rotation for item, rotation in rotations.items() if not item.is_counted
+        }
+        for upload, rotation in new_rotations.items():
+            scores = [-rotation.fit_own_part(total - directions[upload]).score]
+            if earlier := self._earlier_rotations.get(upload.worker_id):
+                scores.append(rotation.fit_replay(earlier).score)
+            upload.staleness_score = max(scores)
+        self._earlier_rotations |= {item.worker_id: value for item, value in new_rotations.items()}
 
     def _measure_drift(self, uploads: list[UploadObservation]) -> None:
         """Score one upload of each worker along the directions of its earlier deviations."""
@@ -207,14 +252,19 @@ def _compute_median_norms(uploads: list[UploadObservation]) -> np.ndarray:
     return influence.compute_median_norms(worker_ids, [upload.log_norms for upload in uploads])
 
 
-def _weigh_score(score: float) -> float:
-    """Return a log e-value against a positive mean. It allows a deviation of up to 1.2."""
-    return min(max(2 * score - 3, -MAX_SCORE_EVIDENCE), MAX_SCORE_EVIDENCE)
+def _weigh_scores(*scores: float) -> float:
+    """Return a log e-value against a positive mean of any of `scores`.
+
+    It allows a deviation of up to 1.2, and any dependence between the scores.
+    """
+    terms = (
+        min(max(2 * score - 3, -MAX_SCORE_EVIDENCE), 2 * MAX_SCORE_EVIDENCE) for score in scores
+    )
+    return min(math.log(sum(map(math.exp, terms)) / len(scores)), MAX_SCORE_EVIDENCE)
 
 
 def _weigh_upload(upload: UploadObservation) -> list[float]:
     """Return one log e-value for each of `CHECKS`."""
-    slope_score = upload.slope.deviation / max(upload.slope.standard_error, MIN_STANDARD_ERROR)
     norm_evidence = 0.0
     if upload.norm_ratio is not None:
         is_outlier = upload.norm_ratio > influence.OUTLIER_NORM_RATIO
@@ -222,22 +272,27 @@ def _weigh_upload(upload: UploadObservation) -> list[float]:
     return [
         VIOLATION.compute_log_e_value(upload.violation is not None),
         REJECTION.compute_log_e_value(not upload.is_accepted),
-        _weigh_score(slope_score),
-        _weigh_score(-slope_score),
+        _weigh_scores(upload.slope.score),
+        _weigh_scores(-upload.slope.score),
         # The identities share tensors, so their residuals are correlated.
-        _weigh_score(upload.residual_drift / 1.5),
+        _weigh_scores(upload.residual_drift / 1.5),
         norm_evidence,
+        _weigh_scores(*upload.energy_scores.tolist()),
+        # These scores are absolute values, which at most doubles the expectation.
+        _weigh_scores(*upload.balance_scores.tolist()) - math.log(2),
     ]
 
 
 def _describe_upload(upload: UploadObservation) -> list[str]:
     """Return one description for each of `CHECKS`."""
-    size = f"the gradient is about {1 + upload.slope.deviation:.2f} times the hand-offs' value"
+    size = upload.describe_size()
     return [
         upload.violation or size,
-        upload.violation or size,
+        upload.find_rejection() or size,
         size,
         size,
         f"the scale residual is {upload.residual_drift:.1f} along the direction of earlier ones",
         f"the gradient's norm is {upload.norm_ratio or 0:.1f} times the cohort's",
+        f"a scale residual exceeds the noise by {upload.energy_scores.max():.1f} standard errors",
+        f"a scale identity's sides differ by {upload.balance_scores.max():.1f} standard errors",
     ]

@@ -10,14 +10,11 @@ import math
 from collections.abc import Iterable, Sequence
 
 import numpy as np
-import torch
-from torch import Tensor
 
-from stagewise.verification.checksum_gradients import MIN_ENERGY, BlockGrid
+from stagewise.verification.checksum_gradients import BUCKETS_PER_TENSOR, MIN_ENERGY, BlockGrid
 
 VECTOR_SIZE = 512
 MEMORY_DECAY = 0.97
-BUCKET_COUNT = 64
 COHORT_QUORUM = 8
 MIN_RELATIVE_DEVIATION = 0.25
 """Of the mean gradient. It keeps rounding from becoming a direction if all samples are alike."""
@@ -40,24 +37,15 @@ class CountSketcher:
 
     def __init__(self, grid: BlockGrid, block_weights: np.ndarray, seed: int) -> None:
         generator = np.random.default_rng(seed)
-        self._block_size = grid.block_size
-        block_count = len(block_weights)
-        signs = 2 * generator.integers(2, size=block_count, dtype=np.int8) - 1
-        self._block_indices = torch.arange(block_count)
-        self._block_factors = torch.from_numpy(signs * np.sqrt(block_weights))
-        self._bucket_starts = torch.arange(BUCKET_COUNT) * block_count // BUCKET_COUNT
-        self._signs = generator.choice([-1, 1], BUCKET_COUNT * grid.block_size)
-        self._targets = generator.integers(VECTOR_SIZE, size=len(self._signs))
+        signs = 2 * generator.integers(2, size=grid.block_count, dtype=np.int8) - 1
+        self.block_factors = signs * np.sqrt(block_weights)
+        value_count = len(grid.tensors) * BUCKETS_PER_TENSOR * grid.block_size
+        self._targets = generator.integers(2 * VECTOR_SIZE, size=value_count)
 
-    def sketch_gradient(self, gradient: Tensor) -> np.ndarray:
-        buckets = torch.nn.functional.embedding_bag(
-            self._block_indices,
-            gradient.view(-1, self._block_size),
-            self._bucket_starts,
-            mode="sum",
-            per_sample_weights=self._block_factors,
-        )
-        return np.bincount(self._targets, buckets.numpy().ravel() * self._signs, VECTOR_SIZE)
+    def fold_buckets(self, buckets: np.ndarray) -> np.ndarray:
+        """Return the sketch, given the sums of the blocks weighted by `block_factors`."""
+        sums = np.bincount(self._targets, buckets.ravel(), 2 * VECTOR_SIZE)
+        return sums[:VECTOR_SIZE] - sums[VECTOR_SIZE:]
 
 
 class DirectionMemory:

@@ -1,5 +1,6 @@
 """Measures the uploads of one attempt as they arrive."""
 
+import math
 import threading
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -12,16 +13,24 @@ from torch import Tensor
 from stagewise.codecs.hand_off import HandOffs
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
-from stagewise.verification.checksum import Checksum, Slope
+from stagewise.verification.checksum import Checksum
+from stagewise.verification.checksum_gradients import ValueReader, create_grid, create_reader
 from stagewise.verification.checksum_hand_offs import (
     BackwardSketch,
     ForwardSketch,
     Probes,
     sum_sketches,
 )
+from stagewise.verification.checksum_rotation import RotationResidual, Slope
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.influence import OUTLIER_NORM_RATIO, Preconditioner
 from stagewise.verification.uploads_drift import CountSketcher, fold_scores
+
+MAX_SLOPE_SCORE = 4.5
+MAX_RESIDUAL_SCORE = 5.0
+"""Above these standard scores, an upload is rejected even if it is no violation."""
+LARGE_NORM_RATIO, LARGE_DEVIATION, LARGE_SLOPE_SCORE = 1.4, 0.4, 2.5
+"""An upload is also rejected if the cohort and the checksum both find it too large."""
 
 
 @dataclass(eq=False)
@@ -31,25 +40,62 @@ class UploadObservation:
     worker_id: int
     microbatches: Sequence[int]
     violation: str | None
+    rotation: RotationResidual | None
     slope: Slope
+    is_confirmed: bool
+    rotation_energy_score: float
+    energy_scores: np.ndarray
+    balance_scores: np.ndarray
+    """See `ChecksumResult` for these fields."""
     log_norms: np.ndarray
     residuals: np.ndarray
     """The standard scores of the scale identities."""
     count_sketch: np.ndarray
     norm_ratio: float | None = None
     """The norm as a multiple of the cohort's, if there is a quorum."""
+    staleness_score: float = 0.0
+    """The standard score of the residual toward the gradient of other microbatches."""
     residual_drift: float = 0.0
+    clip_allowance: float = 1.0
+    """The factor by which this upload may exceed the clipping limits."""
     is_counted: bool = False
 
     @property
     def passed_checksum(self) -> bool:
-        return self.violation is None and self.slope.is_confirmed
+        return self.violation is None and self.is_confirmed and self._find_outlier() is None
 
     @property
     def is_accepted(self) -> bool:
-        """An unconfirmed slope is excused if the worker did not inflate the norm, and the noise."""
-        has_ordinary_norm = self.norm_ratio is not None and self.norm_ratio <= OUTLIER_NORM_RATIO
-        return self.passed_checksum or (self.violation is None and has_ordinary_norm)
+        return self.find_rejection() is None
+
+    def describe_size(self) -> str:
+        return f"the gradient is about {1 + self.slope.deviation:.2f} times the hand-offs' value"
+
+    def find_rejection(self) -> str | None:
+        """Return why the upload must not enter the step, if it must not."""
+        if reason := self.violation or self._find_outlier():
+            return reason
+        norm_ratio = math.inf if self.norm_ratio is None else self.norm_ratio
+        # With an ordinary norm, the worker did not inflate the noise to widen its tolerance.
+        if not self.is_confirmed and norm_ratio > OUTLIER_NORM_RATIO:
+            return self.describe_size()
+        is_large = self.slope.deviation > LARGE_DEVIATION and self.slope.score > LARGE_SLOPE_SCORE
+        if is_large and norm_ratio > LARGE_NORM_RATIO:
+            return self.describe_size()
+        return None
+
+    def _find_outlier(self) -> str | None:
+        if abs(self.slope.score) > MAX_SLOPE_SCORE:
+            return self.describe_size()
+        for name, score, limit in (
+            ("staleness", self.staleness_score, MAX_SLOPE_SCORE),
+            ("rotation residual", self.rotation_energy_score, MAX_RESIDUAL_SCORE),
+            ("scale residual", self.energy_scores.max(), MAX_RESIDUAL_SCORE),
+            ("scale imbalance", self.balance_scores.max(), MAX_RESIDUAL_SCORE),
+        ):
+            if score > limit:
+                return f"the {name} is {score:.1f} standard errors, above the limit of {limit}"
+        return None
 
 
 class _Tables(NamedTuple):
@@ -84,10 +130,13 @@ class UploadInspector:
         with self._tables_lock:
             if isinstance(self._tables, AttemptContext):
                 replica, second_moment = self._tables.replica, self._tables.second_moment
-                checksum = Checksum(self._layout, self._hand_off_codec, replica, self._probes)
-                preconditioner = Preconditioner(checksum.grid, second_moment)
-                weights = preconditioner.stage_weights
-                count_sketcher = CountSketcher(checksum.grid, weights, self._drift_seed)
+                grid = create_grid(self._layout)
+                preconditioner = Preconditioner(grid, second_moment)
+                count_sketcher = CountSketcher(grid, preconditioner.stage_weights, self._drift_seed)
+                factors = count_sketcher.block_factors
+                checksum = Checksum(
+                    self._layout, self._hand_off_codec, replica, self._probes, factors
+                )
                 self._tables = _Tables(checksum, preconditioner, count_sketcher)
             return self._tables
 
@@ -110,11 +159,12 @@ class UploadInspector:
         worker_ids: Sequence[int],
         microbatches: Sequence[Sequence[int]],
         sketches: Sequence[Sequence[BackwardSketch]],
-        gradients: Tensor,
+        gradients: Tensor | Sequence[ValueReader],
         codec_names: Sequence[str],
     ) -> list[UploadObservation]:
-        """Measure each row of the decoded `gradients` [shares, parameters]."""
-        rows = zip(worker_ids, microbatches, sketches, gradients.unbind(), codec_names, strict=True)
+        """Measure the decoded `gradients`: [shares, parameters], or one reader for each share."""
+        readers = map(create_reader, gradients) if isinstance(gradients, Tensor) else gradients
+        rows = zip(worker_ids, microbatches, sketches, readers, codec_names, strict=True)
         return [self._observe_upload(*row) for row in rows]
 
     @np.errstate(all="ignore")
@@ -123,19 +173,24 @@ class UploadInspector:
         worker_id: int,
         microbatches: Sequence[int],
         sketches: Sequence[BackwardSketch],
-        gradient: Tensor,
+        read_values: ValueReader,
         codec_name: str,
     ) -> UploadObservation:
         share = sum_sketches(sketches)
         checksum, preconditioner, count_sketcher = self.prepare_tables()
-        result = checksum.check_upload(share, gradient, codec_name)
+        result = checksum.check_upload(share, read_values, codec_name)
         energy = share.get_squared_norm() if self._has_hand_offs else len(sketches) ** 2
         return UploadObservation(
             worker_id,
             microbatches,
             result.find_violation(),
+            result.rotation,
             result.slope,
+            result.is_confirmed,
+            result.rotation_energy_score,
+            result.energy_scores,
+            result.balance_scores,
             preconditioner.compute_log_norms(result.squared_norms, energy),
             fold_scores(result.scale_scores),
-            count_sketcher.sketch_gradient(gradient),
+            count_sketcher.fold_buckets(result.sketch.buckets),
         )

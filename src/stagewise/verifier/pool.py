@@ -7,9 +7,9 @@ import statistics
 from collections import defaultdict
 from collections.abc import Iterable
 
-from stagewise.codecs.gradient import INTEGER_CODECS
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
+from stagewise.verification.checksum import list_checkable_codecs
 from stagewise.verifier.capacity import CapacityModel
 from stagewise.verifier.link import RequestKind, WorkerLink
 from stagewise.verifier.reliability import Reliability
@@ -44,9 +44,7 @@ class WorkerPool:
         pass_flops = 2 * codecs.layout.parameter_count * config.model.sequence_length
         self._max_pass_seconds = pass_flops / MIN_FLOPS_PER_SECOND
         configured = config.compression.weight_gradient
-        names: tuple[str, ...] = INTEGER_CODECS if configured == "auto" else (configured,)
-        if configured == "auto" and codecs.layout.is_last:
-            names = names[1:]  # The checksum is least sensitive at this stage.
+        names = list_checkable_codecs(codecs.layout) if configured == "auto" else (configured,)
         self.upload_sizes = {name: codecs.get_gradient_codec(name).payload_size for name in names}
         # No step waits for a shadow share, and a more precise one convicts sooner.
         self.shadow_codec = names[min(1, len(names) - 1)]

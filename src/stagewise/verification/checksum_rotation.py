@@ -1,0 +1,127 @@
+"""The rotation identity: regressions of its residual, weighted by the predicted noise.
+
+The codec's seed is secret until the upload, so for an honest worker the residual is zero-mean noise
+along any direction that was fixed before. Each direction tests one way of being wrong.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+import torch
+
+from stagewise.verification.checksum_gradients import MIN_ENERGY, GradientSketch, GradientSketcher
+from stagewise.verification.checksum_hand_offs import BackwardSketch
+
+ARITHMETIC_ERROR = 0.02
+"""The relative error allowed in a weight gradient: about five times that of bfloat16."""
+ERASED_UPDATE_FACTOR = 3.0
+"""An update smaller than the codec's step rounds back to the input, which is a coherent error."""
+WHITENING_NOISE_FRACTION = 0.01
+"""The residual is whitened if the noise has more than this fraction of the signal's energy."""
+SUBSAMPLING_VARIANCE_FACTOR = 1.3
+"""Below 1 bit, all blocks drop the same rotated coordinates, so their errors are correlated."""
+SLOPE_TOLERANCE = 0.02
+MIN_STANDARD_ERROR = 0.01
+
+
+class Slope(NamedTuple):
+    """The coefficient of the residual along one direction."""
+
+    deviation: float
+    """Moved toward 0 by as much as rounded hand-offs can explain."""
+    standard_error: float
+
+    @property
+    def score(self) -> float:
+        return self.deviation / self.standard_error
+
+
+class RotationResidual:
+    """The upload's side of the identity minus the hand-offs' side, which is `expected`."""
+
+    def __init__(
+        self,
+        sketcher: GradientSketcher,
+        sketch: GradientSketch,
+        share: BackwardSketch,
+        codec_variance: float,
+        hand_off_variance: float,
+    ) -> None:
+        self.expected = _antisymmetrize(share.products[0] - share.products[1])
+        residual = _antisymmetrize(sketcher.compute_rotation_sum(sketch)) - self.expected
+        signal = _multiply_entries(self.expected, self.expected) + MIN_ENERGY
+        noise_fraction = (codec_variance + ARITHMETIC_ERROR**2) / (1 + codec_variance)
+        gradient_noise = 2 * noise_fraction * sketch.rotation_energy
+        hand_off_noise = 2 * hand_off_variance * share.compute_rounding_noise() + MIN_ENERGY
+        noise = gradient_noise + ERASED_UPDATE_FACTOR * hand_off_noise
+        self.energy_ratio = _multiply_entries(residual, residual) / noise
+        """The residual's squared norm over its expectation."""
+        self._hand_off_noise_fraction = hand_off_noise / signal
+        self._variance = 2 * SUBSAMPLING_VARIANCE_FACTOR if codec_variance > 1 else 2.0
+
+        # Noise of rank 1 occupies one row and one column, which bounds the variance of any entry.
+        row_and_column_size = 2 * (len(residual) - 1)
+        self._basis: np.ndarray | None = None
+        variances: np.ndarray | float = gradient_noise / row_and_column_size
+        if WHITENING_NOISE_FRACTION * signal < gradient_noise:
+            covariance = noise_fraction * sketcher.compute_noise_covariance(sketch).astype(float)
+            self._basis, variances = _diagonalize_noise(covariance)
+        self._weights = (variances + hand_off_noise / row_and_column_size) ** -0.5
+        self._whitened_expected = self._whiten(self.expected)
+        self._residual = self._whiten(residual)
+        self.entry_count = residual.size // 2
+        self.whitened_ratio = _multiply_entries(self._residual, self._residual) / residual.size
+        """The mean square of the whitened entries: at most 1 in expectation."""
+
+    def fit_scale(self) -> Slope:
+        """The deviation is 1 for a doubled gradient, and -1 for noise."""
+        return self._fit_direction(self._whitened_expected)
+
+    def fit_own_part(self, cohort_sum: np.ndarray) -> Slope:
+        """Regress on the part of `expected` that is orthogonal to the other workers' sum.
+
+        The deviation is -1 for the gradient of other samples, however alike the samples are.
+        """
+        common, expected = self._whiten(cohort_sum), self._whitened_expected
+        energy = _multiply_entries(common, common) + MIN_ENERGY
+        return self._fit_direction(expected - _multiply_entries(expected, common) / energy * common)
+
+    def fit_replay(self, earlier: "RotationResidual") -> Slope:
+        """The deviation is 1 for a copy of the gradient of an `earlier` share of the attempt."""
+        return self._fit_direction(self._whiten(earlier.expected - self.expected))
+
+    def _whiten(self, matrix: np.ndarray) -> np.ndarray:
+        rotated = matrix if self._basis is None else self._basis.T @ matrix @ self._basis
+        return rotated * self._weights
+
+    def _fit_direction(self, direction: np.ndarray) -> Slope:
+        expected = self._whitened_expected
+        information = _multiply_entries(direction, direction) + MIN_ENERGY
+        deviation = _multiply_entries(direction, self._residual) / information
+        bias = SLOPE_TOLERANCE * abs(_multiply_entries(direction, expected)) / information
+        amplification = (_multiply_entries(expected, expected) + MIN_ENERGY) / information
+        # Rounding noise in the regressor lowers the slope. Only erased updates raise it.
+        fraction = self._hand_off_noise_fraction
+        bias += amplification * (1.5 * fraction if deviation < 0 else min(0.6 * fraction, 0.25))
+        return Slope(
+            math.copysign(max(abs(deviation) - bias, 0.0), deviation),
+            max(math.sqrt(self._variance / information), MIN_STANDARD_ERROR),
+        )
+
+
+def _diagonalize_noise(covariance: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Return a basis in which the residual's entries are uncorrelated, and their variances."""
+    matrix = torch.from_numpy(covariance).nan_to_num_()
+    eigenvalues, basis = (tensor.numpy() for tensor in torch.linalg.eigh(matrix))
+    # The floor covers the approximation that each row of the rotation sum has white noise.
+    variances = eigenvalues + 0.01 * eigenvalues.mean()
+    return basis, variances[:, None] + variances
+
+
+def _multiply_entries(left: np.ndarray, right: np.ndarray) -> float:
+    return float(np.vdot(left, right))
+
+
+def _antisymmetrize(matrix: np.ndarray) -> np.ndarray:
+    return (matrix - matrix.T).astype(np.float64)
