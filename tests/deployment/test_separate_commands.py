@@ -116,6 +116,22 @@ def test_init_again_updates_bundles_and_keeps_comments_and_identity(tmp_path):
     assert "# a note" in run_directory.run_file.read_text()
 
 
+def test_init_refuses_a_wildcard_address(tmp_path):
+    assert "--listen" in invoke_command("init", tmp_path, "--verifier=0.0.0.0", expected_status=1)
+
+
+def test_verifier_without_the_checkpoint_exits_with_the_cause(tmp_path):
+    with contextlib.ExitStack() as stack:
+        coordinator, verifier = reserve_addresses([], 2, stack)
+        initialize_run(tmp_path, "--coordinator", coordinator, "--verifier", verifier)
+        bundle = RunDirectory(tmp_path).get_bundle("verifier-0")
+        setting = f"[model]\ncheckpoint = '{tmp_path / 'absent'}'"
+        bundle.run_file.write_text(bundle.run_file.read_text().replace("[model]", setting))
+        start_command(stack, "coordinator", tmp_path / "bundles" / "coordinator-0")
+        output = start_command(stack, "verifier", bundle.path).communicate()[0]
+    assert "absent is not a directory" in output and "Traceback" not in output
+
+
 def test_invitations_are_distinct_and_survive_a_text_editor(tmp_path):
     initialize_run(tmp_path)
     lines = invoke_command("invite", tmp_path, "--count=50").splitlines()

@@ -10,6 +10,7 @@ import torch
 import transformers
 
 from stagewise.config import ModelConfig
+from stagewise.deployment.run_file import load_config
 from stagewise.model.errors import CheckpointError
 from stagewise.model.export import export_model, read_inherited_config
 from stagewise.model.huggingface import load_checkpoint_weights, read_model_config
@@ -113,6 +114,13 @@ def test_tied_matrix_may_be_stored_as_the_head(tmp_path):
         tmp_path / "model.safetensors"
     )
     assert all(map(torch.equal, import_checkpoint(tmp_path)[1], expected_weights))
+
+
+def test_checkpoint_lowers_only_the_default_learning_rate(checkpoint):
+    overrides = [f"model.checkpoint={checkpoint}", "model.stage_count=3"]
+    assert load_config(overrides=overrides).optimizer.learning_rate == 5e-5
+    explicit = load_config(overrides=[*overrides, "optimizer.learning_rate=3e-3"])
+    assert load_config(base=explicit).optimizer.learning_rate == 3e-3
 
 
 def test_bfloat16_export_is_rounded_and_imports_as_float32(tmp_path, checkpoint):

@@ -106,6 +106,11 @@ def _complete_addresses(arguments: Sequence[str], first_port: int) -> list[str]:
     node_counts: collections.Counter[str] = collections.Counter()
     addresses = []
     for host in ",".join(arguments).replace(",", " ").split():
+        if host.startswith(("0.0.0.0", "[::]")):
+            raise DeploymentError(
+                f"{host} is not an address that other machines can dial. Give the public name or "
+                "address, and start the node with --listen to bind another one."
+            )
         has_port = ":" in host and not host.endswith("]")
         addresses.append(host if has_port else f"{host}:{first_port + node_counts[host]}")
         node_counts[host] += 1
@@ -160,6 +165,8 @@ def _format_next_steps(run_directory: RunDirectory, config: RunConfig) -> str:
         lines.append(f"- Each verifier must have access to {config.model.checkpoint}")
     lines.append("- Run `stagewise coordinator BUNDLE` or `stagewise verifier BUNDLE` there.")
     lines.append(f"- Run `stagewise invite {directory} --count N` for the volunteers.")
+    if not config.data.sources:
+        lines.append("\nWithout data.sources, the run trains on a small corpus for trials.")
     if any(address.startswith("127.") for address in config.cluster.verifiers):
         lines.append("\nOnly this machine can reach a loopback address. See --verifier.")
     return "\n".join(lines)

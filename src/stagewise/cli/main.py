@@ -69,12 +69,21 @@ class LazyGroup(click.Group):
             raise
         except (CheckpointError, DataError, DeploymentError, OSError, StorageError) as error:
             raise click.ClickException(str(error)) from error
+        except ExceptionGroup as group:
+            # An `OSError` in one of a node's tasks is unexpected, so it keeps its traceback.
+            if group.split((CheckpointError, DataError, DeploymentError))[1] is not None:
+                raise
+            raise click.ClickException(str(_get_first_error(group))) from group
         except UnicodeEncodeError as error:
             context = error.object[max(0, error.start - 40) : error.end + 20]
             raise click.ClickException(
                 f"{context!a} cannot be encoded as {error.encoding}. Use a UTF-8 locale, and "
                 "rename any file whose name is not UTF-8."
             ) from error
+
+
+def _get_first_error(error: Exception) -> Exception:
+    return _get_first_error(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error
 
 
 def _restart_in_utf8_mode_if_ascii() -> None:

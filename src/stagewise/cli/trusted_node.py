@@ -6,8 +6,9 @@ import click
 
 from stagewise.cli.options import pass_run_directory
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.listening import choose_listen_address
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.transport.peers import parse_address
+from stagewise.transport.peers import get_node_addresses, parse_address
 
 
 def add_node_parameters(function: Callable[..., None]) -> Callable[..., None]:
@@ -38,6 +39,11 @@ def select_node_name(run_directory: RunDirectory, role: str, index: int | None) 
             f"bundles/{role}-N that `stagewise init` wrote."
         )
     return names[0]
+
+
+def select_listen_address(run_directory: RunDirectory, name: str, option: str | None) -> str | None:
+    address = get_node_addresses(run_directory.read_config().cluster).get(name)
+    return option or (address and choose_listen_address(address))
 
 
 def _check_address(address: str) -> str:

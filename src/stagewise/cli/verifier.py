@@ -4,7 +4,7 @@ import os
 
 import click
 
-from stagewise.cli.trusted_node import add_node_parameters, select_node_name
+from stagewise.cli.trusted_node import add_node_parameters, select_listen_address, select_node_name
 from stagewise.deployment.logs import configure_logging
 from stagewise.deployment.run_directory import RunDirectory
 
@@ -14,6 +14,8 @@ from stagewise.deployment.run_directory import RunDirectory
 def command(run_directory: RunDirectory, index: int | None, listen_address: str | None) -> None:
     """Run the verifier of the bundle DIR until it is stopped."""
     name = select_node_name(run_directory, "verifier", index)
+    configure_logging()
+    listen_address = select_listen_address(run_directory, name, listen_address)
     # The libraries read these when they are imported. `model.parallel` gives the reason.
     os.environ.update(OMP_NUM_THREADS="1", MKL_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
@@ -22,5 +24,4 @@ def command(run_directory: RunDirectory, index: int | None, listen_address: str 
     from stagewise.transport.system import count_cores
 
     set_task_thread_count(count_cores())
-    configure_logging()
     run_until_signal(serve_verifier(run_directory, name, listen_address=listen_address))

@@ -22,6 +22,8 @@ from stagewise.model.errors import CheckpointError
 PRESET_DIRECTORY = Path(__file__).with_name("presets")
 MAX_RUN_FILE_BYTES = 1 << 20
 RUN_FILE_FORMAT_VERSION = 1
+# The default rate suits small models with random weights, and would ruin trained ones.
+CHECKPOINT_DEFAULTS: Settings = {"optimizer": {"learning_rate": 5e-5}}
 
 
 def load_config(
@@ -37,8 +39,10 @@ def load_config(
     settings = msgspec.to_builtins(base) if base else {}
     if preset:
         settings = _merge_settings(settings, read_settings(PRESET_DIRECTORY / f"{preset}.toml"))
-    config = convert_settings(_merge_settings(settings, explicit))
+    settings = _merge_settings(settings, explicit)
+    config = convert_settings(settings)
     if config.model.checkpoint:
+        config = convert_settings(_merge_settings(CHECKPOINT_DEFAULTS, settings))
         model = _apply_checkpoint_shape(config.model, set(explicit.get("model", ())))
         config = msgspec.structs.replace(config, model=model)
     check_relations(config)

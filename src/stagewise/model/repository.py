@@ -20,7 +20,9 @@ def find_model_file(location: str, file_name: str) -> Path | None:
     if directory.is_dir():
         return directory / file_name if (directory / file_name).is_file() else None
     if directory.exists() or directory.is_absolute() or location.startswith("."):
-        raise CheckpointError(f"{location} is not a directory")
+        raise CheckpointError(
+            f"{location} is not a directory on this machine. Copy the model there."
+        )
     return _download_model_file(location, file_name)
 
 
