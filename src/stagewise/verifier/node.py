@@ -72,7 +72,8 @@ class Verifier:
         self._stage_tasks: dict[int, asyncio.Task[None]] = {}
         self._admissions = Admissions(host, config, name, run_secret, self._mirror, self._stages)
         self._exporter = WeightExporter(host, config, self._blobs, self._stages)
-        self._prober = LinkProber(host, config.cluster, name)
+        # A connection that outlived a partition stays silent until TCP's backoff has passed.
+        self._prober = LinkProber(host, config.cluster, name, on_recovery=self._peers.disconnect)
         self._group = asyncio.TaskGroup()
         self._disk_error: str | None = None
         self._placements: tuple[Placement, ...] = ()
@@ -145,7 +146,7 @@ class Verifier:
                 self._stage_tasks.pop(stage_index).cancel()
 
     def _disconnect_returned_holders(self, placements: tuple[Placement, ...]) -> None:
-        """After a partition, an old connection stays silent until TCP's backoff has passed."""
+        """A link that no placement used was not probed, and may have been partitioned."""
         holders, previous_holders = (
             [name for item in items for name in (item.owner, item.backup) if name]
             for items in (placements, self._placements)

@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from stagewise.config import ClusterConfig
 from stagewise.protocol.base import Done, RequestError
@@ -25,15 +25,22 @@ def find_linked_verifiers(placements: Sequence[Placement], name: str) -> list[st
 
 
 class LinkProber:
-    """Probes the links that the placements use, and each failed link until it recovers."""
+    """Probes the links that the placements use, and each failed link until it recovers.
 
-    def __init__(self, host: Host, cluster: ClusterConfig, name: str) -> None:
+    `on_recovery` gets the name of a verifier that answers again after a probe has timed out.
+    """
+
+    def __init__(
+        self, host: Host, cluster: ClusterConfig, name: str, on_recovery: Callable[[str], None]
+    ) -> None:
         # Separate connections: the timeout of a probe must not close those of a slow transfer.
         self._peers = Peers(host, cluster)
         self._name = name
+        self._on_recovery = on_recovery
         self._failover_seconds = cluster.failover_seconds
         self._unanswered_since: dict[str, float] = {}
         """By verifier, the send time of the first probe after the last reply."""
+        self._timed_out_names: set[str] = set()
         self._probes: dict[str, asyncio.Task[None]] = {}
         self._linked_verifiers: list[str] = []
 
@@ -61,7 +68,13 @@ class LinkProber:
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_FACTOR * self._failover_seconds):
                 await self._peers.call(name, Probe(), Done)
-        except (TimeoutError, ConnectionError, RequestError):
+        except TimeoutError:
+            self._timed_out_names.add(name)
             self._peers.disconnect(name)
+        except (ConnectionError, RequestError):
+            pass
         else:
             del self._unanswered_since[name]
+            if name in self._timed_out_names:
+                self._timed_out_names.remove(name)
+                self._on_recovery(name)
