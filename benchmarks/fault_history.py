@@ -175,10 +175,9 @@ def print_gaps(statuses: list[StatusReceived]) -> None:
         seconds = next_group[0].monotonic_time - group[0].monotonic_time
         if seconds > MIN_REPORTED_GAP_SECONDS:
             causes = Counter(item.stall_cause for item in group if item.stall_cause)
-            print(
-                f"  at {start_seconds:4.0f} s, step {group[0].committed_step_count}: "
-                f"{seconds:.1f} s; {max(causes, key=causes.get, default='no stall reported'):.110}"
-            )
+            cause = max(causes, key=causes.get, default="no stall, or no status")
+            step = group[0].committed_step_count
+            print(f"  at {start_seconds:4.0f} s, step {step}: {seconds:.1f} s; {cause:.110}")
 
 
 if __name__ == "__main__":

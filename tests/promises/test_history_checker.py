@@ -17,6 +17,7 @@ from stagewise.testing.history.events import (
     ResultSent,
     StatusReceived,
     TaskReceived,
+    WorkerStarted,
 )
 from stagewise.testing.history.history import History
 from tests.promises.recorded_cluster import RecordedCluster, check_history
@@ -173,6 +174,11 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
         "forward pass at stage 1",
         lambda h: declare_attack(h, AttackSpec("zeros", target="activation")),
     ),
+    (
+        "P1",
+        "forward pass at stage 1",
+        lambda h: declare_attack(h, AttackSpec("constant", target="activation", start_step=STEP)),
+    ),
     ("P2", "operator heard of", roll_back_ledger),
     (
         "P2",
@@ -232,3 +238,13 @@ def test_skewed_clock_does_not_move_a_step_into_an_outage(history):
     last_status = history.select_events(StatusReceived)[-1]
     outage = OutageEnded(last_status.monotonic_time - 1e-6, node="verifier-0")
     assert not find_violations(add_events(skew_worker_clocks(history), outage))
+
+
+def test_only_the_first_output_of_each_constant_process_is_honest(history):
+    attempt, name = get_commit(history).attempt, "worker-1-9"
+    results = [ResultSent("forward", attempt, (index, 9), node=name) for index in range(3)]
+    events = [results[0], results[1], WorkerStarted(node=name), results[2]]
+    for attack_name, expected in (("constant", [1, 0, 1]), ("zeros", [0, 0, 0])):
+        attacks = {name: AttackSpec(attack_name, target="activation")}
+        altered = dataclasses.replace(history, events=events, attacks=attacks)
+        assert list(map(altered.count_honest_rows, results)) == expected

@@ -62,9 +62,10 @@ def _check_paths(
 def _index_honest_rows(history: History, results: Sequence[ResultSent]) -> _StageRows:
     rows: _StageRows = defaultdict(list)
     for result in results:
-        if result.kind != "upload" and not history.is_corrupt(result):
+        if result.kind != "upload":
             labels = result.labels or (_EMPTY_DIGEST,) * len(result.microbatches)
-            columns = (result.microbatches, result.inputs, labels, result.outputs)
+            microbatches = result.microbatches[: history.count_honest_rows(result)]
+            columns = (microbatches, result.inputs, labels, result.outputs)
             for index, *digests in zip(*columns, strict=False):
                 rows[result.kind, index].append(_Row(result.node, *digests))
     return rows

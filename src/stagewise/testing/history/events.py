@@ -41,6 +41,10 @@ class Event(msgspec.Struct, tag=True, frozen=True, kw_only=True):
     clock_id: str = msgspec.field(default_factory=get_clock_id)
 
 
+class WorkerStarted(Event, frozen=True):
+    """A process of a worker started."""
+
+
 class Joined(Event, frozen=True):
     """A worker received an `Admission`."""
 
@@ -113,7 +117,8 @@ class OutageEnded(Event, frozen=True):
 
 
 AnyEvent = (
-    Joined
+    WorkerStarted
+    | Joined
     | TaskReceived
     | ResultSent
     | ProgressReceived

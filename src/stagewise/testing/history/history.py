@@ -10,7 +10,7 @@ import numpy as np
 
 from stagewise.protocol.records import AttemptId, Record
 from stagewise.testing.attack import AttackSpec
-from stagewise.testing.history.events import Event, ResultSent, TaskReceived
+from stagewise.testing.history.events import Event, ResultSent, TaskReceived, WorkerStarted
 from stagewise.testing.history.timeline import Timeline, create_timeline
 
 EventType = TypeVar("EventType", bound=Event)
@@ -58,8 +58,32 @@ class History:
     def select_events(self, event_type: type[EventType]) -> list[EventType]:
         return [event for event in self.events if isinstance(event, event_type)]
 
+    def count_honest_rows(self, result: ResultSent) -> int:
+        """Return the number of leading outputs. Each later one is certainly a gross corruption."""
+        if not self._is_attacked(result):
+            return len(result.microbatches)
+        return int(result in self._first_constant_results)
+
     def is_corrupt(self, result: ResultSent) -> bool:
-        """Return whether every output of `result` is certainly a gross corruption."""
+        return self.count_honest_rows(result) < len(result.microbatches)
+
+    @functools.cached_property
+    def _first_constant_results(self) -> set[ResultSent]:
+        """In each of its processes, `constant` repeats its first output, which is honest."""
+        first_results, attacking_names = set(), set[str]()
+        for event in self.events:
+            if isinstance(event, WorkerStarted):
+                attacking_names.discard(event.node)
+            elif isinstance(event, ResultSent) and self._is_attacked(event):
+                if (
+                    self.attacks[event.node].name == "constant"
+                    and event.node not in attacking_names
+                ):
+                    first_results.add(event)
+                attacking_names.add(event.node)
+        return first_results
+
+    def _is_attacked(self, result: ResultSent) -> bool:
         attack = self.attacks.get(result.node)
         return (
             attack is not None

@@ -30,6 +30,7 @@ from stagewise.testing.history.events import (
     ResultSent,
     StatusReceived,
     TaskReceived,
+    WorkerStarted,
     compute_digest,
     read_events,
 )
@@ -48,6 +49,7 @@ class WorkerRecorder:
         self._writer = EventWriter(run_path, name, is_durable)
         self._tasks: dict[tuple[int, int], Task] = {}
         self._committed_step_count = 0
+        self._writer.write_event(WorkerStarted(node=name))
         self._residual_codec: ResidualCodec | None = None
 
     def record_message(self, tapped: TappedMessage) -> None:
