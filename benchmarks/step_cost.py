@@ -16,6 +16,7 @@ from collections import Counter
 from pathlib import Path
 
 import psutil
+import torch
 
 from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.deployment.run_file import load_config
@@ -24,7 +25,8 @@ from stagewise.protocol.records import Commit
 from stagewise.storage.files import read_records
 from stagewise.testing.harness.unchecked import PlainObservation, UncheckedDetector
 from stagewise.verifier import hosting
-from stagewise.verifier.tasks import StageTasks, WorkItem
+from stagewise.verifier.gradient_sum import GradientSum
+from stagewise.verifier.tasks import EncodedGradient, StageTasks, WorkItem
 
 
 class UncheckedCluster(LocalCluster):
@@ -37,12 +39,19 @@ def skip_inspection(_: StageTasks, work_items: list[WorkItem]) -> list[PlainObse
     return [work.forward for work in work_items]
 
 
+def add_upload(
+    tasks: StageTasks, _: object, encoded: EncodedGradient, total: GradientSum | None = None
+) -> None:
+    if total is not None:
+        total.add_range(tasks.create_decoder(encoded), 0, torch.empty_like(total.tensor).numpy())
+
+
 def disable_checks(*_: object) -> None:
     """Runs in each node process. A verifier then decodes only uploads and losses."""
     hosting.StageDetector = UncheckedDetector
     HandOffCodec.is_finite = lambda *_: True
     StageTasks.inspect_forward = StageTasks.inspect_backward = skip_inspection
-    StageTasks.inspect_upload = lambda tasks, _, *upload: (None, tasks.decode_gradient(*upload))
+    StageTasks.inspect_upload = add_upload
 
 
 def read_cpu_seconds(cluster: LocalCluster) -> Counter[str]:

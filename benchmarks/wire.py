@@ -139,9 +139,7 @@ async def measure_weights(options: argparse.Namespace, directory: Path) -> Async
     payload = compute_upload(stage, options.weight_gradient)
     payloads = [memoryview(bytearray(payload)) for _ in stage.work_items]
 
-    async def request_upload(
-        last_seconds: float, work_items: list[WorkItem], _: str
-    ) -> EncodedGradient:
+    async def fetch_upload(last_seconds: float, work_items: list[WorkItem]) -> EncodedGradient:
         # A worker gets the largest codec that fits the budget, so it needs at least half of it.
         index = work_items[0].microbatch
         await asyncio.sleep(last_seconds * (1 + (index + 1) / WORKER_COUNT) / 2)
@@ -151,13 +149,13 @@ async def measure_weights(options: argparse.Namespace, directory: Path) -> Async
     cases = itertools.product(options.arrival_seconds, range(options.repeats))
     for number, (arrival_seconds, _) in enumerate(cases):
         tasks = stage.begin_attempt(number)
-        tasks.request_upload = functools.partial(request_upload, arrival_seconds)
         await stage.check_hand_offs(tasks)
         with stage.time_phase("tables"):
             await tasks.prepare_uploads()
-        await run_update(
-            stage, Reduction(stage.layout, mock.Mock(tasks=tasks, work_items=stage.work_items))
-        )
+        reduction = Reduction(stage.layout, mock.Mock(tasks=tasks, work_items=stage.work_items))
+        reduction.upload_requests.fetch_upload = functools.partial(fetch_upload, arrival_seconds)
+        await run_update(stage, reduction)
+        del reduction
         stage.end_attempt()
         total = sum(stage.seconds[phase] for phase in ("reduce", "optimize", "store"))
         yield {**stage.seconds, "after_last_upload": round(total - arrival_seconds, 2)}

@@ -10,6 +10,7 @@ import torch
 from stagewise.config import ModelConfig, RunConfig
 from stagewise.data.sampler import Sampler
 from stagewise.testing.shares import Pipeline, transmit_gradient
+from stagewise.verification.checksum_gradients import create_reader
 from stagewise.verification.detector import StageDetector
 
 MICROBATCH_COUNT = 32
@@ -274,6 +275,7 @@ def test_shadow_share_is_judged_after_later_attempts(factor, expected_ids):
         backward = inspector.observe_backward(
             forward, operands.output_gradients, share.input_gradients
         )
-        upload = inspector.observe_upload(backward, transmit_gradient(share, "int8", 0), "int8")
+        read_values = create_reader(transmit_gradient(share, "int8", 0))
+        upload = inspector.observe_upload(backward, read_values, "int8")
         assert stage.detector.judge_shadow(forward, backward, upload) == (factor == 1)
     assert stage.get_convicted_ids() == expected_ids

@@ -121,10 +121,10 @@ class GradientCodec:
         packed = np.frombuffer(payload, np.uint8, offset=self._scales_size)
         return Dequantizer(packed, scales, self.packing, self._block_size, seed)
 
-    def decode(self, payload: Buffer, seed: int, spare: Tensor | None = None) -> Tensor:
-        """Decode a whole payload. The result may reuse the memory of `spare`, an earlier result."""
+    def decode(self, payload: Buffer, seed: int) -> Tensor:
+        """Decode a whole payload."""
         decoder, size = self.create_decoder(payload, seed), self._block_size
-        output = allocate_floats(self._parameter_count) if spare is None else spare
+        output = allocate_floats(self._parameter_count)
         values = output.numpy()
         map_index_ranges(
             lambda start, stop: decoder.decode_range(start, values[start:stop]),

@@ -12,7 +12,6 @@ import torch
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.model.layout import create_layout
-from stagewise.verifier.reduction import MAX_DECODED_GRADIENT_COUNT
 from stagewise.worker.device import HOST_BYTES_PER_PARAMETER, estimate_memory_bytes
 
 PROCESS_BYTES = 400_000_000
@@ -78,8 +77,7 @@ def _estimate_stage(
     replication = update + state / storage.snapshot_interval_steps
     # The current and the prepared state, and one snapshot each as owner and as backup.
     memory = 4 * state + 2 * hand_offs + worker_count * upload
-    # The sum, one shadow upload, and the uploads that are being checked.
-    memory += (2 + MAX_DECODED_GRADIENT_COUNT) * 4 * layout.parameter_count
+    memory += 4 * layout.parameter_count  # The sum of the uploads.
     # Each retained step is a snapshot and the updates after it, held as owner and as backup.
     retained_step = state + storage.snapshot_interval_steps * update
     verifier = Requirements(

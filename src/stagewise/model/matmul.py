@@ -9,8 +9,6 @@ products whose shapes repeat.
 import torch
 from torch import Tensor
 
-from stagewise.model.parallel import get_task_thread_count, map_tasks
-
 ONEDNN_MIN_MULTIPLICATIONS = 2_000_000
 
 _has_onednn = (
@@ -25,18 +23,6 @@ _has_bfloat16_kernel = (
 
 def multiply_matrices(left: Tensor, right: Tensor) -> Tensor:
     """Return `left @ right`, without autograd."""
-    if (thread_count := get_task_thread_count(right.numel())) == 1:
-        return _multiply_parts(left, right)
-    # Either split keeps the parts of `right` contiguous.
-    if right.is_contiguous():
-        lefts = [part.contiguous() for part in left.chunk(thread_count, 1)]
-        tasks = list(zip(lefts, right.chunk(thread_count), strict=True))
-        return torch.stack(map_tasks(_multiply_parts, tasks, thread_count)).sum(0)
-    tasks = [(left, part) for part in right.chunk(thread_count, 1)]
-    return torch.cat(map_tasks(_multiply_parts, tasks, thread_count), 1)
-
-
-def _multiply_parts(left: Tensor, right: Tensor) -> Tensor:
     if (
         left.shape[0] * right.numel() >= ONEDNN_MIN_MULTIPLICATIONS
         and _has_onednn

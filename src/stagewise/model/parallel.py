@@ -71,15 +71,3 @@ def map_row_ranges(function: Callable[..., Result], *arrays: np.ndarray) -> list
         len(arrays[0]),
         math.prod(arrays[0].shape[1:]),
     )
-
-
-def compute_row_products(left: np.ndarray, right: np.ndarray) -> np.ndarray:
-    """Return the inner product of each row of the matrix `left` with the same row of `right`."""
-    parts = map_row_ranges(np.vecdot, left, right)
-    return parts[0] if len(parts) == 1 else np.concatenate(parts)
-
-
-def compute_column_products(left: np.ndarray, right: np.ndarray) -> np.ndarray:
-    """Like `compute_row_products`, for columns."""
-    first, *others = map_row_ranges(lambda *rows: np.einsum("rc,rc->c", *rows), left, right)
-    return sum(others, first)

@@ -34,9 +34,10 @@ MAX_ENERGY = 1e30
 BUCKETS_PER_TENSOR = 7
 """A prime, so that each bucket gets blocks from all positions in a row."""
 OUTPUT_SUFFIXES = ("o_proj.weight", "down_proj.weight")
-TILE_SIZE = 1 << 17
-"""The values in one call of the kernel. They fit in the L2 cache."""
-TASK_TILE_COUNT = 48
+TILE_SIZE = 1 << 20
+"""The values in one call of the kernel. They stay in the L3 cache. With tiles for the L2
+cache, the threads contend for the interpreter lock."""
+TASK_TILE_COUNT = 6
 """The tiles in one task of a thread. Each task has its own partial sums."""
 
 ValueReader = Callable[[int, int], np.ndarray]

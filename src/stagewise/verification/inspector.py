@@ -13,6 +13,7 @@ from torch import Tensor
 from stagewise.codecs.hand_off import HandOffs, decode_hand_offs, view_hand_offs
 from stagewise.model.layout import StageLayout
 from stagewise.verification.baseline import Predictor
+from stagewise.verification.checksum_gradients import ValueReader
 from stagewise.verification.features import (
     Measurements,
     measure_against_inputs,
@@ -129,13 +130,16 @@ class Inspector:
         self._upload_inspector.prepare_tables()
 
     def observe_upload(
-        self, backward: list[Observation], gradient: Tensor, codec_name: str
+        self, backward: list[Observation], read_values: ValueReader, codec_name: str
     ) -> UploadObservation:
-        """Measure one worker's decoded weight gradient, summed over the `backward` tasks."""
-        return self.observe_uploads([backward], gradient[None], [codec_name])[0]
+        """Measure one worker's weight gradient, summed over the `backward` tasks."""
+        return self.observe_uploads([backward], [read_values], [codec_name])[0]
 
     def observe_uploads(
-        self, shares: Sequence[list[Observation]], gradients: Tensor, codec_names: Sequence[str]
+        self,
+        shares: Sequence[list[Observation]],
+        gradients: Tensor | Sequence[ValueReader],
+        codec_names: Sequence[str],
     ) -> list[UploadObservation]:
         """Measure `gradients` [shares, parameters], as `observe_upload` does for each row."""
         return self._upload_inspector.observe_uploads(

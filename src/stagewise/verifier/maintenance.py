@@ -98,6 +98,6 @@ class WorkerMaintenance:
             forward = await tasks.host.run_blocking(tasks.inspect_forward, work_items)
             backward = await tasks.host.run_blocking(tasks.inspect_backward, work_items)
             async with self._decoding:
-                upload, _ = await tasks.host.run_blocking(tasks.inspect_upload, work_items, encoded)
+                upload = await tasks.host.run_blocking(tasks.inspect_upload, work_items, encoded)
             has_passed = tasks.detector.judge_shadow(forward, backward, upload)
         link.reliability.record_shadow(tasks.attempt.number, has_passed)

@@ -7,25 +7,22 @@ that this stage expects the coordinator to admit.
 """
 
 import asyncio
-import operator
 from collections.abc import Coroutine
 from dataclasses import dataclass
 from typing import Any
 
-import numpy as np
 from torch import Tensor
 
-from stagewise.codecs.floats import allocate_floats
 from stagewise.model.layout import StageLayout
-from stagewise.model.parallel import map_row_ranges
 from stagewise.protocol.trusted import ReduceReport
 from stagewise.verification.uploads import UploadObservation
+from stagewise.verifier.gradient_sum import GradientSum
 from stagewise.verifier.shares import Shares
 from stagewise.verifier.tasks import EncodedGradient, WorkItem, group_by_worker
 from stagewise.verifier.upload_requests import UploadRequests
 
-# Each decoded gradient is as large as the stage's weights.
-MAX_DECODED_GRADIENT_COUNT = 3
+# One check uses all cores, except for its final statistics.
+MAX_CONCURRENT_CHECK_COUNT = 2
 # Every worker that redoes a part of a share sends a full-size upload.
 REDO_WORKER_COUNT = 3
 
@@ -35,11 +32,6 @@ class _Contribution:
     work_items: list[WorkItem]
     encoded: EncodedGradient
     observation: UploadObservation
-
-
-@np.errstate(all="ignore")
-def _add_gradient(total: Tensor, gradient: Tensor) -> None:
-    map_row_ranges(operator.iadd, total.numpy(), gradient.numpy())
 
 
 class Reduction:
@@ -53,11 +45,8 @@ class Reduction:
         self._contributions: list[_Contribution] = []
         self._added_workers: dict[int, list[int]] = {}
         self._rejected: list[int] = []
-        self._decoding = asyncio.Semaphore(MAX_DECODED_GRADIENT_COUNT)
-        self._spare_gradients: list[Tensor] = []
-        """Already added. Reusing their memory avoids a page fault for each page of an upload."""
-        self._adding = asyncio.Lock()
-        self._running_sum: Tensor | None = None
+        self._checking = asyncio.Semaphore(MAX_CONCURRENT_CHECK_COUNT)
+        self._running_sum: GradientSum | None = GradientSum(layout)
         """The sum of all contributions, added on arrival. None once one has been discarded."""
         self._early_collection: asyncio.Task[None] | None = None
         self._disputes: asyncio.Task[list[int]] | None = None
@@ -90,17 +79,17 @@ class Reduction:
         self.admitted, self.gradient_sum = admitted, None
         self._rejected = sorted(set(self._rejected).intersection(admitted))
         await self._collect_uploads(self._discard_outdated(admitted))
-        self._spare_gradients.clear()
         if self._disputes is not None:
             self._rejected += sorted(set(await self._disputes).intersection(admitted))
         scales = self._judge_contributions()
         squared_norm = loss_sum = 0.0
         if not self._rejected:
             run_blocking = self._tasks.host.run_blocking
-            self.gradient_sum = self._running_sum
-            if self.gradient_sum is None or any(scales):
-                self.gradient_sum = await run_blocking(self._sum_contributions, scales)
-            squared_norm, loss_sum = await run_blocking(self._measure_sums, self.gradient_sum)
+            total = self._running_sum
+            if total is None or not scales or any(scales):
+                total = await run_blocking(self._sum_contributions, scales)
+            squared_norm, loss_sum = await run_blocking(self._measure_sums, total)
+            self.gradient_sum = total.tensor
         convictions = self._tasks.detector.get_convictions()
         return ReduceReport(
             self._rejected, self._added_workers, squared_norm, loss_sum, convictions
@@ -138,19 +127,11 @@ class Reduction:
                 for offset in range(part_count):
                     group.create_task(self._redo_share(work_items[offset::part_count]))
             return
-        run_blocking = self._tasks.host.run_blocking
-        async with self._decoding:
-            spare = self._spare_gradients.pop() if self._spare_gradients else None
-            observation, gradient = await run_blocking(
-                self._tasks.inspect_upload, work_items, encoded, spare
+        async with self._checking:
+            observation = await self._tasks.host.run_blocking(
+                self._tasks.inspect_upload, work_items, encoded, self._running_sum
             )
-            async with self._adding:
-                if not self._contributions:
-                    self._running_sum = gradient
-                elif self._running_sum is not None:
-                    await run_blocking(_add_gradient, self._running_sum, gradient)
-                    self._spare_gradients.append(gradient)
-                self._contributions.append(_Contribution(work_items, encoded, observation))
+        self._contributions.append(_Contribution(work_items, encoded, observation))
 
     async def _redo_share(self, originals: list[WorkItem]) -> None:
         copies = None
@@ -177,21 +158,15 @@ class Reduction:
                 contribution.work_items[0].link.reliability.record_suspicion()
         return [verdict.scales for verdict in verdicts]
 
-    def _sum_contributions(self, scales: list[dict[str, float]]) -> Tensor:
-        total = allocate_floats(self._layout.parameter_count).zero_()
-        gradient = None
-        for contribution, tensor_scales in zip(self._contributions, scales, strict=True):
-            gradient = self._tasks.decode_gradient(contribution.encoded, gradient)
-            if tensor_scales:
-                tensors = self._layout.split(gradient)
-                for name, scale in tensor_scales.items():
-                    tensors[name] *= scale
-            _add_gradient(total, gradient)
+    def _sum_contributions(self, scales: list[dict[str, float]]) -> GradientSum:
+        total = GradientSum(self._layout)
+        decoders = [self._tasks.create_decoder(item.encoded) for item in self._contributions]
+        total.assign_uploads(list(zip(decoders, scales, strict=True)))
         return total
 
-    def _measure_sums(self, gradient_sum: Tensor) -> tuple[float, float]:
-        """Return the squared norm of `gradient_sum`, and the sum of the admitted losses."""
-        squared_norm = sum(float(part.square().sum()) for part in gradient_sum.split(2**20))
+    def _measure_sums(self, total: GradientSum) -> tuple[float, float]:
+        """Return the squared norm of `total`, and the sum of the admitted losses."""
+        squared_norm = total.compute_squared_norm()
         if not self._layout.is_last:
             return squared_norm, 0.0
         outputs = [self._shares.work_items[index].output for index in self.admitted]

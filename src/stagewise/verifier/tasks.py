@@ -9,9 +9,9 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from blake3 import blake3
-from torch import Tensor
 
 from stagewise.codecs.errors import CodecError
+from stagewise.codecs.gradient import GradientDecoder
 from stagewise.codecs.stage import StageCodecs
 from stagewise.protocol.records import AttemptId, Hop
 from stagewise.protocol.worker import Backward, Forward, Tensors, Upload, WeightGradient
@@ -22,6 +22,7 @@ from stagewise.verification.detector import StageDetector
 from stagewise.verification.inspector import Inspector
 from stagewise.verification.observation import Observation
 from stagewise.verification.uploads import UploadObservation
+from stagewise.verifier.gradient_sum import GradientSum, create_upload_reader
 from stagewise.verifier.link import RequestKind, WorkerLink
 
 # Batching saves per-message overhead, but a result waits for the rest of its batch to transfer.
@@ -214,16 +215,20 @@ class StageTasks:
     async def prepare_uploads(self) -> None:
         await self.host.run_blocking(self._inspector.prepare_uploads)
 
-    def decode_gradient(self, encoded: EncodedGradient, spare: Tensor | None = None) -> Tensor:
+    def create_decoder(self, encoded: EncodedGradient) -> GradientDecoder:
         codec = self.codecs.get_gradient_codec(encoded.codec)
-        return codec.decode(encoded.payload, encoded.seed, spare)
+        return codec.create_decoder(encoded.payload, encoded.seed)
 
     def inspect_upload(
-        self, work_items: Sequence[WorkItem], encoded: EncodedGradient, spare: Tensor | None = None
-    ) -> tuple[UploadObservation, Tensor]:
-        gradient = self.decode_gradient(encoded, spare)
+        self,
+        work_items: Sequence[WorkItem],
+        encoded: EncodedGradient,
+        total: GradientSum | None = None,
+    ) -> UploadObservation:
+        """Measure an upload, and add it to `total` in the same pass."""
+        read_values = create_upload_reader(self.create_decoder(encoded), total)
         backward = [work.backward for work in work_items if work.backward is not None]
-        return self._inspector.observe_upload(backward, gradient, encoded.codec), gradient
+        return self._inspector.observe_upload(backward, read_values, encoded.codec)
 
     def compare_outputs(
         self, originals: Sequence[WorkItem], copies: Sequence[WorkItem]
