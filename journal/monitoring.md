@@ -36,3 +36,31 @@ resolution when it is full.
 
 The first browser run showed an empty page: `RunStatus` is a wire message and encodes as an array,
 which the type checker cannot see. The page is therefore tested in Chromium against the real server.
+
+## Records that the outputs missed
+
+A coordinator that is killed after a confirmation never publishes that record: loading the ledger
+reports none, and the queue is lost with the process. The same gap followed a full queue.
+
+| Option | Result |
+|---|---|
+| Publish the records that the ledger loads | Rejected: loading starts at a checkpoint, which is unrelated to what an output has written. It gives gaps or duplicates. |
+| A cursor file beside each output | Rejected: the cursor and the output are two writes, so a crash between them gives a duplicate. |
+| **Each event carries its ledger position, and an output reads any gap from the ledger file** | Chosen. The position is in the same write as the event. |
+
+One position for each record was not enough: an enrolment has up to 2,048 events, and a power loss
+can cut the log between two of them. The test truncates the log at many offsets. TensorBoard and W&B
+cannot be read back cheaply, so they keep their gaps.
+
+## False stalls
+
+Four separate timeouts named a stall: a silent worker after 1 to 3 s, a silent verifier after 1 s,
+a silent neighbour and an unfinished `Prepare` after 3 s. All are normal within a step of a real
+model. Scaling each one needs four histories. The leader instead hides all causes while the attempt
+is younger than twice the median of the last 9 steps. The cost is that a real stall within an
+attempt is named that much later. The maximum in place of the median would let one outage hide the
+next.
+
+A wrong guess: step 0 of SmolLM2 spent 37 s in `Prepare` against 6 s later, so steps with a snapshot
+were compared only with each other. Only step 0 writes its snapshot on the critical path, so that
+was removed. Step 0 has no history, and its causes are shown under "starting".
