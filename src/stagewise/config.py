@@ -101,7 +101,7 @@ class DataConfig(Section, frozen=True, kw_only=True):
 class SchedulingConfig(Section, frozen=True, kw_only=True):
     """How a verifier distributes a step over its workers."""
 
-    participation: Fraction = 0.56
+    participation: Fraction = 0.54
     """At least this fraction of a stage's workers, those with the fastest uplinks, get admitted
     work. A higher value includes more volunteers and makes a step slower."""
     task_timeout_seconds: PositiveFloat = 2.0

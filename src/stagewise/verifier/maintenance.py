@@ -29,6 +29,7 @@ class WorkerMaintenance:
         self._feed = feed
         self._sample_size = min(max(hand_off_size, MIN_LINK_SAMPLE_SIZE), MAX_LINK_SAMPLE_SIZE)
         self._tasks: StageTasks | None = None
+        self._last_flow_attempt = -1
         self._sources: list[WorkItem] = []
         self._wakeups: dict[WorkerLink, asyncio.Event] = {}
         self._decoding = asyncio.Lock()
@@ -36,6 +37,11 @@ class WorkerMaintenance:
 
     def begin_attempt(self, tasks: StageTasks) -> None:
         self._tasks = tasks
+        self.wake_idle_workers()
+
+    def end_flow(self, attempt_number: int) -> None:
+        """Start the periodic shadow shares. From now to Prepare, the verifier sends little else."""
+        self._last_flow_attempt = attempt_number
         self.wake_idle_workers()
 
     def set_shadow_sources(self, clean_work_items: Sequence[WorkItem]) -> None:
@@ -71,6 +77,10 @@ class WorkerMaintenance:
             and self._tasks is not None
             and self._tasks.attempt.number >= link.reliability.next_shadow_attempt
             and bool(self._sources)
+            and (
+                link.reliability.needs_shadow
+                or self._last_flow_attempt >= link.reliability.next_shadow_attempt
+            )
         )
         if not is_selected and not is_shadow_due:
             return

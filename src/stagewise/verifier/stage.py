@@ -107,14 +107,12 @@ class Stage:
         reduction = Reduction(self._layout, shares)
         flow = Flow(self._layout, plan, shares, reduction.upload_requests, inbox, send)
         self._open = _OpenAttempt(plan.attempt, shares, flow, reduction)
-        report = await flow.run()
-        self._flow_end_time = asyncio.get_running_loop().time()
-        pool.flow_seconds = self._flow_end_time - start_time
+        try:
+            report = await flow.run()
+        finally:
+            self.workers.maintenance.end_flow(plan.attempt.number)
+        self._record_flow_measurements(flow, tasks, start_time)
         reduction.reject_later(settle_disputes(shares, report.hops))
-        pool.capacity.compression_ratio = tasks.get_compression_ratio()
-        if self._delta_time is not None and flow.first_arrival_time is not None:
-            pool.capacity.lead_times.append(flow.first_arrival_time - self._delta_time)
-        self._delta_time = None
         if len(report.hops) >= MIN_EARLY_UPLOAD_FRACTION * len(plan.sample_ids):
             reduction.collect_early(list(report.hops))
         return report
@@ -199,6 +197,14 @@ class Stage:
     def _create_report(self, stall_cause: str | None) -> StageReport:
         workers = self.workers
         return StageReport(stall_cause, workers.report_workers(), workers.pool.second_opinion_count)
+
+    def _record_flow_measurements(self, flow: Flow, tasks: StageTasks, start_time: float) -> None:
+        pool, self._flow_end_time = self.workers.pool, asyncio.get_running_loop().time()
+        pool.flow_seconds = self._flow_end_time - start_time
+        pool.capacity.compression_ratio = tasks.get_compression_ratio()
+        if self._delta_time is not None and flow.first_arrival_time is not None:
+            pool.capacity.lead_times.append(flow.first_arrival_time - self._delta_time)
+        self._delta_time = None
 
     def _refresh_selection(self) -> None:
         convictions = self._detector.get_convictions()
