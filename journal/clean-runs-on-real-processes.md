@@ -38,10 +38,10 @@ row. The kernels were merged between the two groups, so compare only within a gr
 | | **12 x 40** | 32 x 16 | 4 | **0.26 s** | 230 |
 | | 2 x 24 | 8 x 16 | 1 | 0.069 s | 15 |
 | | 2 x 24 | 6 x 32 | 1 | 0.055 to 0.059 s | |
-| | 2 x 24 | 4 x 32 | 1 | 0.054 to 0.056 s | |
-| | **2 x 12** | 4 x 32 | 1 | **0.039 to 0.042 s** | |
+| | 2 x 24 | 4 x 32 | 1 | 0.054 to 0.079 s | |
+| | **2 x 12** | 4 x 32 | 1 | **0.039 to 0.053 s** | |
 
-The last five rows keep the run directory in memory (`/dev/shm`), so they pay for no fsync.
+The last four rows keep the run directory in memory (`/dev/shm`), so they pay for no fsync.
 
 ## What bounds a step
 
