@@ -7,9 +7,7 @@ that this stage expects the coordinator to admit.
 """
 
 import asyncio
-from collections.abc import Coroutine
 from dataclasses import dataclass
-from typing import Any
 
 from torch import Tensor
 
@@ -58,9 +56,9 @@ class Reduction:
         """Start the uploads for `expected`, while the backward pass is still at earlier stages."""
         self._early_collection = asyncio.create_task(self._collect_uploads(expected))
 
-    def reject_later(self, disputes: Coroutine[Any, Any, list[int]]) -> None:
-        """Start `disputes`. Every round waits for them, and rejects what they return."""
-        self._disputes = asyncio.create_task(disputes)
+    def reject_later(self, disputes: asyncio.Task[list[int]]) -> None:
+        """Make every round wait for `disputes`, and reject the microbatches that it returns."""
+        self._disputes = disputes
 
     def cancel(self) -> None:
         if self._disputes is not None:

@@ -27,7 +27,7 @@ from stagewise.verification.detector import StageDetector
 from stagewise.verifier.durability import StageStorage, is_same_version
 from stagewise.verifier.flow import Flow, Inbox, Sender
 from stagewise.verifier.reduction import Reduction
-from stagewise.verifier.second_opinions import settle_disputes
+from stagewise.verifier.second_opinions import start_disputes
 from stagewise.verifier.shares import Shares
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.upload_requests import MIN_EARLY_UPLOAD_FRACTION
@@ -112,7 +112,7 @@ class Stage:
         finally:
             self.workers.maintenance.end_flow(plan.attempt.number)
         self._record_flow_measurements(flow, tasks, start_time)
-        reduction.reject_later(settle_disputes(shares, report.hops))
+        reduction.reject_later(start_disputes(shares, report.hops))
         if len(report.hops) >= MIN_EARLY_UPLOAD_FRACTION * len(plan.sample_ids):
             reduction.collect_early(list(report.hops))
         return report
