@@ -1,11 +1,15 @@
 """Properties of the frame parser, and a short run of the fuzzer."""
 
+import random
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from benchmarks.fuzz_parsers import TARGET_NAMES, run_fuzzer
 from stagewise.protocol.framing import (
+    HEADER,
+    MAX_PREALLOCATED_BYTES,
     FrameKind,
     FrameParser,
     decode_message,
@@ -64,3 +68,19 @@ def test_rate_estimate_ignores_a_pause_and_a_coalesced_frame():
 def test_fuzzer_finds_no_unexpected_exception(target_name):
     outcomes = run_fuzzer(target_name, seed=0, case_count=3000)
     assert outcomes["accepted"] and outcomes["refused"]
+
+
+@pytest.mark.parametrize("size", [100_000, MAX_PREALLOCATED_BYTES + 1])
+@pytest.mark.parametrize("first_chunk_size", [1, HEADER.size, 5000])
+def test_chunks_may_be_written_to_the_receive_buffer(size, first_chunk_size):
+    messages = [LinkSample(random.Random(seed).randbytes(size)) for seed in range(2)]
+    stream = b"".join(encode_frame(FrameKind.NOTIFICATION, 0, message) for message in messages)
+    parser, bodies, offset = FrameParser(2 * size), [], 0
+    while offset < len(stream):
+        buffer = parser.get_receive_buffer() or memoryview(bytearray(30_000))
+        assert len(buffer) <= MAX_PREALLOCATED_BYTES
+        count = min(len(buffer), 30_000 if offset else first_chunk_size, len(stream) - offset)
+        buffer[:count] = stream[offset : offset + count]
+        bodies += [body for *_, body in parser.parse_chunk(buffer[:count], 0.0)]
+        offset += count
+    assert [decode_message(body) for body in bodies] == messages

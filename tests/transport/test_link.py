@@ -93,7 +93,7 @@ def test_profile_changes_during_a_transfer():
 def test_downlink_pauses_the_socket_and_delivers_the_end_last():
     async def run_test():
         transport = RecordingTransport(Link(LinkProfile(math.inf, 8e6), get_time))
-        transport.stream.enqueue_incoming(bytes(1_000_000))
+        transport.stream.enqueue_incoming(memoryview(bytes(1_000_000)))
         assert transport.is_paused
         await asyncio.sleep(0.9)
         assert not transport.is_paused

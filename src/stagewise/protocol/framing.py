@@ -23,6 +23,8 @@ from stagewise.protocol.worker import WORKER_MESSAGES
 HEADER = struct.Struct("<IBI")
 MAX_FRAME_BYTES = 2**31
 MAX_CALL_ID = 2**32 - 1
+MAX_PREALLOCATED_BYTES = 9 * 2**20
+"""Covers a float32 hand-off of the 7B model. Zeroing a larger buffer would stall the event loop."""
 
 # Smaller frames arrive in too few packets to show a rate.
 MIN_TIMED_FRAME_BYTES = 4096
@@ -107,7 +109,7 @@ def decode_message(body: bytes | memoryview, is_trusted: bool = True) -> Message
 class FrameParser:
     """Splits a byte stream into frames, and times their arrival.
 
-    Memory grows with the bytes that have arrived, not with the size that a header declares.
+    A header allocates at most `MAX_PREALLOCATED_BYTES`. A longer frame grows as its bytes arrive.
     `max_frame_bytes` may change between two frames of one chunk.
     """
 
@@ -115,10 +117,16 @@ class FrameParser:
         self.max_frame_bytes = max_frame_bytes
         self._partial = bytearray()
         self._missing_bytes = 0
+        self._unfilled = memoryview(b"")
+        """The end of `_partial`, if that is preallocated."""
         self._first_chunk_time = 0.0
         self._first_chunk_bytes = 0
         self._rate_samples: deque[tuple[int, float]] = deque(maxlen=_RATE_SAMPLE_COUNT)
         self._long_samples: deque[tuple[int, float]] = deque(maxlen=_LONG_SAMPLE_COUNT)
+
+    def get_receive_buffer(self) -> memoryview:
+        """Return memory, possibly none, from which `parse_chunk` need not copy the next chunk."""
+        return self._unfilled
 
     def parse_chunk(
         self, chunk: bytes | memoryview, now: float
@@ -128,14 +136,19 @@ class FrameParser:
         while self._partial and view:
             taken = view[: self._missing_bytes]
             view = view[len(taken) :]
-            self._partial += taken
+            if self._unfilled:
+                self._unfilled[: len(taken)] = taken  # Free if both have the same address.
+                self._unfilled = self._unfilled[len(taken) :]
+            else:
+                self._partial += taken
             self._missing_bytes -= len(taken)
             if self._missing_bytes:
                 return
             size, kind, call_id = self._parse_header(self._partial)
-            self._missing_bytes = HEADER.size + size - len(self._partial)
-            if not self._missing_bytes:
-                frame, self._partial = self._partial, bytearray()
+            if len(self._partial) < HEADER.size + size:
+                self._begin_frame(memoryview(self._partial), HEADER.size + size)
+            else:
+                frame, self._partial, self._unfilled = self._partial, bytearray(), memoryview(b"")
                 if size >= MIN_TIMED_FRAME_BYTES:
                     timed_bytes = len(frame) - min(self._first_chunk_bytes, _TLS_RECORD_BYTES)
                     self._add_rate_sample(timed_bytes, now - self._first_chunk_time)
@@ -146,8 +159,7 @@ class FrameParser:
                 size, kind, call_id = self._parse_header(view)
                 end += size
             if len(view) < end:
-                self._partial += view
-                self._missing_bytes = end - len(view)
+                self._begin_frame(view, end)
                 self._first_chunk_time = now
                 self._first_chunk_bytes = len(view)
                 return
@@ -173,6 +185,14 @@ class FrameParser:
         byte_count = sum(size for size, _ in samples)
         seconds = sum(duration for _, duration in samples)
         return byte_count / max(seconds, byte_count / MAX_BYTES_PER_SECOND)
+
+    def _begin_frame(self, prefix: memoryview, size: int) -> None:
+        """Keep the `prefix` of a frame, or of a header, of `size` bytes."""
+        self._missing_bytes = size - len(prefix)
+        self._partial = bytearray(size if size <= MAX_PREALLOCATED_BYTES else len(prefix))
+        memoryview(self._partial)[: len(prefix)] = prefix
+        if size <= MAX_PREALLOCATED_BYTES:
+            self._unfilled = memoryview(self._partial)[len(prefix) :]
 
     def _add_rate_sample(self, byte_count: int, seconds: float) -> None:
         self._rate_samples.append((byte_count, seconds))

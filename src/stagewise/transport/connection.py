@@ -178,6 +178,10 @@ class Connection:
         # can overtake the reason.
         self._timer = self._loop.call_later(self._limits.linger_seconds, self._stream.abort)
 
+    def get_receive_buffer(self) -> memoryview:
+        """Return memory, possibly none, in which the next chunk can be received without a copy."""
+        return self._parser.get_receive_buffer()
+
     def receive_bytes(self, chunk: bytes | memoryview) -> None:
         """Dispatch every message that `chunk` completes."""
         if self.close_reason is not None:

@@ -198,9 +198,9 @@ class ShapedStream:
         self._incoming.is_discarded = True
         self._transport.abort()
 
-    def enqueue_incoming(self, chunk: bytes) -> None:
+    def enqueue_incoming(self, chunk: memoryview) -> None:
         """Accept bytes from the transport, and stop reading when the window is full."""
-        self._link.downlink.enqueue(self._incoming, memoryview(chunk))
+        self._link.downlink.enqueue(self._incoming, chunk)
         if self._is_open and not self._is_paused and self._is_window_full():
             self._is_paused = True
             self._transport.pause_reading()

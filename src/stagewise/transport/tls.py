@@ -38,6 +38,9 @@ _NEXT_ADDRESS_DELAY_SECONDS = 0.25
 _BURST_GAP_SECONDS = 100e-6
 # OpenSSL keeps a buffer as large as the largest write. This size also stays in the CPU's cache.
 _WRITE_BYTES = 256 * 1024
+_RECORD_BYTES = 16 * 1024
+# Filling a buffer ends a read, which costs more than copying a shorter rest of a frame.
+_MIN_DIRECT_READ_BYTES = 64 * 1024
 # Bounds the time for which one connection's encryption occupies the event loop.
 _MAX_WRITES_PER_ITERATION = 16
 
@@ -64,7 +67,7 @@ def create_tls_context(identity: Credentials | bytes, is_server: bool) -> ssl.SS
     return context
 
 
-class _Channel(asyncio.Protocol):
+class _Channel(asyncio.BufferedProtocol):
     """Joins a TLS transport to a `Connection`, through the node's link if it has one."""
 
     def __init__(
@@ -78,6 +81,7 @@ class _Channel(asyncio.Protocol):
         self._accept = accept
         self._release = release
         self._shaped_stream: ShapedStream | None = None
+        self._read_buffer = memoryview(b"")
         self._burst = bytearray()
         self._backlog: deque[memoryview] = deque()
         """Slices that are encrypted only when the transport has room for them."""
@@ -102,7 +106,17 @@ class _Channel(asyncio.Protocol):
         elif self._accept is not None:
             self._accept(self.connection)
 
-    def data_received(self, data: bytes) -> None:
+    def get_buffer(self, size_hint: int) -> memoryview:
+        """Decrypt into the incomplete frame, or into new memory, which messages may retain."""
+        assert self.connection is not None
+        self._read_buffer = self.connection.get_receive_buffer()
+        if self._shaped_stream is not None or len(self._read_buffer) < _MIN_DIRECT_READ_BYTES:
+            # `size_hint` excludes the start of a record that OpenSSL has already consumed.
+            self._read_buffer = memoryview(bytearray(size_hint + _RECORD_BYTES))
+        return self._read_buffer
+
+    def buffer_updated(self, byte_count: int) -> None:
+        data, self._read_buffer = self._read_buffer[:byte_count], memoryview(b"")
         if self._shaped_stream is None:
             self._deliver_bytes(data)
         else:
