@@ -81,3 +81,13 @@ def test_unresponsive_workers_are_disconnected():
         pool = create_pool(worker_count=4, model=model)
         wait_for_replies(pool, RequestKind.UPLOAD, seconds)
         assert count_disconnections(pool) == 4
+
+
+def test_a_rare_kind_of_request_keeps_its_deadline():
+    pool = create_pool(worker_count=4)
+    for link in pool.links.values():
+        link.peak_seconds[RequestKind.SECOND_OPINION] = 5.0
+    for attempt_number in range(1, 50):
+        pool.begin_attempt(attempt_number, "replica")
+    wait_for_replies(pool, RequestKind.SECOND_OPINION, seconds=5)
+    assert len(pool.active) == 4

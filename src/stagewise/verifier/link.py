@@ -17,6 +17,7 @@ logger = logging.getLogger(__name__)
 # Links above this rate count as equal: the estimate is noise there, and the link is no bottleneck.
 MAX_UPLINK_BYTES_PER_SECOND = 125e6
 OVERHEAD_SMOOTHING = 0.1
+PEAK_DECAY = 0.8
 LATENCY_SAMPLE_COUNT = 32
 DELTA_SAMPLE_COUNT = 3
 # Shorter latencies count as equal: they are scheduling noise.
@@ -73,6 +74,7 @@ class WorkerLink:
         """By kind, the longest recent wait for one reply."""
         self.overhead_seconds = 0.0
         """The smoothed time of a hand-off task that its transfer does not explain."""
+        self._sampled_kinds: set[RequestKind] = set()
         self._head_start_time = 0.0
         self._latencies: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
         self._delta_durations: deque[float] = deque(maxlen=DELTA_SAMPLE_COUNT)
@@ -127,6 +129,12 @@ class WorkerLink:
         call.add_done_callback(lambda call: self._finish_request(pending, call))
         return pending.result
 
+    def decay_peaks(self) -> None:
+        """Lower the peaks that had a new sample. A rare kind of request keeps its deadline."""
+        for kind in self._sampled_kinds:
+            self.peak_seconds[kind] *= PEAK_DECAY
+        self._sampled_kinds.clear()
+
     def abandon_requests(self) -> None:
         """Resolve every pending request to None. Their replies are ignored when they arrive."""
         for pending in self.pending:
@@ -152,6 +160,7 @@ class WorkerLink:
 
     def _record_duration(self, pending: PendingRequest, seconds: float) -> None:
         self.peak_seconds[pending.kind] = max(self.peak_seconds.get(pending.kind, 0.0), seconds)
+        self._sampled_kinds.add(pending.kind)
         if pending.is_delta:
             self._delta_durations.append(seconds)
         # An abandoned task already counts in `reliability`, and may have waited for any time.

@@ -31,7 +31,6 @@ MIN_FLOPS_PER_SECOND = 5e9
 # An upload that takes less than this, or than this fraction of the flow, excludes no worker.
 FREE_UPLOAD_SECONDS = 0.05
 FREE_UPLOAD_FLOW_FRACTION = 0.1
-PEAK_DECAY = 0.8
 # A worker controls its measured uplink, so slow replies extend its deadlines by at most this ratio.
 MAX_UPLINK_DECLINE_RATIO = 2
 
@@ -114,8 +113,7 @@ class WorkerPool:
         self._min_active_count = (len(self.active) + 1) // 2
         for worker_id, link in self.active.items():
             self._min_uplinks[worker_id] = link.uplink / MAX_UPLINK_DECLINE_RATIO
-            for kind in link.peak_seconds:
-                link.peak_seconds[kind] *= PEAK_DECAY
+            link.decay_peaks()
 
     def end_attempt(self) -> None:
         for link in self.active.values():
