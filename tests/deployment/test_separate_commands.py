@@ -159,7 +159,15 @@ def test_status_imports_no_numerical_library(tmp_path):
     assert "click" in modules and modules.isdisjoint({"torch", "numpy", "aiohttp"})
 
 
-def test_coordinator_imports_neither_pytorch_nor_the_kernels():
-    script = "import sys, stagewise.deployment.trusted_nodes; print(*sys.modules)"
+@pytest.mark.parametrize(
+    "module_names",
+    [
+        "stagewise.deployment.trusted_nodes",
+        "stagewise.cli.init, stagewise.data.checks, stagewise.deployment.requirements",
+    ],
+    ids=["coordinator", "init"],
+)
+def test_command_imports_neither_pytorch_nor_the_kernels(module_names):
+    script = f"import sys, {module_names}; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     assert "torch" not in modules and "numba" not in modules

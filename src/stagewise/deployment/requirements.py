@@ -1,21 +1,23 @@
 """Estimates the memory, disk and traffic of each role from the sizes of what it holds and sends.
 
 Each figure is the largest of its role. With `compression.weight_gradient = "auto"`, uploads are
-counted at the most precise code, so the figures are upper estimates.
+counted at the most precise code, so the figures are upper estimates. The codecs are not imported,
+because their first import compiles kernels for over 10 s.
 """
 
+import string
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-import torch
-
-from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.model.layout import create_layout
-from stagewise.worker.device import HOST_BYTES_PER_PARAMETER, estimate_memory_bytes
+from stagewise.worker.memory import HOST_BYTES_PER_PARAMETER, estimate_memory_bytes
 
 PROCESS_BYTES = 400_000_000
 """An interpreter with PyTorch loaded."""
+BFLOAT16_BYTES = 2
+SCALE_OVERHEAD = 1 / 16
+"""The size of an integer code's scales, relative to its values."""
 STATE_BYTES_PER_PARAMETER = 16
 COMMIT_BYTES_PER_STAGE = 500
 COMMIT_BYTES_PER_WORKER = 3
@@ -45,7 +47,7 @@ def estimate_requirements(config: RunConfig, workers_per_stage: int) -> dict[str
         for index in range(verifier_count)
     ]
     layouts = (create_layout(model, index) for index in range(model.stage_count))
-    gpu_bytes = max(estimate_memory_bytes(layout, torch.bfloat16) for layout in layouts)
+    gpu_bytes = max(estimate_memory_bytes(layout, BFLOAT16_BYTES) for layout in layouts)
     token_bytes = 2 * 4 * training.microbatch_count * model.sequence_length
     return {
         "coordinator": base._replace(sent_bytes=token_bytes),
@@ -53,6 +55,12 @@ def estimate_requirements(config: RunConfig, workers_per_stage: int) -> dict[str
         "worker": _combine_requirements(max, workers),
         "worker's GPU": Requirements(gpu_bytes, 0, 0, 0),
     }
+
+
+def estimate_payload_bytes(codec_name: str, value_count: int) -> float:
+    """A codec's name ends in its bits for each value."""
+    overhead = SCALE_OVERHEAD if codec_name.startswith("int") else 0
+    return (1 + overhead) * value_count * float(codec_name.lstrip(string.ascii_letters)) / 8
 
 
 def _combine_requirements(
@@ -66,14 +74,17 @@ def _estimate_stage(
 ) -> tuple[Requirements, Requirements]:
     """Return what one stage adds to its verifier, and what each of its workers needs."""
     layout, storage = create_layout(config.model, stage_index), config.storage
-    codecs = StageCodecs(layout, config.compression)
-    codec_name = config.compression.weight_gradient
-    upload = codecs.get_gradient_codec("int8" if codec_name == "auto" else codec_name).payload_size
-    delta = codecs.replica.delta_size
-    hand_offs = 2 * config.training.microbatch_count * codecs.hand_off_size
+    model, compression = config.model, config.compression
+    codec_name = "int8" if compression.weight_gradient == "auto" else compression.weight_gradient
+    upload = estimate_payload_bytes(codec_name, layout.parameter_count)
+    delta = estimate_payload_bytes(compression.weights, layout.parameter_count)
+    hand_off = estimate_payload_bytes(
+        compression.hand_off, model.sequence_length * model.hidden_size
+    )
+    hand_offs = 2 * config.training.microbatch_count * hand_off
     state = STATE_BYTES_PER_PARAMETER * layout.parameter_count
-    update = layout.parameter_count * (4 if codec_name == "float32" else 2)
-    update += 0 if config.compression.weights == "float32" else delta
+    update: float = layout.parameter_count * (4 if codec_name == "float32" else 2)
+    update += 0 if compression.weights == "float32" else delta
     replication = update + state / storage.snapshot_interval_steps
     # The current and the prepared state, and one snapshot each as owner and as backup.
     memory = 4 * state + 2 * hand_offs + worker_count * upload

@@ -11,13 +11,10 @@ from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.model.warm_up import warm_up_executor
 from stagewise.worker.errors import WorkerError
+from stagewise.worker.memory import HOST_BYTES_PER_PARAMETER, estimate_memory_bytes
 
 # bfloat16 differs from float32 by about 1% over a stage.
 MAX_SELF_TEST_ERROR = 0.05
-# The share of a step for which saved activations must fit.
-PLANNED_MICROBATCH_COUNT = 16
-# In float32: two replicas during an update, and a weight gradient.
-HOST_BYTES_PER_PARAMETER = 12
 GIBIBYTE = 2**30
 
 
@@ -26,18 +23,6 @@ def select_device(name: str = "auto") -> torch.device:
     if name != "auto":
         return torch.device(name)
     return torch.accelerator.current_accelerator(check_available=True) or torch.device("cpu")
-
-
-def estimate_memory_bytes(layout: StageLayout, dtype: torch.dtype) -> int:
-    """Return the device memory for weights, one weight gradient and a share's saved tensors."""
-    model = layout.model
-    values_per_token = len(layout.layer_indices) * (
-        14 * model.hidden_size + 5 * model.intermediate_size
-    )
-    if layout.is_last:
-        values_per_token += 2 * model.vocabulary_size
-    saved_count = PLANNED_MICROBATCH_COUNT * model.sequence_length * values_per_token
-    return (layout.parameter_count + saved_count) * dtype.itemsize + 4 * layout.parameter_count
 
 
 def create_tested_executor(layout: StageLayout, device_name: str = "auto") -> StageExecutor:
@@ -53,7 +38,7 @@ def create_tested_executor(layout: StageLayout, device_name: str = "auto") -> St
 
 
 def _check_memory(layout: StageLayout, device: torch.device, dtype: torch.dtype) -> None:
-    device_bytes = estimate_memory_bytes(layout, dtype)
+    device_bytes = estimate_memory_bytes(layout, dtype.itemsize)
     host_bytes = HOST_BYTES_PER_PARAMETER * layout.parameter_count
     checks = []
     if device.type == "cuda":
