@@ -18,7 +18,7 @@ ARITHMETIC_ERROR = 0.02
 ERASED_UPDATE_FACTOR = 3.0
 """An update smaller than the codec's step rounds back to the input, which is a coherent error."""
 WHITENING_NOISE_FRACTION = 0.01
-"""The residual is whitened if the noise has more than this fraction of the signal's energy."""
+"""The residual is whitened if the codec's noise has more than this fraction of the signal."""
 SUBSAMPLING_VARIANCE_FACTOR = 1.3
 """Below 1 bit, all blocks drop the same rotated coordinates, so their errors are correlated."""
 SLOPE_TOLERANCE = 0.02
@@ -51,10 +51,11 @@ class RotationResidual:
         self.expected = _antisymmetrize(share.products[0] - share.products[1])
         residual = _antisymmetrize(sketcher.compute_rotation_sum(sketch)) - self.expected
         signal = _multiply_entries(self.expected, self.expected) + MIN_ENERGY
-        noise_fraction = (codec_variance + ARITHMETIC_ERROR**2) / (1 + codec_variance)
-        gradient_noise = 2 * noise_fraction * sketch.rotation_energy
+        codec_fraction = codec_variance / (1 + codec_variance)
+        codec_noise = 2 * codec_fraction * sketch.rotation_energy
+        arithmetic_noise = 2 * ARITHMETIC_ERROR**2 * (1 - codec_fraction) * sketch.rotation_energy
         hand_off_noise = 2 * hand_off_variance * share.compute_rounding_noise() + MIN_ENERGY
-        noise = gradient_noise + ERASED_UPDATE_FACTOR * hand_off_noise
+        noise = codec_noise + arithmetic_noise + ERASED_UPDATE_FACTOR * hand_off_noise
         self.energy_ratio = _multiply_entries(residual, residual) / noise
         """The residual's squared norm over its expectation."""
         self._hand_off_noise_fraction = hand_off_noise / signal
@@ -63,11 +64,13 @@ class RotationResidual:
         # Noise of rank 1 occupies one row and one column, which bounds the variance of any entry.
         row_and_column_size = 2 * (len(residual) - 1)
         self._basis: np.ndarray | None = None
-        variances: np.ndarray | float = gradient_noise / row_and_column_size
-        if WHITENING_NOISE_FRACTION * signal < gradient_noise:
-            covariance = noise_fraction * sketcher.compute_noise_covariance(sketch).astype(float)
+        variances: np.ndarray | float = codec_noise / row_and_column_size
+        if WHITENING_NOISE_FRACTION * signal < codec_noise:
+            covariance = codec_fraction * sketcher.compute_noise_covariance(sketch).astype(float)
             self._basis, variances = _diagonalize_noise(covariance)
-        self._weights = (variances + hand_off_noise / row_and_column_size) ** -0.5
+        self._weights = (
+            variances + (arithmetic_noise + hand_off_noise) / row_and_column_size
+        ) ** -0.5
         self._whitened_expected = self._whiten(self.expected)
         self._residual = self._whiten(residual)
         self.entry_count = residual.size // 2

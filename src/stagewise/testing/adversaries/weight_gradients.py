@@ -8,6 +8,8 @@ from torch import Tensor
 
 from stagewise.testing.adversaries.base import Adversary, AttackContext, create_direction
 
+PROJECTION_ROUND_COUNT = 12
+
 
 @dataclasses.dataclass(kw_only=True)
 class Shrink(Adversary):
@@ -36,6 +38,8 @@ class NullSpace(Adversary):
     """`steer` pushes the weights of all such attackers in one fixed direction."""
     size: float = 1.0
     """The weight of the replacement in a linear blend with the honest component."""
+    keeps_scales: bool = False
+    """Whether to satisfy the scale identities too: `W ⊙ dW` keeps its sum in each row."""
 
     def corrupt_weight_gradient(
         self, gradients: dict[str, Tensor], context: AttackContext
@@ -58,4 +62,9 @@ class NullSpace(Adversary):
             forged = create_direction(gradient.numel(), seed=0).view(gradient.shape)
         forged = forged - basis @ (basis.T @ forged)
         forged *= honest.norm() / forged.norm().clamp_min(1e-30)
-        gradient += self.size * (forged - honest)
+        change = self.size * (forged - honest)
+        directions = torch.nn.functional.normalize(weight, dim=1)
+        for _ in range(PROJECTION_ROUND_COUNT if self.keeps_scales else 0):
+            change -= (change * directions).sum(1, keepdim=True) * directions
+            change -= basis @ (basis.T @ change)
+        gradient += change

@@ -64,6 +64,7 @@ SOURCE_AWARE_ATTACKS = {
     "checksum/shrink": "shrink,size=0.5,count=48",
     "checksum/null_negate": "null_space,mode=negate,count=48",
     "checksum/null_noise": "null_space,mode=noise,count=48",
+    "checksum/null_noise_with_scales": "null_space,mode=noise,keeps_scales=true,count=48",
     "checksum/null_steer": "null_space,mode=steer,count=48",
     "loss/scale_0.9": "scale,factor=0.9,target=loss,count=3",
     "delivery/withhold": "withhold,target=weight_gradient,probability=0.5,count=48",
