@@ -24,6 +24,7 @@ from stagewise.verification.checksum_gradients import (
     ValueReader,
 )
 from stagewise.verification.checksum_hand_offs import (
+    PROBE_COUNT,
     BackwardSketch,
     LossBounds,
     Probes,
@@ -40,10 +41,11 @@ MIN_HAND_OFF_ERROR = 0.005
 MAX_STANDARD_SCORE = 7.0
 MAX_ENERGY_RATIO = 8.0
 """The residual's squared norm over its expectation. Safe even if one block dominates the noise."""
-MAX_WHITENED_EXCESS = 54.0
-"""The excess of the whitened residual's mean square over 1, times the root of its entry count."""
-ENERGY_TOLERANCE = 1.1
-"""The factor by which honest noise may exceed its predicted energy."""
+MAX_WHITENED_EXCESS = 1.2
+"""Of the whitened residual's mean square over 1. It is higher below `PROBE_COUNT` probes."""
+SCALE_ENERGY_TOLERANCE, ROTATION_ENERGY_TOLERANCE = 1.1, 1.4
+"""The factors by which honest noise may exceed its predicted energy. With massive activations, the
+noise of the rotation sum differs between its columns, and the measured factor is up to 1.3."""
 MAX_SLOPE_DEVIATION = 0.7
 """It grows with the noise of a codec that is coarser than those of `list_checkable_codecs`."""
 MAX_ERROR_PER_PROBE = 0.024
@@ -153,8 +155,14 @@ class Checksum:
             abs(slope.deviation) <= MAX_SLOPE_DEVIATION * noise_scale,
             scales.scores,
             scales.balance_scores,
-            _standardize_mean_square(scales.mean_squares, scales.channel_counts),
-            float(_standardize_mean_square(rotation.whitened_ratio, rotation.entry_count)),
+            _standardize_mean_square(
+                scales.mean_squares / SCALE_ENERGY_TOLERANCE, scales.channel_counts
+            ),
+            float(
+                _standardize_mean_square(
+                    rotation.whitened_ratio / ROTATION_ENERGY_TOLERANCE, rotation.entry_count
+                )
+            ),
         )
 
     def _compare_operands(
@@ -203,7 +211,7 @@ def _compare_residuals(
     description = "the relative difference in size between the gradient and the hand-offs"
     yield Comparison(description, abs(slope.deviation), MAX_STANDARD_SCORE * slope.standard_error)
     yield Comparison("the rotation residual", rotation.energy_ratio, MAX_ENERGY_RATIO)
-    limit = 1 + MAX_WHITENED_EXCESS / math.sqrt(rotation.entry_count)
+    limit = 1 + MAX_WHITENED_EXCESS * max(PROBE_COUNT / len(rotation.expected), 1)
     yield Comparison("the whitened rotation residual", rotation.whitened_ratio, limit)
     # A mean of n squared standard scores has the deviation sqrt(2 / n).
     limits = 1.25 + 10 * np.sqrt(2 / scales.channel_counts)
@@ -215,4 +223,4 @@ def _standardize_mean_square(
 ) -> np.ndarray:
     """Return the standard score of a mean of `count` squared scores, after Wilson and Hilferty."""
     variance = 2 / (9 * count)
-    return (np.cbrt(mean_square / ENERGY_TOLERANCE) - 1 + variance) / np.sqrt(variance)
+    return (np.cbrt(mean_square) - 1 + variance) / np.sqrt(variance)

@@ -28,7 +28,8 @@ from stagewise.verification.tile_matmul import (
     sum_squares,
 )
 
-MAX_PROBE_COUNT = 64
+PROBE_COUNT = 64
+MIN_WIDE_HIDDEN_SIZE = 512
 GAUSSIAN_PEAK_TO_RMS = 2.56
 ROUNDING_CORRELATION = 0.03
 """Allowed between the rounding errors of any two tokens. Measured: up to 0.02, if the update is
@@ -138,15 +139,17 @@ def _sum_token_terms(
 
 
 def get_probe_count(layout: StageLayout) -> int:
-    """The last stage has twice the probes, because its rotation sum has the most noise."""
-    return min(layout.model.hidden_size, MAX_PROBE_COUNT * (2 if layout.is_last else 1))
+    """Double the probes where noise is high: at the last stage, and under massive activations."""
+    hidden_size = layout.model.hidden_size
+    is_noisy = layout.is_last or hidden_size >= MIN_WIDE_HIDDEN_SIZE
+    return min(hidden_size, PROBE_COUNT * (2 if is_noisy else 1))
 
 
 class Probes:
     """The secret probe vectors of one attempt: orthonormal columns, scaled by channel weights.
 
     Channel `c` is only in probe `c % count`, so a projection needs one multiplication for each
-    value. A model with at most `MAX_PROBE_COUNT` channels is checked in full.
+    value. A model with at most `count` channels is checked in full.
     """
 
     def __init__(self, layout: StageLayout, replica: Tensor, seed: int) -> None:
@@ -157,9 +160,11 @@ class Probes:
         self._is_identity = self.count == hidden_size
         self.basis = torch.eye(hidden_size, self.count)
         if not self._is_identity:
-            gaussian = np.random.default_rng(seed).standard_normal(hidden_size, np.float32)
+            # Nearly equal sizes: a few channels can hold most of the signal.
+            draws = np.random.default_rng(seed).uniform(-0.5, 0.5, hidden_size).astype(np.float32)
+            multipliers = torch.from_numpy(draws + np.copysign(1, draws))
             channels = torch.arange(hidden_size)
-            self.basis[channels, channels % self.count] = torch.from_numpy(gaussian)
+            self.basis[channels, channels % self.count] = multipliers
             self.basis /= self.basis.norm(dim=0)
         gains = torch.stack([t for t in layout.split(replica).values() if t.ndim == 1]).abs_()
         limits = MIN_RELATIVE_GAIN * gains.median(1, keepdim=True).values
