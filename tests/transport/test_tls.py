@@ -4,6 +4,7 @@ import asyncio
 import gc
 import socket
 import ssl
+import weakref
 
 import pytest
 from cryptography import x509
@@ -201,6 +202,24 @@ def test_closed_connection_frees_its_tls_buffers_without_garbage_collection(
             await server.connections[-1].closed
         # The last connections may still be closing.
         assert count_tls_objects() - initial_count <= 4
+
+    gc.disable()
+    try:
+        run_with_server(run_test)
+    finally:
+        gc.enable()
+
+
+def test_closed_connection_is_freed_without_garbage_collection(run_with_server):
+    async def run_test(server):
+        connection = await server.connect()
+        await connection.call(Hello(1), Challenge)
+        references = [weakref.ref(connection), weakref.ref(server.connections.pop())]
+        connection.close("the test ended")
+        del connection
+        async with asyncio.timeout(30):
+            while any(reference() is not None for reference in references):
+                await asyncio.sleep(0.01)
 
     gc.disable()
     try:

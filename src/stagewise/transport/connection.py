@@ -25,6 +25,7 @@ from stagewise.protocol.framing import (
     encode_frame_parts,
 )
 from stagewise.protocol.parts import Buffer
+from stagewise.transport.link import ClosedTransport
 
 Reply = TypeVar("Reply", bound=Message)
 Handler = Callable[[Message], Message | Awaitable[Message | None] | None]
@@ -198,6 +199,8 @@ class Connection:
     def handle_stream_end(self, reason: str) -> None:
         """Release the connection after its stream has ended."""
         self._timer.cancel()
+        # A reference cycle would stay until a full garbage collection, and fragment the heap.
+        self._stream, self.set_pacing_rate = ClosedTransport(), lambda bytes_per_second: None
         if self.close_reason is None:
             self._set_closed(reason)
 
