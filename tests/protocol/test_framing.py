@@ -84,3 +84,17 @@ def test_chunks_may_be_written_to_the_receive_buffer(size, first_chunk_size):
         bodies += [body for *_, body in parser.parse_chunk(buffer[:count], 0.0)]
         offset += count
     assert [decode_message(body) for body in bodies] == messages
+
+
+def test_short_frames_show_a_slower_link_before_the_next_long_frame():
+    parser = FrameParser(max_frame_bytes=2**20)
+
+    def receive_frame(size: int, bytes_per_second: float) -> float | None:
+        frame = encode_frame(FrameKind.REPLY, 1, Tensors([bytes(size)]))
+        list(parser.parse_chunk(frame[:64], now=0.0))
+        list(parser.parse_chunk(frame[64:], now=(len(frame) - 64) / bytes_per_second))
+        return parser.estimate_bytes_per_second()
+
+    for _ in range(5):
+        receive_frame(200_000, 1e6)
+    assert [round(receive_frame(8000, 1e5)) for _ in range(3)] == [10**6, 10**6, 10**5]

@@ -91,3 +91,27 @@ def test_a_rare_kind_of_request_keeps_its_deadline():
         pool.begin_attempt(attempt_number, "replica")
     wait_for_replies(pool, RequestKind.SECOND_OPINION, seconds=5)
     assert len(pool.active) == 4
+
+
+def count_active_after_backlog(busy_count: int) -> int:
+    """Give `busy_count` of 8 workers 20 tasks each, which they answer at intervals of 0.2 s."""
+
+    async def answer_tasks() -> int:
+        pool, loop = create_pool(worker_count=8), asyncio.get_running_loop()
+        pool.flow_seconds = 2.0
+        for link in list(pool.active.values())[:busy_count]:
+            for index in range(1, 21):
+                reply = link.connection.call.return_value = loop.create_future()
+                loop.call_later(0.2 * index, reply.set_result, Done())
+                link.send_request(Done(), Done, RequestKind.HAND_OFF, transfer_size=0)
+        timer = asyncio.create_task(pool.enforce_deadlines())
+        await asyncio.sleep(5)
+        timer.cancel()
+        return len(pool.active)
+
+    return run_in_virtual_time(answer_tasks())
+
+
+def test_long_queue_makes_a_worker_late_only_while_its_peers_are_idle():
+    assert count_active_after_backlog(busy_count=1) == 7
+    assert count_active_after_backlog(busy_count=8) == 8

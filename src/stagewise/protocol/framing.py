@@ -31,6 +31,8 @@ MIN_TIMED_FRAME_BYTES = 4096
 MAX_BYTES_PER_SECOND = 1e10
 _RATE_SAMPLE_COUNT = 16
 _LONG_SAMPLE_COUNT = 5
+# If this many frames in a row are slower than the estimate by this ratio, the link has changed.
+_DECLINE_SAMPLE_COUNT, _DECLINE_RATIO = 3, 1.5
 _LONG_FRAME_BYTES = 96 * 1024
 _TLS_RECORD_BYTES = 16384
 
@@ -184,7 +186,11 @@ class FrameParser:
         samples = samples[trimmed_count : len(samples) - trimmed_count]
         byte_count = sum(size for size, _ in samples)
         seconds = sum(duration for _, duration in samples)
-        return byte_count / max(seconds, byte_count / MAX_BYTES_PER_SECOND)
+        estimate = byte_count / max(seconds, byte_count / MAX_BYTES_PER_SECOND)
+        recent = list(self._rate_samples)[-_DECLINE_SAMPLE_COUNT:]
+        if all(size * _DECLINE_RATIO < estimate * duration for size, duration in recent):
+            return max(size / duration for size, duration in recent)
+        return estimate
 
     def _begin_frame(self, prefix: memoryview, size: int) -> None:
         """Keep the `prefix` of a frame, or of a header, of `size` bytes."""

@@ -43,6 +43,8 @@ class PendingRequest:
     microbatch_count: int
     result: asyncio.Future[Any]
     is_delta: bool
+    start_hand_off_seconds: float
+    """The link's `hand_off_seconds` when the request was sent."""
 
 
 class WorkerLink:
@@ -70,6 +72,8 @@ class WorkerLink:
         self.pending: deque[PendingRequest] = deque()
         self.waited_seconds = 0.0
         """How long the oldest pending request has been the oldest. The pool's timer advances it."""
+        self.hand_off_seconds = 0.0
+        """The total time for which a hand-off task was the oldest request, by the same timer."""
         self.peak_seconds: dict[RequestKind, float] = {}
         """By kind, the longest recent wait for one reply."""
         self.overhead_seconds = 0.0
@@ -123,6 +127,7 @@ class WorkerLink:
             microbatch_count,
             loop.create_future(),
             isinstance(message, WeightsDelta),
+            self.hand_off_seconds,
         )
         self.pending.append(pending)
         call = self.connection.call(message, reply_type)

@@ -31,6 +31,10 @@ MIN_FLOPS_PER_SECOND = 5e9
 # An upload that takes less than this, or than this fraction of the flow, excludes no worker.
 FREE_UPLOAD_SECONDS = 0.05
 FREE_UPLOAD_FLOW_FRACTION = 0.1
+# A worker is late if a task has queued this long, and for this fraction of the previous flow, while
+# three quarters of the workers are idle.
+MIN_BACKLOG_SECONDS = 0.75
+BACKLOG_FLOW_FRACTION = 0.5
 # A worker controls its measured uplink, so slow replies extend its deadlines by at most this ratio.
 MAX_UPLINK_DECLINE_RATIO = 2
 
@@ -159,8 +163,25 @@ class WorkerPool:
             for link in list(self.links.values()):
                 if link.pending:
                     link.waited_seconds += TIMER_SECONDS
+                    if link.pending[0].kind is RequestKind.HAND_OFF:
+                        link.hand_off_seconds += TIMER_SECONDS
+                        self._check_backlog(link)
                     if link.waited_seconds > MIN_GRACE_SECONDS:
                         self._check_deadline(link)
+
+    def _check_backlog(self, link: WorkerLink) -> None:
+        """Each task can be on time while a large share queues up behind a link that slowed down."""
+        seconds = link.hand_off_seconds - link.pending[0].start_hand_off_seconds
+        if (
+            self.flow_seconds
+            and seconds > max(MIN_BACKLOG_SECONDS, BACKLOG_FLOW_FRACTION * self.flow_seconds)
+            and self.is_active(link)
+            and len(link.pending) > 1
+            and len(self.active) > self._min_active_count
+            and 4 * sum(bool(peer.pending) for peer in self.active.values()) <= len(self.active)
+        ):
+            logger.info("worker %d is late: a task has queued for %.2f s", link.worker_id, seconds)
+            self.deactivate_link(link)
 
     def _check_deadline(self, link: WorkerLink) -> None:
         deadline = self._compute_deadline(link)
