@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import pytest
 import torch
 from torch import Tensor
+from torch._subclasses import FakeTensorMode
 
 from stagewise.config import ModelConfig
 from stagewise.model import cpu_operations
@@ -122,6 +123,17 @@ def test_accelerator_attention_path_matches_autograd_on_the_cpu(case, monkeypatc
     _, input_gradients, weight_gradient = case.run_autograd([2, 0])
     assert_close(case.run_backward(executor, [2, 0]), input_gradients)
     assert_close(executor.compute_weight_gradient([2, 0]), weight_gradient)
+
+
+def test_accelerator_path_keeps_operands_on_one_device_and_returns_results_to_the_cpu(case):
+    """Fake tensors have no values, but refuse mixed devices as an accelerator does."""
+    with FakeTensorMode(allow_non_fake_inputs=True):
+        executor = StageExecutor(case.layout, "meta", torch.bfloat16)
+        executor.load_weights(case.weights)
+        results = [case.run_forward(executor, [0, 1]), case.run_backward(executor, [1, 0])]
+        results.append(executor.compute_weight_gradient([0, 1]))
+    for result in results:
+        assert result is None or (result.device.type, result.dtype) == ("cpu", torch.float32)
 
 
 def test_each_pass_can_batch_keys_differently(case):
