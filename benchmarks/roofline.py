@@ -157,7 +157,7 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[])
     parser.add_argument("--evicted-fraction", type=float, default=0.1)
     parser.add_argument(
-        "--compression-ratio", type=float, default=0.6, help="the relative size of a result"
+        "--compression-ratio", type=float, default=0.65, help="the relative size of a result"
     )
     parser.add_argument(
         "--chunks", type=int, default=1, help="model hand-offs that stream in this many chunks"

@@ -37,12 +37,17 @@ class CapacityModel:
     """The timing of one stage within a step."""
 
     def __init__(
-        self, config: RunConfig, codecs: StageCodecs, upload_sizes: Mapping[str, int]
+        self,
+        config: RunConfig,
+        codecs: StageCodecs,
+        upload_sizes: Mapping[str, int],
+        budget_size: int,
     ) -> None:
         self._microbatch_count = config.training.microbatch_count
         self._codecs = codecs
         self._upload_sizes = upload_sizes
         self._min_upload_size = min(upload_sizes.values())
+        self._budget_size = budget_size
         self._upload_budget_seconds = 0.0
         self.compression_ratio = 1.0
         """The size of the last flow's results, relative to their uncompressed size."""
@@ -52,10 +57,10 @@ class CapacityModel:
         """Recent times from the end of this stage's flow to the start of Reduce."""
 
     def set_upload_budget(self, selected: Collection[WorkerLink], free_seconds: float) -> None:
-        """The budget is the smallest upload on the median uplink, or `free_seconds` if longer."""
+        """The budget is `budget_size` bytes on the median uplink, or `free_seconds` if longer."""
         self._upload_budget_seconds = compute_upload_budget(
             [link.uplink for link in selected],
-            self._min_upload_size,
+            self._budget_size,
             math.ceil(len(selected) / 2),
             free_seconds,
         )

@@ -9,6 +9,7 @@ from collections.abc import Iterable
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
+from stagewise.model.layout import StageLayout, create_layout
 from stagewise.verification.checksum import list_checkable_codecs
 from stagewise.verifier.capacity import CapacityModel
 from stagewise.verifier.link import RequestKind, WorkerLink
@@ -39,6 +40,11 @@ BACKLOG_FLOW_FRACTION = 0.5
 MAX_UPLINK_DECLINE_RATIO = 2
 
 
+def _list_upload_codecs(config: RunConfig, layout: StageLayout) -> tuple[str, ...]:
+    configured = config.compression.weight_gradient
+    return list_checkable_codecs(layout) if configured == "auto" else (configured,)
+
+
 class WorkerPool:
     """Selects workers by measured capacity, and enforces their deadlines."""
 
@@ -46,8 +52,7 @@ class WorkerPool:
         self._config = config
         pass_flops = 2 * codecs.layout.parameter_count * config.model.sequence_length
         self._max_pass_seconds = pass_flops / MIN_FLOPS_PER_SECOND
-        configured = config.compression.weight_gradient
-        names = list_checkable_codecs(codecs.layout) if configured == "auto" else (configured,)
+        names = _list_upload_codecs(config, codecs.layout)
         self.upload_sizes = {name: codecs.get_gradient_codec(name).payload_size for name in names}
         # No step waits for a shadow share, and a more precise one convicts sooner.
         self.shadow_codec = names[min(1, len(names) - 1)]
@@ -59,7 +64,10 @@ class WorkerPool:
         """The workers that the current attempt can still use."""
         self.flow_seconds = 0.0
         self.second_opinion_count = 0
-        self.capacity = CapacityModel(config, codecs, self.upload_sizes)
+        # The last stage needs larger uploads, which must not end later than the first stage's.
+        first_codec = _list_upload_codecs(config, create_layout(config.model, 0))[0]
+        budget_size = codecs.get_gradient_codec(first_codec).payload_size
+        self.capacity = CapacityModel(config, codecs, self.upload_sizes, budget_size)
         self._attempt_number = 0
         self._min_active_count = 0
         self._min_uplinks: dict[int, float] = {}
