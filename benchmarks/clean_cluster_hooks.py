@@ -28,6 +28,7 @@ from stagewise.testing.harness.workload import Workload
 from stagewise.training import optimizer
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.detector import StageDetector
+from stagewise.verification.disputes import Ruling
 from stagewise.verification.uploads import UploadObservation, UploadVerdict
 from stagewise.verifier.capacity import CapacityModel
 from stagewise.verifier.link import WorkerLink
@@ -197,9 +198,9 @@ class VerifierObserver:
     def _count_shadow_share(self, has_passed: bool, *arguments: Any) -> None:
         self.counts["shadow_shares/passed" if has_passed else "shadow_shares/failed"] += 1
 
-    def _count_dispute(self, dropped: list[int], *arguments: Any) -> None:
+    def _count_dispute(self, ruling: Ruling, *arguments: Any) -> None:
         self.counts["disputes/settled"] += 1
-        self.counts["disputes/dropped microbatches"] += len(dropped)
+        self.counts["disputes/dropped microbatches"] += len(ruling.dropped)
 
     def _count_rejections(
         self,

@@ -93,3 +93,13 @@ worker that looked ordinary was almost never disputed.
 | Disputes in place of the slope filter | 0 of 18 cases commit a doubled gradient. The filter had dropped 1.7 to 5% of honest microbatches when shares were 1 |
 | Flagged results are disputed too, and three gross contradictions evict | Those 72 attackers: from 3 to 9 attempts, to 1 |
 | A result at 60% of the tolerance is followed up; a lower threshold at the last stage | 0.5% drift on input gradients, 4 stages: from 7 of 9 in 20 attempts, to 9 |
+
+## Faults that an independent review found
+
+| Fault | Fix |
+|---|---|
+| With 2 workers, one that lies only as a reviewer won every vote 1:0, and 9 of 60 attempts committed | A small majority may drop only 10 shares of a worker: 39 of 60, and all later ones |
+| 8 liars of 30 were never outvoted, because the rule asked for a quorum of confirmations. They caused 83 repetitions a step | A simple majority outvotes |
+| 7 colluders left 10 honest reviewers, one short of the quorum | 9 votes always drop the share and back the worker off |
+| The deadline of a repetition decayed while none was asked for, so honest reviewers of SmolLM2 were late | A peak decays only after a new sample |
+| Repetitions queued behind early uploads, and cost up to 1.3 s on `home` | They are sent first, and to idle workers |

@@ -9,6 +9,7 @@ import torch
 from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.verification.disputes import (
     MAX_DEFAULT_COUNT,
+    MAX_DROP_DEBT,
     MAX_RESULT_COUNT,
     DisputeLog,
     compute_quorum,
@@ -91,7 +92,7 @@ class Stage:
         self.capacities = dict.fromkeys(range(active_count), 1.0)
         self.enrolled_count = enrolled_count
         self.generator = random.Random(0)
-        self.request_count = 0
+        self.request_count = self.backoff_count = 0
 
     def run_attempt(self, get_opinion, doubted_ids=(), implausible_ids=()):
         """Return the dropped microbatches. `get_opinion` takes a reviewer's ID."""
@@ -103,7 +104,8 @@ class Stage:
                 assert reviewer_id != ACCUSED_ID
                 dispute.add_opinion(reviewer_id, microbatch, get_opinion(reviewer_id))
                 self.request_count += 1
-        return self.log.settle_dispute(dispute, 0)
+        self.ruling = self.log.settle_dispute(dispute, 0)
+        return self.ruling.dropped
 
 
 def test_an_honest_result_costs_one_repetition():
@@ -138,6 +140,25 @@ def test_p7_hostile_reviewers_drop_nothing_and_are_asked_last():
             lambda reviewer_id: CONTRADICTION if reviewer_id <= 8 else CONFIRMATION
         )
     assert stage.request_count <= 100 + MAX_RESULT_COUNT * 29
+
+
+def test_p5_a_lying_reviewer_cannot_starve_its_only_peer():
+    stage = Stage(2, 2)
+    drops = [stage.run_attempt(lambda _: CONTRADICTION) for _ in range(50)]
+    assert drops.count(SHARE) == MAX_DROP_DEBT
+
+
+def test_colluders_that_block_the_quorum_are_dropped_and_backed_off():
+    stage = Stage(17)
+    for _ in range(50):
+        dropped = stage.run_attempt(
+            lambda reviewer_id: CONFIRMATION if reviewer_id < 8 else CONTRADICTION, [ACCUSED_ID]
+        )
+        if stage.ruling.needs_backoff:
+            assert dropped == SHARE
+            stage.backoff_count += 1
+    assert stage.backoff_count >= 45
+    assert stage.log.get_peak_evidence() == {}
 
 
 def test_one_colluding_reviewer_does_not_clear_a_doubted_share():

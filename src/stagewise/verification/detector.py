@@ -24,7 +24,7 @@ from stagewise.model.layout import StageLayout
 from stagewise.protocol.records import Conviction
 from stagewise.verification.baseline import fit_predictor
 from stagewise.verification.context import AttemptContext
-from stagewise.verification.disputes import Dispute
+from stagewise.verification.disputes import Dispute, Ruling
 from stagewise.verification.evidence import EvidenceLog
 from stagewise.verification.hand_offs import (
     ACTIVATION_LIMITS,
@@ -154,8 +154,8 @@ class StageDetector:
             *self._backward.open_disputes(microbatches, is_excluded, capacities, context, False),
         ]
 
-    def settle_dispute(self, dispute: Dispute) -> list[int]:
-        """Add the evidence of a finished dispute, and return the microbatches to drop."""
+    def settle_dispute(self, dispute: Dispute) -> Ruling:
+        """Add the evidence of a finished dispute, and decide on the worker's share."""
         judge = self._forward if dispute.is_forward else self._backward
         return judge.disputes.settle_dispute(dispute, self._get_context().step)
 

@@ -8,15 +8,15 @@ each contradicted one. A dispute costs an honest worker nothing, so weak evidenc
         while requests := dispute.create_requests():
             for reviewer_id, microbatch in requests:
                 dispute.add_opinion(reviewer_id, microbatch, opinion)
-        rejected = log.settle_dispute(dispute, step)
+        ruling = log.settle_dispute(dispute, step)
 """
 
 import math
-import operator
 import random
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from statistics import median_low
+from typing import NamedTuple
 
 import numpy as np
 
@@ -41,6 +41,12 @@ DOUBT_CONFIRMATION_COUNT = 3
 MAX_DEFAULT_COUNT = 100
 """A loss spike can make honest losses implausible, and must not stop a lone worker for good."""
 MIN_HOSTILE_COUNT = 10
+NEAR_QUORUM_FRACTION = 0.8
+"""With 30 workers, 9 votes exceed this fraction of the quorum."""
+MAX_DROP_DEBT = 10.0
+DROP_DEBT_REPAYMENT = 0.05
+"""A small majority must not starve a worker. Each share that it drops adds 1 to the worker's
+debt, and each committed step repays this much."""
 
 
 def compute_quorum(active_count: int, enrolled_count: int) -> int:
@@ -94,17 +100,27 @@ class Dispute:
         return sum(votes), len(votes) - sum(votes)
 
 
+class Ruling(NamedTuple):
+    """The effect of a dispute on the step."""
+
+    dropped: list[int]
+    needs_backoff: bool = False
+    """Whether the worker should make room for another, because colluders may block the quorum."""
+
+
 class DisputeLog(EvidenceLog):
     """The disputes of one direction of a stage."""
 
     def __init__(self, result_name: str, state: EvidenceState) -> None:
         super().__init__([f"{result_name} {check}" for check in CHECKS], THRESHOLD, state)
         self._outvoted_ids: set[int] = set()
-        """The reviewers that a quorum has overruled."""
+        """The reviewers that a vote has overruled."""
         self._follow_up_ids: set[int] = set()
         """The workers to dispute again: nearly contradicted, or newly overruled."""
         self._default_count = 0
-        """The consecutive disputes that were lost for lack of a reviewer."""
+        """The consecutive disputes about implausible losses that no quorum decided."""
+        self._drop_debts: dict[int, tuple[float, int]] = {}
+        """By worker, the debt and the step of its last increase."""
 
     def open_disputes(
         self,
@@ -150,30 +166,42 @@ class DisputeLog(EvidenceLog):
             disputes.append(dispute)
         return disputes
 
-    def settle_dispute(self, dispute: Dispute, step: int) -> list[int]:
-        """Add the evidence of a finished dispute, and return the microbatches to drop.
-
-        A majority of the reviewers drops the worker's share. Only a quorum gives evidence.
-        """
+    def settle_dispute(self, dispute: Dispute, step: int) -> Ruling:
+        """Add the evidence of a finished dispute, and decide on the worker's share."""
         votes = [
             delivered
             for opinions in dispute.opinions.values()
             if (delivered := {key: item for key, item in opinions.items() if item})
         ]
-        if not votes:
-            self._default_count += dispute.is_lost_by_default
-            is_lost = dispute.is_lost_by_default and self._default_count <= MAX_DEFAULT_COUNT
-            return dispute.share if is_lost else []
         for opinions in votes:
             self._schedule_follow_ups(dispute, opinions)
-        self._weigh_votes(dispute, [list(opinions.values()) for opinions in votes], step)
-        is_lost = any(operator.gt(*dispute.count_votes(index)) for index in dispute.opinions)
-        return dispute.share if is_lost else []
+        if votes:
+            self._weigh_votes(dispute, [list(opinions.values()) for opinions in votes], step)
+        counts = map(dispute.count_votes, dispute.opinions)
+        majority = max((against for against, in_favor in counts if against > in_favor), default=0)
+        if majority > NEAR_QUORUM_FRACTION * dispute.quorum:
+            return Ruling(dispute.share, needs_backoff=majority < dispute.quorum)
+        # A smaller majority can be hostile, so what it drops is limited.
+        if dispute.is_lost_by_default and (majority or not votes):
+            self._default_count += 1
+            is_lost = self._default_count <= MAX_DEFAULT_COUNT
+        else:
+            is_lost = majority > 0 and self._add_drop_debt(dispute.worker_id, step)
+        return Ruling(dispute.share if is_lost else [])
 
     def forget_worker(self, worker_id: int) -> None:
         super().forget_worker(worker_id)
         self._outvoted_ids.discard(worker_id)
         self._follow_up_ids.discard(worker_id)
+        self._drop_debts.pop(worker_id, None)
+
+    def _add_drop_debt(self, worker_id: int, step: int) -> bool:
+        """Return whether one more share of the worker may be dropped without a quorum."""
+        debt, last_step = self._drop_debts.get(worker_id, (0.0, step))
+        debt = max(debt - DROP_DEBT_REPAYMENT * (step - last_step), 0.0) + 1
+        if debt <= MAX_DROP_DEBT:
+            self._drop_debts[worker_id] = (debt, step)
+        return debt <= MAX_DROP_DEBT
 
     def _weigh_votes(self, dispute: Dispute, votes: list[list[Opinion]], step: int) -> None:
         """`votes` holds the delivered opinions on each result."""
@@ -192,7 +220,7 @@ class DisputeLog(EvidenceLog):
 
     def _schedule_follow_ups(self, dispute: Dispute, opinions: dict[int, Opinion]) -> None:
         contradicting_ids = {key for key, item in opinions.items() if item.is_contradiction}
-        if len(opinions) - len(contradicting_ids) >= dispute.quorum:
+        if 2 * len(contradicting_ids) <= len(opinions):
             self._follow_up_ids |= contradicting_ids - self._outvoted_ids
             self._outvoted_ids |= contradicting_ids
         if median_low(item.excess for item in opinions.values()) > FOLLOW_UP_EXCESS:

@@ -23,7 +23,7 @@ ABSOLUTE_SLOPE, ABSOLUTE_SHARE_SLOPE, ABSOLUTE_GAIN = 1.1, 0.8, 5.0
 END_STAGE_VIOLATION_SLOPE = 1.7
 MIN_SHARE_SLOPE, MIN_SHARE_FRACTION = 0.4, 0.8
 """The narrowest slope limit for a share, and the fraction of the share that must be outside it."""
-MAX_SKIPPED_UPDATE, MIN_VISIBLE_UPDATE = 0.16, 0.55
+MAX_SKIPPED_UPDATE, MIN_VISIBLE_UPDATE = 0.16, 1.2
 """Log update sizes above the rounding level. Encoding the input again gives about 0.1."""
 MIN_RADIAL_FENCE, RADIAL_FRACTION = 0.02, 0.2
 """The fence of the radial component: a constant, and a fraction of the update's size."""

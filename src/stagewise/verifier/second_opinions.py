@@ -33,8 +33,13 @@ def start_disputes(shares: Shares, microbatches: Container[int]) -> asyncio.Task
 
 async def _settle_disputes(shares: Shares, first_replies: dict[Dispute, _Replies]) -> list[int]:
     await asyncio.gather(*(_collect_opinions(shares, *item) for item in first_replies.items()))
-    detector = shares.tasks.detector
-    return [index for dispute in first_replies for index in detector.settle_dispute(dispute)]
+    dropped = []
+    for dispute in first_replies:
+        ruling = shares.tasks.detector.settle_dispute(dispute)
+        dropped += ruling.dropped
+        if ruling.needs_backoff:
+            shares.pool.reliabilities[dispute.worker_id].record_failure(shares.tasks.attempt.number)
+    return dropped
 
 
 async def _collect_opinions(shares: Shares, dispute: Dispute, replies: _Replies) -> None:

@@ -259,7 +259,11 @@ class SimulatedStage:
                     opinion = request_opinion(executor, index, dispute.is_forward)
                     dispute.add_opinion(reviewer_id, index, opinion)
                     self._get_record(reviewer_id).second_opinion_count += 1
-            self._lost_microbatches.update(self._detector.settle_dispute(dispute))
+            ruling = self._detector.settle_dispute(dispute)
+            self._lost_microbatches.update(ruling.dropped)
+            if ruling.needs_backoff:
+                reliability = self._pool.enrolled[dispute.worker_id].reliability
+                reliability.record_failure(self._attempt_number)
 
     def _assign_forward(self, microbatches: list[int]) -> Iterable[tuple[list[Task], Tensor]]:
         """Draw workers for the microbatches until each is delivered or no worker is left."""
