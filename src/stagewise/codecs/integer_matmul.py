@@ -9,17 +9,17 @@ from typing import Any
 
 import numpy as np
 import torch
-from llvmlite import binding, ir
+from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 
-from stagewise.jit import compile_kernel
+from stagewise.jit import CPU_FEATURES, compile_kernel
 from stagewise.model.vectors import define_intrinsic
 
 ROW_MULTIPLE = 4
 COLUMN_MULTIPLE = 64
 # The sums of a tile take half of the vector registers.
-_LANE_COUNT, _VECTOR_COUNT = (16, 4) if binding.get_host_cpu_features().get("avx512bw") else (8, 2)
+_LANE_COUNT, _VECTOR_COUNT = (16, 4) if "+avx512bw" in CPU_FEATURES else (8, 2)
 
 _INT16, _INT32 = ir.IntType(16), ir.IntType(32)
 _SUMS = ir.VectorType(_INT32, _LANE_COUNT)

@@ -14,9 +14,8 @@ import numpy as np
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
-from numba.core.registry import cpu_target
 
-from stagewise.jit import compile_kernel
+from stagewise.jit import CPU_FEATURES, compile_kernel
 from stagewise.model.vectors import (
     FLOATS,
     LANE_COUNT,
@@ -32,10 +31,9 @@ from stagewise.model.vectors import (
     store_vector,
 )
 
-_CPU_FEATURES = cpu_target.target_context.codegen().magic_tuple()[2]
-HAS_BFLOAT16_PRODUCTS = "+avx512bf16" in _CPU_FEATURES
+HAS_BFLOAT16_PRODUCTS = "+avx512bf16" in CPU_FEATURES
 # The sums of one tile fill half of the vector registers.
-_HAS_AVX512 = "+avx512f" in _CPU_FEATURES
+_HAS_AVX512 = "+avx512f" in CPU_FEATURES
 TILE_ROW_COUNT = 8 if _HAS_AVX512 else 4
 PANEL_WIDTH = LANE_COUNT * (2 if _HAS_AVX512 else 1)
 _CACHE_LINE_BYTES = 64

@@ -6,9 +6,11 @@ therefore limits those libraries to one thread, and splits a large operation int
 """
 
 import contextvars
+import functools
 import math
+import os
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any, TypeVar
 
 import numpy as np
@@ -39,14 +41,24 @@ def get_thread_count() -> int:
     return max(_task_thread_count, torch.get_num_threads())
 
 
+@functools.cache
+def _get_executor(process_id: int, thread_count: int) -> ThreadPoolExecutor:
+    """Concurrent operations share one queue. A forked process needs its own threads."""
+    return ThreadPoolExecutor(thread_count, "task")
+
+
 def map_tasks(
     function: Callable[..., Result], tasks: Sequence[Sequence[Any]], thread_count: int
 ) -> list[Result]:
-    """Call `function` with the arguments of each task. The calls inherit `np.errstate`."""
+    """Call `function` with the arguments of each task. The calls inherit `np.errstate`.
+
+    `function` must not call `map_tasks` with several threads, which would deadlock.
+    """
     if thread_count == 1:
         return [function(*task) for task in tasks]
-    with ThreadPoolExecutor(thread_count) as pool:
-        calls = [pool.submit(contextvars.copy_context().run, function, *task) for task in tasks]
+    executor = _get_executor(os.getpid(), thread_count)
+    calls = [executor.submit(contextvars.copy_context().run, function, *task) for task in tasks]
+    wait(calls)
     return [call.result() for call in calls]
 
 

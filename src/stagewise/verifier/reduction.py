@@ -19,8 +19,8 @@ from stagewise.verifier.shares import Shares
 from stagewise.verifier.tasks import EncodedGradient, WorkItem, group_by_worker
 from stagewise.verifier.upload_requests import UploadRequests
 
-# One check uses all cores, except for its final statistics.
-MAX_CONCURRENT_CHECK_COUNT = 2
+# The scan of one upload uses all cores, while others compute their final statistics on one each.
+MAX_CONCURRENT_CHECK_COUNT = 3
 # Every worker that redoes a part of a share sends a full-size upload.
 REDO_WORKER_COUNT = 3
 
