@@ -14,7 +14,7 @@ from numba import types
 from numba.core.registry import cpu_target
 
 CPU_FEATURES: list[str] = cpu_target.target_context.codegen().magic_tuple()[2].split(",")
-"""The instruction sets for which numba compiles, such as `+avx2`. They are part of the cache key."""
+"""The instruction sets for which numba compiles, such as `+avx2`. Part of its cache key."""
 
 
 def create_input_type(element_type: types.Type, dimension_count: int = 1) -> types.Array:

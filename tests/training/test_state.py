@@ -66,6 +66,8 @@ def test_replay_is_exact_without_vector_instructions(tmp_path):
     optional_features = np.show_config("dicts")["SIMD Extensions"].get("found", [])
     environment = os.environ | {
         "ATEN_CPU_CAPABILITY": "default",
+        "NUMBA_CPU_NAME": "generic",
+        "NUMBA_CACHE_DIR": str(tmp_path.with_name("generic_kernels")),
         "NPY_DISABLE_CPU_FEATURES": " ".join(optional_features),
     }
     output = subprocess.check_output(
