@@ -17,7 +17,11 @@ FLOAT_RELATIVE_ERRORS = {"float32": 0.0, "bfloat16": 0.0017}
 
 def view_bytes(values: Tensor) -> memoryview:
     """Return the bytes of a tensor. A contiguous CPU tensor is not copied."""
-    return values.detach().cpu().contiguous().view(-1).view(torch.uint8).numpy().data
+    if values.dtype == torch.bfloat16:
+        values = values.view(torch.uint16)
+    # Each torch operation takes microseconds, which shows on small hand-offs.
+    array = values.numpy(force=values.requires_grad or not values.is_cpu)
+    return array.ravel().view(np.uint8).data
 
 
 def copy_to_tensor(payload: Buffer, dtype: torch.dtype) -> Tensor:

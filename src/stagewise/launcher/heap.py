@@ -34,12 +34,12 @@ def is_memory_constrained(config: RunConfig) -> bool:
 
 def create_allocator_environment(config: RunConfig) -> dict[str, str]:
     is_constrained = is_memory_constrained(config)
-    threshold = str(MEBIBYTE // 8 if is_constrained else 32 * MEBIBYTE)
     return {
         # Transparent huge pages for the heap save page faults and TLB misses, and cost memory.
         "GLIBC_TUNABLES": f"glibc.malloc.hugetlb={0 if is_constrained else 1}",
-        "MALLOC_MMAP_THRESHOLD_": threshold,
-        "MALLOC_TRIM_THRESHOLD_": threshold,
+        "MALLOC_MMAP_THRESHOLD_": str(MEBIBYTE // 8 if is_constrained else 32 * MEBIBYTE),
+        # A worker frees its whole share after each step, and needs as much for the next.
+        "MALLOC_TRIM_THRESHOLD_": str(MEBIBYTE // 8 if is_constrained else 1024 * MEBIBYTE),
         "MALLOC_ARENA_MAX": "1",
     }
 

@@ -76,7 +76,7 @@ class CpuOperations:
     def import_tensor(self, tensor: Tensor) -> np.ndarray:
         if tensor.dtype == torch.bfloat16:
             tensor = tensor.view(torch.uint16)
-        return np.ascontiguousarray(tensor.numpy(force=True))
+        return np.ascontiguousarray(tensor.numpy(force=tensor.requires_grad))
 
     def export_tensor(self, array: np.ndarray) -> Tensor:
         return torch.from_numpy(array)

@@ -125,6 +125,8 @@ class FrameParser:
         self._first_chunk_bytes = 0
         self._rate_samples: deque[tuple[int, float]] = deque(maxlen=_RATE_SAMPLE_COUNT)
         self._long_samples: deque[tuple[int, float]] = deque(maxlen=_LONG_SAMPLE_COUNT)
+        self._bytes_per_second: float | None = None
+        """The estimate from the current samples, if it has been computed."""
 
     def get_receive_buffer(self) -> memoryview:
         """Return memory, possibly none, from which `parse_chunk` need not copy the next chunk."""
@@ -177,8 +179,8 @@ class FrameParser:
         ratio of sums cancels these errors, and trimming both tails removes process pauses.
         A burst of short frames can also arrive in one read, so long frames take precedence.
         """
-        if not self._rate_samples:
-            return None
+        if self._bytes_per_second is not None or not self._rate_samples:
+            return self._bytes_per_second
         samples = sorted(
             self._long_samples or self._rate_samples, key=lambda sample: sample[1] / sample[0]
         )
@@ -189,7 +191,8 @@ class FrameParser:
         estimate = byte_count / max(seconds, byte_count / MAX_BYTES_PER_SECOND)
         recent = list(self._rate_samples)[-_DECLINE_SAMPLE_COUNT:]
         if all(size * _DECLINE_RATIO < estimate * duration for size, duration in recent):
-            return max(size / duration for size, duration in recent)
+            estimate = max(size / duration for size, duration in recent)
+        self._bytes_per_second = estimate
         return estimate
 
     def _begin_frame(self, prefix: memoryview, size: int) -> None:
@@ -201,6 +204,7 @@ class FrameParser:
             self._unfilled = memoryview(self._partial)[len(prefix) :]
 
     def _add_rate_sample(self, byte_count: int, seconds: float) -> None:
+        self._bytes_per_second = None
         self._rate_samples.append((byte_count, seconds))
         if byte_count >= _LONG_FRAME_BYTES:
             self._long_samples.append((byte_count, seconds))

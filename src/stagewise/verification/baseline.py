@@ -20,7 +20,10 @@ class Moments(msgspec.Struct, array_like=True):
 
 @dataclass(frozen=True)
 class Predictor:
-    """Matrices that act on normalized rows `[reference, output]`, fixed for one attempt."""
+    """Matrices that act on normalized rows `[reference, output]`, fixed for one attempt.
+
+    The whiteners and the last `sketch` rows of `error_matrix` are upper triangular.
+    """
 
     update_whitener: np.ndarray
     """[sketch, sketch]: whitens `output - reference`."""

@@ -21,6 +21,7 @@ from stagewise.verification.tile_matmul import (
     Matrix,
     Vector,
     compute_product,
+    compute_triangular_product,
     sum_squares,
 )
 
@@ -214,7 +215,7 @@ def _measure_errors(
     """Fill `ERROR`, `WORST_ERROR` and `NOVELTY`."""
     token_count, size = rows.shape[1], len(error_offset)
     for index in range(len(rows)):
-        errors = compute_product(rows[index], error_matrix)
+        errors = compute_triangular_product(rows[index], error_matrix)
         energy_sum = max_energy = 0.0
         for token in range(token_count):
             energy = np.float32(0)
@@ -223,7 +224,7 @@ def _measure_errors(
                 energy += error * error
             energy_sum += float(energy)
             max_energy = max(max_energy, float(energy))
-        whitened = compute_product(rows[index, :, :size], reference_whitener)
+        whitened = compute_triangular_product(rows[index, :, :size], reference_whitener)
         row = features[index]
         row[Feature.ERROR.value] = 0.5 * np.log(energy_sum / token_count + error_floor)
         row[Feature.WORST_ERROR.value] = 0.5 * np.log(max_energy + error_floor)
@@ -260,7 +261,7 @@ def _measure_slopes(
     means = np.zeros((batch_size, width), np.float32)
     for index in range(batch_size):
         centered = _center_rows(rows[index], means[index]).reshape(-1, size)
-        whitened = compute_product(centered, update_whitener).reshape(-1, width)
+        whitened = compute_triangular_product(centered, update_whitener).reshape(-1, width)
         products = compute_product(whitened[:, :size].T, whitened)
         energy = cross_energy = SLOPE_PRIOR_FRACTION * noise_energy
         for channel in range(size):

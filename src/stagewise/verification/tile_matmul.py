@@ -42,6 +42,19 @@ def compute_product(left: np.ndarray, right: np.ndarray) -> np.ndarray:
     return output
 
 
+@compile_kernel(types.float32[:, ::1](Matrix.copy(layout="A"), Matrix))
+def compute_triangular_product(left: np.ndarray, right: np.ndarray) -> np.ndarray:
+    """Return `left @ right`, where the last rows of `right` are an upper triangular matrix."""
+    depth, column_count = right.shape
+    if column_count % PANEL_WIDTH or left.shape[1] != depth or depth < column_count:
+        return compute_product(left, right)
+    output = np.empty((len(left), column_count), np.float32)
+    for column in range(0, column_count, PANEL_WIDTH):
+        stop = depth - column_count + column + PANEL_WIDTH
+        multiply_panel(output, left, right, column, column, 0, stop, False)
+    return output
+
+
 @compile_kernel(types.float32(Vector), fastmath=VECTOR_MATH)
 def sum_squares(values: np.ndarray) -> np.float32:
     total = np.float32(0)

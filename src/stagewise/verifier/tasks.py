@@ -26,7 +26,7 @@ from stagewise.verifier.gradient_sum import GradientSum, create_upload_reader
 from stagewise.verifier.link import RequestKind, WorkerLink
 
 # Batching saves per-message overhead, but a result waits for the rest of its batch to transfer.
-MAX_TASK_SIZE = 6
+MAX_TASK_SIZE = 8
 MAX_TASK_TRANSFER_SECONDS = 0.005
 # Results are inspected in batches of about this many values, one thread for each. A smaller batch
 # costs more interpreter time for each result, and a larger one does not fit in the cache.

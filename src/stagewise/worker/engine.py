@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Sequence
 
+import numpy as np
 from torch import Tensor
 
 from stagewise.codecs.replica import hash_weights
@@ -31,7 +32,7 @@ from stagewise.protocol.worker import (
 ExecutorFactory = Callable[[StageLayout], StageExecutor]
 
 # Larger batches gain little arithmetic efficiency, and delay the first result of the batch.
-MAX_BATCH_SIZE = 6
+MAX_BATCH_SIZE = 8
 MAX_BATCH_TOKEN_COUNT = 1024
 
 
@@ -172,9 +173,9 @@ class Engine:
 
     def _decline_non_finite(self, results: Tensor, payloads: list[bytes]) -> list[bytes]:
         """Send nothing in place of a result that would count as an attack."""
-        if not self._executor.checks_results or math.isfinite(results.sum()):
+        if not self._executor.checks_results:
             return payloads
-        are_finite = results.flatten(1).isfinite().all(dim=1).tolist()
+        are_finite = np.isfinite(results.numpy()).reshape(len(payloads), -1).all(1).tolist()
         return [
             item if is_finite else b"" for item, is_finite in zip(payloads, are_finite, strict=True)
         ]
