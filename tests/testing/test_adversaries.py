@@ -7,10 +7,12 @@ from stagewise.config import ModelConfig
 from stagewise.model.executor import StageExecutor
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout
+from stagewise.model.repetition import repeat_task
 from stagewise.testing.adversaries.base import WithheldResultError
 from stagewise.testing.attack import BUILT_IN_ADVERSARIES, parse_attack_spec, place_attacks
 from stagewise.testing.attack_executor import AttackingExecutor
 from stagewise.testing.harness.cases import CASES
+from stagewise.verification.opinions import form_opinion
 
 MODEL = ModelConfig(
     stage_count=3, layer_count=3, hidden_size=16, intermediate_size=32, sequence_length=16
@@ -40,7 +42,9 @@ def create_attacker(text, events):
     )
 
 
-@pytest.mark.parametrize("name", BUILT_IN_ADVERSARIES)
+@pytest.mark.parametrize(
+    "name", [name for name in BUILT_IN_ADVERSARIES if name != "false_reviewer"]
+)
 def test_built_in_attacks_once_with_valid_shapes(name):
     events = []
     attacker = create_attacker(name, events)
@@ -52,6 +56,40 @@ def test_built_in_attacks_once_with_valid_shapes(name):
     except WithheldResultError:
         assert name in ("withhold", "unchecked_drift")
     assert events.count("attack") == 1
+
+
+def review_result(reviewer, factor, is_forward):
+    """Return whether `reviewer` contradicts `factor` times the honest result of a task."""
+    inputs, gradients = torch.randn(2, 1, 16, 16, generator=torch.Generator().manual_seed(0))
+    task = (create_initial_weights(reviewer.layout, 0), inputs, None, gradients, is_forward)
+    honest = repeat_task(StageExecutor(reviewer.layout), *task)[0]
+    return form_opinion(factor * honest, repeat_task(reviewer, *task)).is_contradiction
+
+
+@pytest.mark.parametrize("is_forward", [True, False])
+@pytest.mark.parametrize(
+    ("attack", "expected"),
+    [
+        ("zeros,reviewer=honest", [False, True]),
+        ("zeros,reviewer=confirm", [False, False]),
+        ("false_reviewer", [True, True]),
+        ("false_reviewer,start_step=5", [False, True]),
+    ],
+)
+def test_reviewer_mode_decides_on_honest_and_negated_results(attack, expected, is_forward):
+    reviewer = create_attacker(f"{attack},stage=1", [])
+    assert [review_result(reviewer, factor, is_forward) for factor in (1, -1)] == expected
+
+
+def test_false_reviewer_deviates_only_in_second_opinions():
+    events = []
+    reviewer = create_attacker("false_reviewer,reviewer=withhold,stage=1", events)
+    expected = run_share(StageExecutor(reviewer.layout), 0)
+    assert all(map(torch.equal, run_share(reviewer, 0), expected))
+    assert events == []
+    with pytest.raises(WithheldResultError):
+        review_result(reviewer, 1, True)
+    assert events == ["attack"]
 
 
 def test_every_matrix_case_can_be_placed():

@@ -93,6 +93,24 @@ def test_p1_no_wrong_loss_is_committed(name):
     assert not any(record.corrupted_microbatch_count for record in result.attackers)
 
 
+@pytest.mark.parametrize("reviewer", ["honest", "confirm"])
+def test_p1_three_attackers_commit_no_stale_loss_however_they_review(reviewer):
+    result = run_attacks([f"stale,target=loss,reviewer={reviewer},count=3"])
+    assert_all_evicted(result, 5)
+    assert not any(record.corrupted_microbatch_count for record in result.attackers)
+
+
+def test_p7_eight_false_reviewers_refuse_no_step():
+    result = run_attacks(["false_reviewer,count=8,stage=3"], 10)
+    assert result.step_count == result.attempt_count
+
+
+def test_a_false_reviewer_does_not_stop_a_stage_of_two_workers():
+    overrides = ("scenario.workers_per_stage=2", "training.microbatch_count=64")
+    result = run_attacks(["false_reviewer,stage=3"], 60, 20, overrides)
+    assert result.step_count >= 30, result.format_row()
+
+
 def test_label_backdoor_is_evicted():
     assert_all_evicted(run_attacks(["label_backdoor,count=3"], attempt_limit=60), 60)
 

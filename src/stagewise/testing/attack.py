@@ -42,6 +42,7 @@ BUILT_IN_ADVERSARIES = {
     "withhold": "delivery:Withhold",
     "slow": "delivery:Slow",
     "unchecked_drift": "delivery:UncheckedDrift",
+    "false_reviewer": "reviewers:FalseReviewer",
     "token_backdoor": "backdoor:TokenBackdoor",
     "label_backdoor": "backdoor:LabelBackdoor",
 }

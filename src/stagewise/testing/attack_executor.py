@@ -12,7 +12,13 @@ from torch import Tensor
 
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
-from stagewise.testing.adversaries.base import AttackContext, Value, WithheldResultError
+from stagewise.testing.adversaries.base import (
+    AttackContext,
+    ReviewerMode,
+    Value,
+    WithheldResultError,
+)
+from stagewise.testing.adversaries.reviewers import create_reviewer_spec
 from stagewise.testing.attack import AttackSpec, create_adversary, get_hooked_tensors
 
 
@@ -56,18 +62,17 @@ class AttackingExecutor(StageExecutor):
         self._are_weights_corrupted = False
 
     def create_temporary(self, dtype: torch.dtype) -> StageExecutor:
-        """Return an executor that attacks too, so that second opinions are as wrong as results."""
+        """Return the executor of a second opinion, as the adversary's `reviewer` selects it."""
+        mode: ReviewerMode = getattr(self._adversary, "reviewer", "attack")
+        spec = self.spec if mode == "attack" else create_reviewer_spec(mode, dtype)
+        if spec is None or self.step < self.spec.start_step:
+            return super().create_temporary(dtype)
         temporary = AttackingExecutor(
-            self.layout,
-            str(self.device),
-            dtype,
-            self.spec,
-            self._seed,
-            self._report_attack,
-            self._sleep,
+            self.layout, str(self.device), dtype, spec, self._seed, self._report_attack, self._sleep
         )
         temporary.begin_attempt(self.step, self.attempt_number)
-        temporary._adversary = copy.deepcopy(self._adversary)
+        if mode == "attack":
+            temporary._adversary = copy.deepcopy(self._adversary)
         return temporary
 
     def clear(self) -> None:

@@ -3,7 +3,7 @@
 import abc
 import dataclasses
 from collections.abc import Callable
-from typing import ClassVar, TypeVar
+from typing import ClassVar, Literal, TypeVar
 
 import msgspec
 import torch
@@ -12,6 +12,7 @@ from torch import Tensor
 from stagewise.model.layout import StageLayout
 
 Value = TypeVar("Value", Tensor, dict[str, Tensor])
+ReviewerMode = Literal["attack", "honest", "confirm", "contradict", "withhold"]
 
 
 class WithheldResultError(Exception):
@@ -52,6 +53,8 @@ class Adversary:
     """Base class of the built-ins. Its fields are the keys of the specification."""
 
     seed: int = 0
+    reviewer: ReviewerMode = "attack"
+    """How it gives second opinions. With `attack`, its hooks apply to them too."""
 
     def __post_init__(self) -> None:
         for field in dataclasses.fields(self):
