@@ -90,9 +90,12 @@ class RotationResidual:
         energy = _multiply_entries(common, common) + MIN_ENERGY
         return self._fit_direction(expected - _multiply_entries(expected, common) / energy * common)
 
-    def fit_replay(self, earlier: "RotationResidual") -> Slope:
-        """The deviation is 1 for a copy of the gradient of an `earlier` share of the attempt."""
-        return self._fit_direction(self._whiten(earlier.expected - self.expected))
+    def fit_change(self, earlier_expected: np.ndarray) -> Slope:
+        """Regress on the change of `expected` since an earlier share.
+
+        The deviation is -1 for a copy of that share's gradient, if the probes were the same.
+        """
+        return self._fit_direction(self._whiten(self.expected - earlier_expected))
 
     def _whiten(self, matrix: np.ndarray) -> np.ndarray:
         rotated = matrix if self._basis is None else self._basis.T @ matrix @ self._basis

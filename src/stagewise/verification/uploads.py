@@ -16,7 +16,6 @@ from stagewise.model.layout import StageLayout
 from stagewise.protocol.records import Conviction
 from stagewise.verification import influence
 from stagewise.verification.checksum_gradients import MIN_ENERGY
-from stagewise.verification.checksum_rotation import RotationResidual
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.evidence import EvidenceLog, EvidenceState
 from stagewise.verification.uploads_drift import (
@@ -99,15 +98,15 @@ class UploadJudge:
         self._gradient_memory = DirectionMemory(self._state.gradient_sums)
         self._step = 0
         self._cohort: list[UploadObservation] = []
-        self._earlier_rotations: dict[int, RotationResidual] = {}
-        """By worker, the last upload of an earlier round of this attempt."""
+        self._earlier_expected: dict[int, np.ndarray] = {}
+        """By worker, the hand-offs' side of the rotation identity for its last sealed upload."""
 
     def begin_attempt(self, context: AttemptContext) -> UploadInspector:
         """Draw the attempt's probes, which no worker can predict without the secret."""
-        self._step, self._cohort, self._earlier_rotations = context.step, [], {}
+        self._step, self._cohort = context.step, []
         self._residual_memory.retain_workers(context.worker_ids)
         self._gradient_memory.retain_workers(context.worker_ids)
-        for values in (self._state.drift_scores, self._state.clip_debts):
+        for values in (self._state.drift_scores, self._state.clip_debts, self._earlier_expected):
             for worker_id in values.keys() - context.worker_ids:
                 del values[worker_id]
         return UploadInspector(self._layout, self._config, context, self._secret)
@@ -186,23 +185,20 @@ class UploadJudge:
 
     def _measure_staleness(self, uploads: list[UploadObservation]) -> None:
         """Test each new upload against the other workers' shares, and against its earlier one."""
-        rotations = {
-            item: item.rotation for item in uploads if item.rotation and not item.violation
-        }
-        directions = {
-            upload: rotation.expected / (np.linalg.norm(rotation.expected) + MIN_ENERGY)
-            for upload, rotation in rotations.items()
-        }
-        total = sum(directions.values())
-        new_rotations = {
-            item: rotation for item, rotation in rotations.items() if not item.is_counted
-        }
-        for upload, rotation in new_rotations.items():
-            scores = [-rotation.fit_own_part(total - directions[upload]).score]
-            if earlier := self._earlier_rotations.get(upload.worker_id):
-                scores.append(rotation.fit_replay(earlier).score)
-            upload.staleness_score = max(scores)
-        self._earlier_rotations |= {item.worker_id: value for item, value in new_rotations.items()}
+        measured = [
+            (upload, rotation, rotation.expected / (np.linalg.norm(rotation.expected) + MIN_ENERGY))
+            for upload in uploads
+            if (rotation := upload.rotation) is not None and upload.violation is None
+        ]
+        total = sum(direction for _, _, direction in measured)
+        for upload, rotation, direction in measured:
+            if upload.is_counted:
+                continue
+            slopes = [rotation.fit_own_part(total - direction)]
+            if upload.worker_id in self._earlier_expected:
+                slopes.append(rotation.fit_change(self._earlier_expected[upload.worker_id]))
+            upload.staleness_score = -min(slope.score for slope in slopes)
+            self._earlier_expected[upload.worker_id] = rotation.expected
 
     def _measure_drift(self, uploads: list[UploadObservation]) -> None:
         """Score one upload of each worker along the directions of its earlier deviations."""
