@@ -100,7 +100,6 @@ class Results:
         scores = [
             ("the rotation residual's score", result.rotation_energy_score, MAX_RESIDUAL_SCORE),
             ("the scale residual's score", result.energy_scores.max(), MAX_RESIDUAL_SCORE),
-            ("the scale imbalance's score", result.balance_scores.max(), MAX_RESIDUAL_SCORE),
         ]
         for description, value, limit in (*result.comparisons, *scores):
             self.peaks[description] = max(

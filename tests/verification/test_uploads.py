@@ -236,7 +236,7 @@ def test_second_round_must_leave_out_the_dropped_microbatch(stage, is_replayed):
     assert (upload.staleness_score > 4.5) == is_replayed
 
 
-def test_fresh_noise_outside_the_rotation_identity_is_convicted(stage):
+def test_fresh_noise_outside_the_rotation_identity_is_convicted_at_half_a_bit(stage):
     share, generator = stage.shares[0], torch.Generator().manual_seed(0)
     weights = stage.layout.split(stage.pipeline.states[1].replica)
     while not stage.judge.get_convictions() and stage.attempt_count < 20:
@@ -248,9 +248,9 @@ def test_fresh_noise_outside_the_rotation_identity_is_convicted(stage):
                 basis = torch.linalg.qr(weight).Q
                 noise = matrix.std() * torch.randn(matrix.shape, generator=generator) - matrix
                 matrix += noise - basis @ basis.T @ noise
-        stage.run_attempt([share._replace(gradient=gradient)], "int1")
+        stage.run_attempt([share._replace(gradient=gradient)], "int0.5")
     (conviction,) = stage.judge.get_convictions()
-    assert conviction.evidence.check == "weight gradient residual"
+    assert conviction.evidence.check == "weight gradient MLP residual"
 
 
 def test_negated_gains_below_the_codec_noise_are_convicted(stage):
@@ -271,3 +271,15 @@ def test_scores_stored_with_fewer_checks_keep_counting(stage):
     stage.judge = UploadJudge(stage.layout, CONFIG, b"secret", msgspec.msgpack.encode(state))
     stage.run_until_conviction([negated])
     assert stage.attempt_count == 3
+
+
+def test_gradient_of_the_previous_attempt_is_rejected_without_peers(stage):
+    previous, current = (
+        stage.pipeline.compute_share(stage.shares[4].operands.select_rows([0] * 5 + [row]))
+        for row in (2, 1)
+    )
+    for attempt, share in enumerate((previous, current._replace(gradient=previous.gradient))):
+        inspector = stage.judge.begin_attempt(stage.pipeline.create_context(1, attempt))
+        upload = observe_share(inspector, 0, share, "int1", attempt)
+        assert stage.judge.seal_uploads([upload]) == [UploadVerdict(attempt == 0)]
+    assert "staleness" in upload.find_rejection()

@@ -89,9 +89,7 @@ class ChecksumResult(NamedTuple):
     which the worker chooses; this limit does not."""
     scale_scores: np.ndarray = np.zeros(1)
     """For each channel of the scale identities."""
-    balance_scores: np.ndarray = np.zeros(1)
-    """For each kind of scale identity: whether one side is larger than the other."""
-    energy_scores: np.ndarray = np.zeros(1)
+    energy_scores: np.ndarray = np.zeros(4)
     """For each scale identity: whether the residual exceeds the predicted noise."""
     rotation_energy_score: float = 0.0
 
@@ -154,7 +152,6 @@ class Checksum:
             *(comparisons, sketch, squared_norms, rotation, slope),
             abs(slope.deviation) <= MAX_SLOPE_DEVIATION * noise_scale,
             scales.scores,
-            scales.balance_scores,
             _standardize_mean_square(
                 scales.mean_squares / SCALE_ENERGY_TOLERANCE, scales.channel_counts
             ),

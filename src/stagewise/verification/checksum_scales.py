@@ -17,9 +17,8 @@ from stagewise.verification.checksum_gradients import MIN_ENERGY, GradientSketch
 
 MAX_SCORE = 3.0
 """Limits the effect of one channel, whose noise can have heavy tails."""
-BALANCE_TOLERANCE = 0.1
-"""The relative difference in size that is allowed between the two sides."""
-GAIN_KIND, VALUE_KIND, UP_KIND = range(3)
+MLP_IDENTITIES = slice(3, None, 4)
+"""Those between the up and the down matrix, among all identities of a stage."""
 
 
 class ScaleResiduals(NamedTuple):
@@ -30,9 +29,6 @@ class ScaleResiduals(NamedTuple):
     mean_squares: np.ndarray
     """[identities]: of the `scores`."""
     channel_counts: np.ndarray
-    balance_scores: np.ndarray
-    """[kinds]: the standard score of the residuals along the sums themselves. It is large if
-    one side is scaled or negated, even if the sums are smaller than their noise."""
 
 
 class ScaleIdentities:
@@ -55,13 +51,10 @@ class ScaleIdentities:
                 list(map(self._get_columns, (mlp_norm, gate, up))),
                 [self._get_rows(up), self._get_columns(down)],
             ]
-        kinds = [GAIN_KIND, VALUE_KIND, GAIN_KIND, UP_KIND] * len(layout.layer_indices)
         if layout.is_last:
-            kinds.append(GAIN_KIND)
             identities.append(list(map(self._get_columns, (FINAL_NORM_NAME, HEAD_NAME))))
         self._channel_counts = np.array([len(sides[0]) for sides in identities])
         self._score_starts = self._channel_counts.cumsum() - self._channel_counts
-        self._kinds = np.repeat(kinds, self._channel_counts)
         self._producers = np.concatenate([sides[0] for sides in identities])
         consumers = [
             (lines, start + np.arange(len(lines)))
@@ -73,21 +66,16 @@ class ScaleIdentities:
     def compute_residuals(self, sketch: GradientSketch, noise_fraction: float) -> ScaleResiduals:
         """`noise_fraction` is the expected squared error of a block, divided by its energy."""
         products, variances, _ = sketch.line_sums.T
-        produced, producer_variances = products[self._producers], variances[self._producers]
-        residuals = produced - np.bincount(self._channels, products[self._consumers])
-        totals = producer_variances + np.bincount(self._channels, variances[self._consumers])
-        errors = np.sqrt(noise_fraction * totals + MIN_ENERGY)
-        scores = (residuals / errors).clip(-MAX_SCORE, MAX_SCORE)
-        # The best estimate of each true sum, whose noise is uncorrelated with the residual.
-        sums = (produced - residuals * producer_variances / (totals + MIN_ENERGY)) / errors
-        norms = np.sqrt(np.bincount(self._kinds, sums * sums) + MIN_ENERGY)
-        balances = np.abs(np.bincount(self._kinds, sums * scores)) / norms
-        return ScaleResiduals(
-            scores,
-            np.add.reduceat(scores * scores, self._score_starts) / self._channel_counts,
-            self._channel_counts,
-            balances - BALANCE_TOLERANCE * norms,
+        residuals = products[self._producers] - np.bincount(
+            self._channels, products[self._consumers]
         )
+        totals = variances[self._producers] + np.bincount(
+            self._channels, variances[self._consumers]
+        )
+        scores = residuals / np.sqrt(noise_fraction * totals + MIN_ENERGY)
+        scores = scores.clip(-MAX_SCORE, MAX_SCORE)
+        mean_squares = np.add.reduceat(scores**2, self._score_starts) / self._channel_counts
+        return ScaleResiduals(scores, mean_squares, self._channel_counts)
 
     def compute_head_product(
         self, sketch: GradientSketch, noise_fraction: float

@@ -16,6 +16,7 @@ from stagewise.model.layout import StageLayout
 from stagewise.protocol.records import Conviction
 from stagewise.verification import influence
 from stagewise.verification.checksum_gradients import MIN_ENERGY
+from stagewise.verification.checksum_scales import MLP_IDENTITIES
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.evidence import EvidenceLog, EvidenceState
 from stagewise.verification.uploads_drift import (
@@ -35,7 +36,7 @@ CHECKS = (
     "weight gradient residual drift",
     "weight gradient norm",
     "weight gradient residual",
-    "weight gradient imbalance",
+    "weight gradient MLP residual",
 )
 """The stored scores are in this order, so a new check goes at the end."""
 THRESHOLD = 22.3
@@ -248,15 +249,14 @@ def _compute_median_norms(uploads: list[UploadObservation]) -> np.ndarray:
     return influence.compute_median_norms(worker_ids, [upload.log_norms for upload in uploads])
 
 
-def _weigh_scores(*scores: float) -> float:
-    """Return a log e-value against a positive mean of any of `scores`.
+def _weigh_scores(*scores: float, rate: float = 2.0, offset: float = 3.0) -> float:
+    """Return a log e-value against a positive mean of any of `scores`, which may be dependent.
 
-    It allows a deviation of up to 1.2, and any dependence between the scores.
+    It is valid for normal scores with `rate * mean + (rate * deviation)**2 / 2 <= offset`.
     """
-    terms = (
-        min(max(2 * score - 3, -MAX_SCORE_EVIDENCE), 2 * MAX_SCORE_EVIDENCE) for score in scores
-    )
-    return min(math.log(sum(map(math.exp, terms)) / len(scores)), MAX_SCORE_EVIDENCE)
+    terms = (rate * score - offset for score in scores)
+    limited = (min(max(term, -MAX_SCORE_EVIDENCE), 2 * MAX_SCORE_EVIDENCE) for term in terms)
+    return min(math.log(sum(map(math.exp, limited)) / len(scores)), MAX_SCORE_EVIDENCE)
 
 
 def _weigh_upload(upload: UploadObservation) -> list[float]:
@@ -274,14 +274,14 @@ def _weigh_upload(upload: UploadObservation) -> list[float]:
         _weigh_scores(upload.residual_drift / 1.5),
         norm_evidence,
         _weigh_scores(*upload.energy_scores.tolist()),
-        # These scores are absolute values, which at most doubles the expectation.
-        _weigh_scores(*upload.balance_scores.tolist()) - math.log(2),
+        # Noise that the rotation identity cannot see shows only here, and weakly at half a bit.
+        _weigh_scores(*upload.energy_scores[MLP_IDENTITIES].tolist(), rate=1.5, offset=1.2),
     ]
 
 
 def _describe_upload(upload: UploadObservation) -> list[str]:
     """Return one description for each of `CHECKS`."""
-    size = upload.describe_size()
+    size, mlp_score = upload.describe_size(), upload.energy_scores[MLP_IDENTITIES].max()
     return [
         upload.violation or size,
         upload.find_rejection() or size,
@@ -290,5 +290,5 @@ def _describe_upload(upload: UploadObservation) -> list[str]:
         f"the scale residual is {upload.residual_drift:.1f} along the direction of earlier ones",
         f"the gradient's norm is {upload.norm_ratio or 0:.1f} times the cohort's",
         f"a scale residual exceeds the noise by {upload.energy_scores.max():.1f} standard errors",
-        f"a scale identity's sides differ by {upload.balance_scores.max():.1f} standard errors",
+        f"an MLP's scale residual exceeds the noise by {mlp_score:.1f} standard errors",
     ]

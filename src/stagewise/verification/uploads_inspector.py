@@ -45,7 +45,6 @@ class UploadObservation:
     is_confirmed: bool
     rotation_energy_score: float
     energy_scores: np.ndarray
-    balance_scores: np.ndarray
     """See `ChecksumResult` for these fields."""
     log_norms: np.ndarray
     residuals: np.ndarray
@@ -91,7 +90,6 @@ class UploadObservation:
             ("staleness", self.staleness_score, MAX_SLOPE_SCORE),
             ("rotation residual", self.rotation_energy_score, MAX_RESIDUAL_SCORE),
             ("scale residual", self.energy_scores.max(), MAX_RESIDUAL_SCORE),
-            ("scale imbalance", self.balance_scores.max(), MAX_RESIDUAL_SCORE),
         ):
             if score > limit:
                 return f"the {name} is {score:.1f} standard errors, above the limit of {limit}"
@@ -189,7 +187,6 @@ class UploadInspector:
             result.is_confirmed,
             result.rotation_energy_score,
             result.energy_scores,
-            result.balance_scores,
             preconditioner.compute_log_norms(result.squared_norms, energy),
             fold_scores(result.scale_scores),
             count_sketcher.fold_buckets(result.sketch.buckets),
