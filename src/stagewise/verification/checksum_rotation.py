@@ -19,8 +19,9 @@ ERASED_UPDATE_FACTOR = 3.0
 """An update smaller than the codec's step rounds back to the input, which is a coherent error."""
 WHITENING_NOISE_FRACTION = 0.01
 """The residual is whitened if the codec's noise has more than this fraction of the signal."""
-SUBSAMPLING_VARIANCE_FACTOR = 1.3
-"""Below 1 bit, all blocks drop the same rotated coordinates, so their errors are correlated."""
+SUBSAMPLING_VARIANCE = 32.0
+"""Below 1 bit, all blocks drop the same rotated coordinates, which gives each channel a common gain
+error. A slope's variance grows by this number divided by the block size."""
 SLOPE_TOLERANCE = 0.02
 MIN_STANDARD_ERROR = 0.01
 
@@ -59,7 +60,8 @@ class RotationResidual:
         self.energy_ratio = _multiply_entries(residual, residual) / noise
         """The residual's squared norm over its expectation."""
         self._hand_off_noise_fraction = hand_off_noise / signal
-        self._variance = 2 * SUBSAMPLING_VARIANCE_FACTOR if codec_variance > 1 else 2.0
+        excess = SUBSAMPLING_VARIANCE / sketcher.grid.block_size if codec_variance > 1 else 0.0
+        self._variance = 2 * (1 + excess)
 
         # Noise of rank 1 occupies one row and one column, which bounds the variance of any entry.
         row_and_column_size = 2 * (len(residual) - 1)
