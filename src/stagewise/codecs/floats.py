@@ -6,7 +6,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from stagewise.codecs.buffers import allocate_bytes
+from stagewise.model.buffers import allocate_bytes
 from stagewise.model.parallel import map_row_ranges
 from stagewise.protocol.parts import Buffer
 
@@ -37,15 +37,6 @@ def concatenate_buffers(buffers: Iterable[Buffer]) -> memoryview:
         map_row_ranges(np.copyto, result[offset : offset + len(part)], part)
         offset += len(part)
     return result.data
-
-
-def allocate_floats(count: int, dtype: torch.dtype = torch.float32) -> Tensor:
-    """Return an uninitialized tensor, from NumPy's allocator.
-
-    That requests huge pages for large arrays. It also reuses a freed array of the same size, which
-    glibc cannot do for torch's aligned allocations once small objects surround them.
-    """
-    return torch.from_numpy(allocate_bytes(count * dtype.itemsize)).view(dtype)
 
 
 def encode_floats(values: Tensor, name: str) -> bytes:

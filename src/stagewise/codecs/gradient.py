@@ -17,11 +17,11 @@ from stagewise.codecs.errors import check_payload_size
 from stagewise.codecs.floats import (
     FLOAT_RELATIVE_ERRORS,
     FLOAT_TYPES,
-    allocate_floats,
     decode_floats,
     encode_floats,
 )
 from stagewise.codecs.quantizer import Dequantizer, quantize_blocks
+from stagewise.model.buffers import allocate_floats
 from stagewise.model.layout import StageLayout
 from stagewise.model.parallel import map_index_ranges
 from stagewise.protocol.parts import Buffer

@@ -24,8 +24,9 @@ from stagewise.codecs.blocks import (
     unpack_codes,
 )
 from stagewise.codecs.errors import check_payload_size
-from stagewise.codecs.floats import allocate_floats, concatenate_buffers, decode_floats, view_bytes
+from stagewise.codecs.floats import concatenate_buffers, decode_floats, view_bytes
 from stagewise.jit import compile_kernel, create_input_type
+from stagewise.model.buffers import allocate_floats
 from stagewise.model.layout import StageLayout
 from stagewise.model.parallel import get_thread_count
 from stagewise.protocol.parts import Buffer

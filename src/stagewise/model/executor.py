@@ -15,6 +15,7 @@ from typing import NamedTuple
 import torch
 from torch import Tensor
 
+from stagewise.model.buffers import allocate_floats
 from stagewise.model.cpu_operations import CpuOperations, is_model_small
 from stagewise.model.layout import LayerTensors, StageLayout
 from stagewise.model.operations import Operations, TorchOperations
@@ -76,7 +77,10 @@ class StageExecutor:
 
     def load_weights(self, flat: Tensor) -> None:
         """Use `flat` for later passes. A float32 CPU executor does not copy it."""
-        self._weights = self._import_stage(flat.detach().to(self.device, self.dtype))
+        self._weights, flat = None, flat.detach()
+        if (flat.device, flat.dtype) != (self.device, self.dtype):
+            flat = self._allocate_flat(self.dtype).copy_(flat)
+        self._weights = self._import_stage(flat)
 
     def create_temporary(self, dtype: torch.dtype) -> "StageExecutor":
         """Return a new executor on the same device that computes in `dtype`, without weights."""
@@ -151,13 +155,18 @@ class StageExecutor:
 
     def compute_weight_gradient(self, keys: Sequence[int]) -> Tensor:
         """Return the flat gradient summed over `keys`, which must have had a backward pass."""
-        flat = torch.zeros(self.layout.parameter_count, device=self.device)
+        flat = self._allocate_flat(torch.float32).zero_()
         totals = self._import_stage(flat)
         model = self.layout.model
         chunk_size = -(-CHUNK_ROWS_PER_CHANNEL * model.hidden_size // model.sequence_length)
         for start in range(0, len(keys), chunk_size):
             self._add_weight_gradient(keys[start : start + chunk_size], totals)
         return flat.cpu()
+
+    def _allocate_flat(self, dtype: torch.dtype) -> Tensor:
+        if self.device.type == "cpu":
+            return allocate_floats(self.layout.parameter_count, dtype)
+        return torch.empty(self.layout.parameter_count, dtype=dtype, device=self.device)
 
     def _add_weight_gradient(self, keys: Sequence[int], totals: _StageArrays) -> None:
         operations = self._operations

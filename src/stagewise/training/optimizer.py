@@ -15,9 +15,9 @@ import torch
 from numba import types
 from torch import Tensor
 
-from stagewise.codecs.floats import allocate_floats
 from stagewise.config import OptimizerConfig
 from stagewise.jit import compile_kernel, create_input_type
+from stagewise.model.buffers import allocate_floats
 from stagewise.model.parallel import map_row_ranges
 from stagewise.training.schedule import compute_learning_rate
 

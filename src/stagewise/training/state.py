@@ -17,13 +17,13 @@ from torch import Tensor
 
 from stagewise.codecs.floats import (
     FLOAT_TYPES,
-    allocate_floats,
     concatenate_buffers,
     decode_floats,
     view_bytes,
 )
 from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.config import RunConfig
+from stagewise.model.buffers import allocate_floats
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.parts import Buffer, encode_parts

@@ -6,8 +6,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from stagewise.codecs.floats import allocate_floats
 from stagewise.codecs.gradient import GradientDecoder
+from stagewise.model.buffers import allocate_floats
 from stagewise.model.layout import StageLayout
 from stagewise.model.parallel import get_task_thread_count, map_row_ranges, map_tasks
 from stagewise.verification.checksum_gradients import TILE_SIZE, ValueReader

@@ -7,6 +7,8 @@ memory cost more than the optimizer's arithmetic, most of all in a virtual machi
 import weakref
 
 import numpy as np
+import torch
+from torch import Tensor
 
 REUSE_MIN_BYTES = 1 << 25
 SIZE_MULTIPLE = 1 << 21
@@ -31,3 +33,12 @@ def allocate_bytes(count: int) -> np.ndarray:
     array = np.frombuffer(buffer.data, np.uint8, count)
     weakref.finalize(array, lambda: _spare_buffers.setdefault(size, []).append(buffer))
     return array
+
+
+def allocate_floats(count: int, dtype: torch.dtype = torch.float32) -> Tensor:
+    """Return an uninitialized tensor, from NumPy's allocator.
+
+    That requests huge pages for large arrays. It also reuses a freed array of the same size, which
+    glibc cannot do for torch's aligned allocations once small objects surround them.
+    """
+    return torch.from_numpy(allocate_bytes(count * dtype.itemsize)).view(dtype)
