@@ -28,9 +28,13 @@ Gaussian inputs of 32 x 256, with an update of the given relative size:
 The saving depends on the state of training. The `home` model in one process, with 32 microbatches a
 step, mean of the 14 middle stages:
 
-PROXY
+| Step | 0 | 25 | 50 | 100 | 200 | 400 | 700 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Forward | 0.80 | 0.60 | 0.56 | 0.52 | 0.54 | 0.59 | 0.60 |
+| Backward | 0.75 | 0.29 | 0.31 | 0.52 | 0.63 | 0.70 | 0.72 |
 
-The first 50 steps are therefore the most favourable, and a short benchmark overstates the gain.
+Steps 10 to 50 are the most favourable, so a short benchmark overstates the gain: by about 0.15 s a
+step in the queue model.
 
 Alone, with early uploads that do not affect the flow, it took the measured flow from 2.34 to 1.84 s
 at steps 10 to 20. In the queue model the step is 2.89 s without it, 2.66 s at a relative size of
