@@ -162,8 +162,9 @@ def test_attackers_that_fill_a_stage_and_agree_pass_nothing(corrupt):
     assert stage.get_convicted_ids() == [0, 1, 2, 3]
 
 
-def test_hostile_majority_does_not_flag_the_honest_worker():
-    stage = Stage(MIDDLE).run_honest_attempts()
+@pytest.mark.parametrize("step_count", [39, 40, 41])
+def test_hostile_majority_does_not_flag_the_honest_worker(step_count):
+    stage = Stage(MIDDLE, step_count=step_count).run_honest_attempts()
     for _ in range(5):
         flagged = stage.run_attempt(lambda results, _: 1.3 * results, attackers=(0, 2, 3))
         assert not flagged & stage.get_share(1)

@@ -60,6 +60,7 @@ class _SlopeBand(NamedTuple):
     baseline: float
     current: float
     units: np.ndarray
+    max_lower_edge: float = math.inf
 
 
 def _compute_input_shifts(features: np.ndarray, typical: Statistics) -> np.ndarray:
@@ -106,7 +107,8 @@ def _find_slope_flags(
 ) -> dict[int, Flag]:
     """Flag the rows that are `limits` units outside the band."""
     fences = limits * band.units
-    lower, upper = sorted((band.baseline, band.current))
+    lower = min(band.baseline, band.current, band.max_lower_edge)
+    upper = max(band.baseline, band.current)
     return {
         row: Flag(
             is_violation, _describe_feature(Feature.SLOPE, slopes[row], band.baseline, fences[row])
@@ -164,6 +166,8 @@ class HandOffFences(Fences):
         spread = max(reference.spreads[Feature.SLOPE], current.spreads[Feature.SLOPE])
         units = _compute_slope_units(features, reference, spread)
         band = _SlopeBand(reference.centers[Feature.SLOPE], current.centers[Feature.SLOPE], units)
+        if limits.is_residual:  # A hostile majority can raise both centers.
+            band = band._replace(max_lower_edge=1.0)
         share_limits = np.maximum(
             limits.outlier_slope / np.sqrt(cohort.counts + 1), MIN_SHARE_SLOPE
         )
