@@ -126,6 +126,14 @@ class HealthMonitor:
         candidates.sort(key=get_exclusion_cost)
         self._unreachable_peers = choose_excluded_verifiers(failed_links, candidates)
 
+    def _adopt_reported_silence(self) -> None:
+        """A verifier that failed together with the previous leader needs no second timeout."""
+        for report in self.get_reports():
+            for name, seconds in report.peer_silent_seconds.items():
+                health = self._verifiers.get(name)
+                if health and not health.latencies and health.silent_seconds > POLL_SECONDS:
+                    health.silent_seconds = max(health.silent_seconds, seconds)
+
     def _advance_timers(self) -> None:
         peaks = [max(health.latencies, default=0.0) for health in self._verifiers.values()]
         self._timeout_seconds = self._failover_seconds + LATENCY_RATIO * statistics.median_low(
@@ -135,6 +143,7 @@ class HealthMonitor:
             is_responsive = health.silent_seconds < self._timeout_seconds / 2
             health.responsive_seconds = is_responsive * (health.responsive_seconds + POLL_SECONDS)
             health.silent_seconds += POLL_SECONDS
+        self._adopt_reported_silence()
         self._exclude_for_failed_links()
         for name, health in self._verifiers.items():
             if self.find_fault(name) is None:

@@ -1,0 +1,55 @@
+"""The coordinator's view of the verifiers, on virtual time."""
+
+import asyncio
+
+from stagewise.coordinator.health import HealthMonitor
+from stagewise.protocol.trusted import VerifierReport
+from tests.storage.test_replication import use_virtual_time
+
+NAMES = [f"verifier-{index}" for index in range(4)]
+
+
+class FakePeers:
+    """`verifier-0` reports that `verifier-1` has been silent since `link_failure_time`."""
+
+    def __init__(self, link_failure_time: float) -> None:
+        self.link_failure_time = link_failure_time
+        self.silent_names: set[str] = set()
+
+    async def call(self, name, request, reply_type, channel):
+        if name in self.silent_names:
+            await asyncio.Future()
+        seconds = asyncio.get_running_loop().time() - self.link_failure_time
+        silence = {"verifier-1": seconds} if name == "verifier-0" and seconds > 0 else {}
+        return VerifierReport(0, None, {}, [], silence)
+
+    def disconnect(self, name):
+        pass
+
+
+def start_monitor(link_failure_delay: float) -> tuple[FakePeers, HealthMonitor, asyncio.Task]:
+    peers = FakePeers(asyncio.get_running_loop().time() + link_failure_delay)
+    monitor = HealthMonitor(peers, NAMES, failover_seconds=2.0)
+    return peers, monitor, asyncio.create_task(monitor.run())
+
+
+@use_virtual_time
+async def test_new_leader_adopts_the_silence_that_other_verifiers_report():
+    peers, monitor, task = start_monitor(link_failure_delay=-3)
+    peers.silent_names = {"verifier-1", "verifier-2"}
+    await asyncio.sleep(1)
+    assert monitor.get_healthy() == ["verifier-0", "verifier-2", "verifier-3"]
+    task.cancel()
+
+
+@use_virtual_time
+async def test_verifier_that_fails_and_returns_does_not_exclude_its_neighbour():
+    peers, monitor, task = start_monitor(link_failure_delay=10)
+    await asyncio.sleep(10)
+    for silent_names in ({"verifier-1"}, set()):
+        peers.silent_names = silent_names
+        for _ in range(100):
+            await asyncio.sleep(0.1)
+            assert monitor.find_fault("verifier-0") is None
+    assert "link between verifier-1 and verifier-0" in monitor.find_fault("verifier-1")
+    task.cancel()
