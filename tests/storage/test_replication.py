@@ -478,3 +478,21 @@ async def test_coordinator_is_elected_by_the_mirrors_of_the_other_machines(old_n
     cluster.logs |= old_disks
     cluster.start("coordinator-0", "verifier-1", "verifier-2")
     await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_split_vote_does_not_wait_for_a_silent_mirror(monkeypatch):
+    cluster = await start_cluster(3, 2)
+    mirror = cluster.nodes["verifier-0"]
+    handle_request = mirror.handle_request
+
+    async def promise_to_rival_first(message):
+        if isinstance(message, RequestPromise):
+            monkeypatch.undo()
+            await handle_request(RequestPromise(message.epoch, "rival"))
+        return await handle_request(message)
+
+    monkeypatch.setattr(mirror, "handle_request", promise_to_rival_first)
+    cluster.isolate("verifier-2")
+    cluster.crash(cluster.leader)
+    assert await cluster.wait_for_appends() < 6  # Virtual seconds. The request timeout is 10.

@@ -25,6 +25,7 @@ from stagewise.storage.chain import Chain
 from stagewise.storage.entry import encode_checked, parse_entries
 from stagewise.storage.errors import LedgerConflictError, LogDamagedError, StorageError
 from stagewise.storage.log import MAX_BATCH_COUNT, Log
+from stagewise.storage.mirror import STALE_EPOCH_CODE
 from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum
 from stagewise.transport.peers import Peers
 
@@ -33,6 +34,8 @@ REQUEST_TIMEOUT_FACTOR = 5
 """The timeout of a request, in units of `failover_seconds`. It is long for overloaded machines."""
 STRAGGLER_WAIT_FACTOR = 0.05
 """The wait for the remaining replies once a poll is certain, in units of `failover_seconds`."""
+SPLIT_VOTE_WAIT_FACTOR = 0.25
+"""The same once a majority has replied, but a part of it has promised to another candidate."""
 
 
 class ElectionBlockedError(StorageError):
@@ -126,6 +129,7 @@ class Election:
         """Return the replies, and the error for every other mirror."""
         statuses: dict[str, MirrorStatus] = {}
         errors = dict.fromkeys(self._quorum.names, "no reply")
+        refusing_names: list[str] = []
         loop = asyncio.get_running_loop()
 
         async def poll_mirror(name: str) -> None:
@@ -134,6 +138,8 @@ class Election:
                 del errors[name]
             except (OSError, RequestError) as error:
                 errors[name] = str(error)
+                if isinstance(error, RequestError) and error.code == STALE_EPOCH_CODE:
+                    refusing_names.append(name)
 
         deadline = loop.time() + REQUEST_TIMEOUT_FACTOR * self._failover_seconds
         tasks = [asyncio.create_task(poll_mirror(name)) for name in self._quorum.names]
@@ -146,14 +152,22 @@ class Election:
                 )
                 if not done:
                     break
-                if self._quorum.is_sufficient(statuses.values()):
-                    is_certain = self._quorum.is_certain(statuses.values())
-                    factor = STRAGGLER_WAIT_FACTOR if is_certain else 1
-                    deadline = min(deadline, loop.time() + factor * self._failover_seconds)
+                factor = self._get_wait_factor(statuses, len(refusing_names))
+                deadline = min(deadline, loop.time() + factor * self._failover_seconds)
         finally:
             for task in tasks:
                 task.cancel()
         return dict(statuses), errors
+
+    def _get_wait_factor(self, statuses: dict[str, MirrorStatus], refusal_count: int) -> float:
+        """Return the wait for the remaining replies, in units of `failover_seconds`."""
+        if self._quorum.is_certain(statuses.values()):
+            return STRAGGLER_WAIT_FACTOR
+        if self._quorum.is_sufficient(statuses.values()):
+            return 1
+        if refusal_count and len(statuses) + refusal_count >= self._quorum.majority:
+            return SPLIT_VOTE_WAIT_FACTOR
+        return REQUEST_TIMEOUT_FACTOR
 
     async def _copy_best_mirror(self, statuses: dict[str, MirrorStatus]) -> None:
         if not statuses:
