@@ -1,6 +1,7 @@
 """Time the codecs and the optimizer step on one middle stage.
 
-Usage: python benchmarks/codec_speed.py --shape home --threads 1
+export MALLOC_MMAP_THRESHOLD_=33554432 MALLOC_TRIM_THRESHOLD_=-1  # as in a verifier
+python benchmarks/codec_speed.py --shape home --threads 1
 """
 
 import argparse
@@ -31,7 +32,6 @@ SHAPES = {
         sequence_length=512,
     ),
 }
-UPLOAD_COUNT = 30
 
 
 def print_duration(description: str, function: Callable[[], object]) -> None:
@@ -82,16 +82,6 @@ def measure_update(layout: StageLayout, gradient: torch.Tensor) -> None:
     )
     print_duration("  apply_gradient", lambda: apply_gradient(state, layout, config, gradient, 1.0))
     print_duration("  replay_update", lambda: replay_update(state, layout, log))
-    codecs = [GradientCodec(layout, name) for name in ("int1", "int2", "int4")]
-    uploads = [(codec, codec.encode(gradient, 1)) for codec in codecs] * (UPLOAD_COUNT // 3)
-
-    def reduce_and_update() -> None:
-        total = torch.zeros_like(gradient)
-        for codec, payload in uploads:
-            total += codec.decode(payload, 1)
-        apply_gradient(state, layout, config, total.div_(len(uploads)), 1.0)
-
-    print_duration(f"  decode and sum {UPLOAD_COUNT} uploads, apply_gradient", reduce_and_update)
 
 
 def main() -> None:

@@ -21,12 +21,7 @@ from stagewise.model.layout import EMBEDDING_NAME, StageLayout
 from stagewise.model.matmul import multiply_matrices
 from stagewise.model.parallel import get_task_thread_count, map_tasks
 from stagewise.verification.checksum_hand_offs import Probes
-from stagewise.verification.checksum_kernel import (
-    project_columns,
-    project_rows,
-    scan_blocks,
-    sum_lines,
-)
+from stagewise.verification.checksum_kernel import scan_tile
 
 MIN_ENERGY = 1e-30
 MAX_ENERGY = 1e30
@@ -208,9 +203,10 @@ class GradientSketcher:
         (row_count, column_count), size = tensor.shape, self.grid.block_size
         line_sums, projection = sketch.line_sums[tensor.lines], sketch.projection[tensor.features]
         row_multipliers, column_multipliers = self._ones, multipliers[index, None]
+        output = projection
         if tensor.is_transposed:
             row_multipliers, column_multipliers = multipliers[index], self._ones[None]
-            partial_projection = np.zeros(projection.shape[::-1], np.float32)
+            output = np.zeros(projection.shape[::-1], np.float32)
         buckets = np.zeros(sketch.buckets.shape[1:], np.float32)
         column_sums = np.zeros((3, column_count), np.float32)
         for first_row in first_rows:
@@ -219,18 +215,16 @@ class GradientSketcher:
             stop = tensor.values.start + rows.stop * column_count
             tile = read_values(start, stop).reshape(-1, column_count)
             blocks = slice(start // size, stop // size)
-            energies = sketch.block_energies[blocks]
-            scan_blocks(tile.reshape(-1, size), self._block_factors[blocks], energies, buckets)
-            operands = (tile, self._weights[start:stop].reshape(tile.shape), energies)
-            sum_lines(
-                *operands, row_multipliers[rows], column_multipliers, line_sums[rows], column_sums
+            scan_tile(
+                *(tile, self._weights[start:stop].reshape(tile.shape)),
+                *(buckets, line_sums[rows], column_sums, output),
+                *(column_multipliers, row_multipliers[rows], self._block_factors[blocks]),
+                *(sketch.block_energies[blocks], first_row, tensor.is_transposed),
             )
-            if tensor.is_transposed:
-                project_rows(tile, row_multipliers[rows], first_row, partial_projection)
-            else:
-                project_columns(tile, column_multipliers, projection[rows])
+        if tensor.is_transposed:
+            output = np.ascontiguousarray(output.T)
         with lock:
             sketch.buckets[index] += buckets
             line_sums[row_count:] += column_sums.T
             if tensor.is_transposed:
-                projection += partial_projection.T
+                projection += output

@@ -20,7 +20,7 @@ _VECTOR, _MATRIX = "f4[::1]", "f4[:, ::1]"
 
 
 @compile_kernel(f"void({_MATRIX}, {_VECTOR}, {_VECTOR}, {_MATRIX})")
-def scan_blocks(
+def _scan_blocks(
     blocks: np.ndarray, factors: np.ndarray, energies: np.ndarray, buckets: np.ndarray
 ) -> None:
     """Set the `energies` of `blocks`. Add the blocks, times `factors`, to the `buckets` in turn."""
@@ -37,7 +37,7 @@ def scan_blocks(
 
 
 @compile_kernel(f"void({_MATRIX}, {_MATRIX}, {_VECTOR}, {_VECTOR}, {', '.join([_MATRIX] * 3)})")
-def sum_lines(
+def _sum_lines(
     gradient: np.ndarray,
     weights: np.ndarray,
     block_energies: np.ndarray,
@@ -82,7 +82,7 @@ def sum_lines(
 
 
 @compile_kernel(f"void({_MATRIX}, {_MATRIX}, {_MATRIX})")
-def project_columns(gradient: np.ndarray, multipliers: np.ndarray, output: np.ndarray) -> None:
+def _project_columns(gradient: np.ndarray, multipliers: np.ndarray, output: np.ndarray) -> None:
     """Set `output` [rows, probes]. Column `c`, times its multiplier, is in probe `c % probes`."""
     column_count, probe_count = gradient.shape[1], output.shape[1]
     for row in range(len(gradient)):
@@ -96,10 +96,10 @@ def project_columns(gradient: np.ndarray, multipliers: np.ndarray, output: np.nd
 
 
 @compile_kernel(f"void({_MATRIX}, {_VECTOR}, i8, {_MATRIX})")
-def project_rows(
+def _project_rows(
     gradient: np.ndarray, multipliers: np.ndarray, first_row: int, output: np.ndarray
 ) -> None:
-    """Like `project_columns`, for rows from `first_row` on. Add to `output` [probes, columns]."""
+    """Like `_project_columns`, for rows from `first_row` on. Add to `output` [probes, columns]."""
     for row in range(len(gradient)):
         probe, multiplier = (first_row + row) % len(output), multipliers[row]
         for column in range(0, gradient.shape[1], LANE_COUNT):
@@ -107,3 +107,30 @@ def project_rows(
             term = load_vector(gradient, row, column, count) * multiplier
             total = load_vector(output, probe, column, count) + term
             store_vector(output, probe, column, count, total)
+
+
+@compile_kernel(f"void({', '.join([_MATRIX] * 7 + [_VECTOR] * 3)}, i8, b1)")
+def scan_tile(
+    gradient: np.ndarray,
+    weights: np.ndarray,
+    buckets: np.ndarray,
+    row_sums: np.ndarray,
+    column_sums: np.ndarray,
+    projection: np.ndarray,
+    column_multipliers: np.ndarray,
+    row_multipliers: np.ndarray,
+    block_factors: np.ndarray,
+    energies: np.ndarray,
+    first_row: int,
+    is_transposed: bool,
+) -> None:
+    """Run all loops in one call. Each return to Python waits for the interpreter lock."""
+    blocks = gradient.reshape((len(energies), buckets.shape[1]))
+    _scan_blocks(blocks, block_factors, energies, buckets)
+    _sum_lines(
+        gradient, weights, energies, row_multipliers, column_multipliers, row_sums, column_sums
+    )
+    if is_transposed:
+        _project_rows(gradient, row_multipliers, first_row, projection)
+    else:
+        _project_columns(gradient, column_multipliers, projection[first_row:])
