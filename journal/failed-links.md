@@ -29,6 +29,7 @@ stall is named as before.
 A new simulator episode cuts one link of a verifier, or its links to all other verifiers, in one or
 both directions and in any phase, and requires three commits. With the exclusion disabled, it fails;
 this is now a planted bug. In 200 seeds of three such episodes, the longest interval between commits
-had a median of 3.6 simulated seconds and a maximum of 7.9.
+had a median of 3.6 simulated seconds and a maximum of 7.9. On real machines, a failed link
+cost 3.2 to 3.9 s.
 
 The cost is four sockets and four small messages a second for each verifier.

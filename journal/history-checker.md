@@ -13,6 +13,16 @@ file system with models. A third check had to judge real processes from the clie
 | How is a partition made? | A loopback proxy for each pair of nodes, which holds back one direction | Network namespaces, which need root and Linux. A packet filter also drops the acknowledgements of the healthy direction, so it is less one-way. |
 | How are attackers present during each fault? | Enrolled attackers stay down, and three start just before each fault | Attackers from step 0. They are evicted in about 3 attempts, a second before the first fault. |
 
+## Several machines
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How do events survive a power loss? | An `fsync` for each, on another file system than the run | The run's own file system. Its journal commit could save a write that a node forgot to sync. |
+| How are two machines' events ordered? | They are not. Times are monotonic and tagged with the machine and its boot, and attempt numbers order the rest. | Estimating the offsets. It needs a time server that survives every fault, and the runs step the clocks. |
+| What bounds the age of a loaded detector state? | The highest attempt count that the operator on the same machine had recorded when the process started | The process's start time, which does not compare across a reboot. |
+| Who reads the status? | An operator on every machine | One observer. It could not be among the machines that lose power. |
+| How are records merged? | All archives are extracted into one directory, which then looks like a local run | A merge format. The same checker and `audit` work unchanged. |
+
 ## Faults found
 
 No run lost a committed step, admitted an evicted worker's data or evicted an honest worker. The faults

@@ -58,3 +58,21 @@ restart the run adopted that same commit, and went on.
 `stagewise audit` passes on each machine's directory once the benchmark's `nodes.json` is removed.
 With that file present, it takes the directory for a whole run, and reports the other machines' blobs
 as missing.
+
+## With the history checker
+
+The runs above only compared reported hashes and evictions. `benchmarks/fault_history.py` runs the
+whole checker (journal/history-checker.md). Two pairs of runs on ten machines, of 865 to 1,207 steps
+and about a million events each, found no broken promise. They found these:
+
+| Finding | Cause | Fix and gain |
+|---|---|---|
+| One P1 violation in the first pair | The checker's. A `constant` attacker repeats its first tensor, which is honest, and its share of that step was that one microbatch. The attacker's own record put its first corruption one step later. | The first output of each of its processes counts as honest, and no other. |
+| After a one-way partition of the only coordinator's machine, commits resumed 13 s after the coordinator answered again | The verifier on that machine never left the placements, since no record could be appended. So its neighbours kept connections that were in TCP's backoff. The earlier fix covered only a node that returns to the placements. | A verifier dials anew whenever a link probe succeeds after a timeout. The whole gap fell from 32 s to 24 s, for a partition of 18 s and 16 s. |
+| The loss of a machine with the leader and a verifier took 6.2 to 6.8 s | Two timeouts in series: the new leader counted the verifier's silence from zero. | It adopts the silence that the other verifiers' probes report. In 42 simulator seeds, the median fell from 6.1 s to 4.2 s. |
+| One of those seeds took 15 s | Two standbys split the promises, and each waited the whole request timeout for the dead mirror. | A poll ends 0.5 s after a majority has replied with a rival's promise among them. The longest of the 42 fell to 5.3 s. |
+
+Mistakes in the method: the first outage declarations and archives came from a script that imported
+PyTorch and numba. On a loaded machine it took 8 to 18 s to start, and 3 of 5 declarations were lost.
+They are now a script without those imports, and `tar`. The logs were on the disk that lost power, and
+some came back empty.
