@@ -283,3 +283,27 @@ def test_gradient_of_the_previous_attempt_is_rejected_without_peers(stage):
         upload = observe_share(inspector, 0, share, "int1", attempt)
         assert stage.judge.seal_uploads([upload]) == [UploadVerdict(attempt == 0)]
     assert "staleness" in upload.find_rejection()
+
+
+@pytest.mark.parametrize("factor", [10, 1000])
+def test_inflated_noise_does_not_pass_by_chance(stage, factor):
+    noise = factor * GROSS_CORRUPTIONS["matched noise"](stage.shares[0])
+    for _ in range(20):
+        shares = [stage.shares[0]._replace(gradient=noise), *stage.shares[1:]]
+        assert not stage.run_attempt(shares, "int0.5")[0].is_accepted
+
+
+def test_upload_that_is_too_noisy_to_check_gets_no_allowance(stage):
+    large = stage.add_null_space_noise(stage.shares[0], relative_norm=30)
+    uploads = stage.observe_shares([large, *stage.shares[1:]], "int0.5")
+    uploads[0].is_confirmed = True
+    assert stage.judge.seal_uploads(uploads)[0].is_accepted
+    assert uploads[0].clip_allowance == 1
+
+
+def test_gradient_spikes_in_the_whole_cohort_convict_nobody(stage):
+    shares = [stage.add_null_space_noise(share, relative_norm=300) for share in stage.shares]
+    for _ in range(20):
+        stage.run_attempt(shares, "int1")
+    peaks = stage.judge.get_peak_evidence().values()
+    assert all(fraction < 0.5 for _, fraction in peaks)

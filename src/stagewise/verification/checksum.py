@@ -47,7 +47,7 @@ SCALE_ENERGY_TOLERANCE, ROTATION_ENERGY_TOLERANCE = 1.1, 1.4
 """The factors by which honest noise may exceed its predicted energy. With massive activations, the
 noise of the rotation sum differs between its columns, and the measured factor is up to 1.3."""
 MAX_SLOPE_DEVIATION = 0.7
-"""It grows with the noise of a codec that is coarser than those of `list_checkable_codecs`."""
+"""Applies down to 1 bit and with `PROBE_COUNT` probes. It grows with the noise beyond that."""
 MAX_ERROR_PER_PROBE = 0.024
 """A codec's relative error over the probe count. The slope's standard error is 1 to 3 times it."""
 LAST_STAGE_NOISE_FACTOR = 4.0
@@ -58,13 +58,9 @@ LOSS_TOLERANCE = 0.25
 
 def list_checkable_codecs(layout: StageLayout) -> tuple[str, ...]:
     """Return the integer codecs whose noise does not hide a doubled gradient, smallest first."""
-    max_error = _compute_max_codec_error(layout)
-    return tuple(name for name in INTEGER_CODECS if RELATIVE_ERRORS[name] <= max_error)
-
-
-def _compute_max_codec_error(layout: StageLayout) -> float:
     noise_factor = LAST_STAGE_NOISE_FACTOR if layout.is_last else 1
-    return MAX_ERROR_PER_PROBE * get_probe_count(layout) / noise_factor
+    max_error = MAX_ERROR_PER_PROBE * get_probe_count(layout) / noise_factor
+    return tuple(name for name in INTEGER_CODECS if RELATIVE_ERRORS[name] <= max_error)
 
 
 class Comparison(NamedTuple):
@@ -147,10 +143,10 @@ class Checksum:
             *_compare_residuals(rotation, slope, scales),
             *self._compare_operands(share, sketch, noise_fraction, squared_norms),
         ]
-        noise_scale = max(codec_error / _compute_max_codec_error(self._layout), 1)
+        noise_scale = codec_error / RELATIVE_ERRORS["int1"] * PROBE_COUNT / len(rotation.expected)
         return ChecksumResult(
             *(comparisons, sketch, squared_norms, rotation, slope),
-            abs(slope.deviation) <= MAX_SLOPE_DEVIATION * noise_scale,
+            abs(slope.deviation) <= MAX_SLOPE_DEVIATION * max(noise_scale, 1),
             scales.scores,
             _standardize_mean_square(
                 scales.mean_squares / SCALE_ENERGY_TOLERANCE, scales.channel_counts

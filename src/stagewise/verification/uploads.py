@@ -126,7 +126,7 @@ class UploadJudge:
                 for upload, ratio in zip(uploads, ratios, strict=True):
                     upload.norm_ratio = ratio
         for upload, tensor_scales in zip(uploads, scales, strict=True):
-            if not upload.is_counted and upload.is_accepted:
+            if not upload.is_counted and upload.is_accepted and not upload.has_weak_slope:
                 upload.clip_allowance = self._add_clip_debt(upload.worker_id, tensor_scales.min())
         self._add_evidence(uploads)
         return list(map(self._create_verdict, uploads, scales.tolist()))
@@ -134,7 +134,7 @@ class UploadJudge:
     def judge_shadow(self, upload: UploadObservation) -> bool:
         """Apply the checksum alone: a shadow share has older weights than the cohort."""
         self._add_evidence([upload])
-        return upload.passed_checksum
+        return upload.is_accepted
 
     def end_attempt(self, clean_microbatches: set[int]) -> None:
         """Update the reference norms from the uploads that contain only `clean_microbatches`."""
@@ -224,12 +224,15 @@ class UploadJudge:
     def _add_evidence(self, uploads: list[UploadObservation]) -> None:
         new_uploads = [upload for upload in uploads if not upload.is_counted]
         self._measure_drift([upload for upload in new_uploads if upload.is_accepted])
+        inconclusive = {upload.worker_id for upload in new_uploads if upload.is_inconclusive}
+        peer_count = max(len({upload.worker_id for upload in uploads}) - 1, 1)
         log_e_values: dict[int, np.ndarray] = {}
         examples: dict[int, UploadObservation] = {}
         for upload in sorted(new_uploads, key=lambda item: not item.is_accepted):
             upload.is_counted = True
             previous = log_e_values.get(upload.worker_id, 0.0)
-            log_e_values[upload.worker_id] = previous + np.array(_weigh_upload(upload))
+            peer_rate = len(inconclusive - {upload.worker_id}) / peer_count
+            log_e_values[upload.worker_id] = previous + np.array(_weigh_upload(upload, peer_rate))
             examples[upload.worker_id] = upload
         worker_ids = list(log_e_values)
         self._evidence.add_evidence(
@@ -259,15 +262,22 @@ def _weigh_scores(*scores: float, rate: float = 2.0, offset: float = 3.0) -> flo
     return min(math.log(sum(map(math.exp, limited)) / len(scores)), MAX_SCORE_EVIDENCE)
 
 
-def _weigh_upload(upload: UploadObservation) -> list[float]:
-    """Return one log e-value for each of `CHECKS`."""
+def _weigh_upload(upload: UploadObservation, peer_rate: float) -> list[float]:
+    """Return one log e-value for each of `CHECKS`.
+
+    `peer_rate` is the fraction of the other workers with an inconclusive upload. It is high while
+    training is unstable, and then such an upload is weak evidence.
+    """
+    rejection = REJECTION
+    if upload.is_inconclusive:
+        rejection = REJECTION._replace(probability=max(REJECTION.probability, peer_rate))
     norm_evidence = 0.0
     if upload.norm_ratio is not None:
         is_outlier = upload.norm_ratio > influence.OUTLIER_NORM_RATIO
         norm_evidence = NORM_OUTLIER.compute_log_e_value(is_outlier)
     return [
         VIOLATION.compute_log_e_value(upload.violation is not None),
-        REJECTION.compute_log_e_value(not upload.is_accepted),
+        rejection.compute_log_e_value(not upload.is_accepted),
         _weigh_scores(upload.slope.score),
         _weigh_scores(-upload.slope.score),
         # The identities share tensors, so their residuals are correlated.

@@ -31,6 +31,10 @@ MAX_RESIDUAL_SCORE = 5.0
 """Above these standard scores, an upload is rejected even if it is no violation."""
 LARGE_NORM_RATIO, LARGE_DEVIATION, LARGE_SLOPE_SCORE = 1.4, 0.4, 2.5
 """An upload is also rejected if the cohort and the checksum both find it too large."""
+MIN_CONFIRMATION_SCORE = 3.5
+"""A slope that is fewer standard errors above 0 does not show that the upload is a gradient."""
+MAX_UNCONFIRMED_MEAN_SQUARE = 1.15
+"""Of the scale identities' scores: at most 1 for a gradient, and at least 1.46 for noise."""
 
 
 @dataclass(eq=False)
@@ -47,8 +51,9 @@ class UploadObservation:
     energy_scores: np.ndarray
     """See `ChecksumResult` for these fields."""
     log_norms: np.ndarray
+    scale_mean_square: float
     residuals: np.ndarray
-    """The standard scores of the scale identities."""
+    """The standard scores of the scale identities, folded."""
     count_sketch: np.ndarray
     norm_ratio: float | None = None
     """The norm as a multiple of the cohort's, if there is a quorum."""
@@ -67,6 +72,15 @@ class UploadObservation:
     def is_accepted(self) -> bool:
         return self.find_rejection() is None
 
+    @property
+    def is_inconclusive(self) -> bool:
+        """Whether the upload is rejected only because it is too noisy to check."""
+        return not self.is_accepted and not self.violation and not self._find_outlier()
+
+    @property
+    def has_weak_slope(self) -> bool:
+        return 1 + self.slope.deviation < MIN_CONFIRMATION_SCORE * self.slope.standard_error
+
     def describe_size(self) -> str:
         return f"the gradient is about {1 + self.slope.deviation:.2f} times the hand-offs' value"
 
@@ -76,8 +90,11 @@ class UploadObservation:
             return reason
         norm_ratio = math.inf if self.norm_ratio is None else self.norm_ratio
         # With an ordinary norm, the worker did not inflate the noise to widen its tolerance.
-        if not self.is_confirmed and norm_ratio > OUTLIER_NORM_RATIO:
-            return self.describe_size()
+        if norm_ratio > OUTLIER_NORM_RATIO:
+            if not self.is_confirmed:
+                return self.describe_size()
+            if self.has_weak_slope and self.scale_mean_square > MAX_UNCONFIRMED_MEAN_SQUARE:
+                return "neither identity tells the gradient from noise"
         is_large = self.slope.deviation > LARGE_DEVIATION and self.slope.score > LARGE_SLOPE_SCORE
         if is_large and norm_ratio > LARGE_NORM_RATIO:
             return self.describe_size()
@@ -188,6 +205,7 @@ class UploadInspector:
             result.rotation_energy_score,
             result.energy_scores,
             preconditioner.compute_log_norms(result.squared_norms, energy),
+            float(np.square(result.scale_scores).mean()),
             fold_scores(result.scale_scores),
             count_sketcher.fold_buckets(result.sketch.buckets),
         )
