@@ -75,6 +75,71 @@ fixed soon after, and may have been the cause. See [hand-off-codec.md](hand-off-
 With each worker's own latency in its share, uploads checked in threads, and the first fix below, the
 same setup took 3.78 s with 8-bit hand-offs: flow 2.34, reduce 1.09, prepare 0.32.
 
+## Second round: from 3.6 s to under 3 s
+
+A trace of every request on 16 machines showed two things that the first model hid. The slowest
+selected uplink of the *worst* stage sets the Reduce phase, and it was 102 to 150 KB/s where the
+typical one is 200. And a worker with a fast uplink and a slow downlink got a share that it could
+not download. With [compressed results](residual-coding.md), the flow fell to 1.84 s and the step did
+not fall at all, because the uploads then took 1.3 s.
+
+`roofline.py` now runs the verifier's own `CapacityModel`. Mean step over ten draws of the links,
+with one change undone or added at a time:
+
+| Variant | Step | Kept |
+|---|--:|---|
+| As built, with results at 0.55 of their size | 2.49 | |
+| Without compressed results | 2.89 | |
+| Without smaller shares for a delta that ends after the stage's first hand-off | 2.60 | |
+| Without smaller shares for an upload that exceeds the stage's target | 2.55 | |
+| Participation 0.56, the old default | 2.57 | |
+| Exponent of the hop time 0.2 or 0.8, in place of 0.5 | 2.50, 2.51 | |
+| Share cap 3 or 6, in place of 4 | 2.51 | |
+| Hand-offs streamed through the verifiers in 2 chunks | 2.43 | No |
+| The same in 8 chunks | 2.39 | No |
+
+From a scratch model with 5 ms of computation in each hop:
+
+| Variant | Gain | Kept |
+|---|--:|---|
+| Capacity from the slower direction of the link | 0.12 | Yes |
+| Each worker uploads when its own share is done | 0.10 | For slow workers only |
+| The commit takes 0.15 s in place of 0.25 s | 0.02 | No. The first stage's downloads are as long, so overlapping the commit with the next flow gains nothing at 10 Gbit/s. |
+| One threshold for all stages, so that early stages keep only 14 or 12 fast workers | 0.09, 0.16 | No |
+
+The last row is the largest gain left, and reaches 0.3 s on unlucky links. With a cohort under 17 of
+30, eight attackers on fast links would be its majority, which the detector does not tolerate. The
+participation of 0.54 is the lowest that keeps 17.
+
+Streaming wins 4% in a model that charges nothing for its messages, because it hides only the 6 ms
+download of each hop: a worker needs its whole input. It multiplies the messages on three legs of
+each hop, and a worker that fails in mid-tensor has already been handed on. It was not built.
+
+Early uploads for *all* workers were built first, and were slower. Early in training, most steps
+drop a microbatch somewhere. A share of 45 then often contains it, and that worker uploads twice in a
+row. Slow workers have shares of one to five.
+
+The upload target used to be a fraction of the slowest selected worker's time, so one slow worker
+made all its peers send more bits, until they were as late. It now follows the median uplink.
+
+### Links that change
+
+With each link redrawn every 600 s on average, the median step was 3.5 s and the worst 9.4 s.
+
+- The uplink estimate followed only uploads, one in each step. A worker whose link had slowed down
+  was asked for 8 bits, and was late. Three slow frames in a row now lower the estimate.
+- Deadlines applied to the oldest request only. Forty tasks of 0.15 s each were all on time, and the
+  flow took 6.4 s. A task that queues for half a flow, while the peers are idle, now makes its worker
+  late. The slowest flow of the next run took 2.7 s.
+
+### A 1 Gbit/s verifier
+
+The verifier sends 18 MB in a step, which takes 3.7 s, and little of it can overlap: the deltas and
+the update log precede the flow, and both passes cross the late stages at the same time. The queue
+model, now with that link, gives 4.9 s. Starting periodic shadow shares after the flow was meant to
+help here, and did not change the flow (3.68 against 3.67 s). Background snapshots, which the model
+leaves out, are the likely rest. That was not tested.
+
 ## Wrong guesses
 
 - An upload shorter than a quarter of the flow counted as free, so that loopback runs select everyone.
