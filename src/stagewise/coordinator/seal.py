@@ -35,6 +35,9 @@ class AttemptSeal:
         return list(self.routes)
 
     def remove_evicted(self, evicted: Container[int]) -> None:
+        workers = {hop.workers for route in self.routes.values() for hop in route}
+        if not any(worker_id in evicted for group in workers for worker_id in group):
+            return
         for index, route in list(self.routes.items()):
             for stage_index, hop in enumerate(route):
                 if any(worker_id in evicted for worker_id in hop.workers):
