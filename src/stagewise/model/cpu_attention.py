@@ -20,6 +20,7 @@ from stagewise.model.vectors import (
     compute_exp,
     get_lane_indices,
     load_vector,
+    prefetch_vector,
     select_if_less,
     store_vector,
 )
@@ -142,6 +143,14 @@ def _add_over_queries(key_rows: np.ndarray, weights: np.ndarray, query_rows: np.
 
 
 @compile_kernel()
+def _prefetch_rows(matrix: np.ndarray, first_row: int, row_count: int) -> None:
+    """The processor does not predict the strided accesses to a head, so each would stall."""
+    for row in range(first_row, min(first_row + row_count, len(matrix))):
+        for column in range(0, matrix.shape[1], LANE_COUNT):
+            prefetch_vector(matrix, row, column)
+
+
+@compile_kernel()
 def run_attention(
     output: np.ndarray,
     projected: np.ndarray,
@@ -163,6 +172,8 @@ def run_attention(
     probabilities = allocate_padded(token_count, token_count)
     score_gradients = allocate_padded(token_count, token_count)
     for row in range(0, len(projected), token_count):
+        _prefetch_rows(projected, row, token_count)
+        _prefetch_rows(output, row, token_count)
         for key_column in range(0, key_size, head_size):
             key_start = (row, hidden_size + key_column)
             value_start = (row, hidden_size + key_size + key_column)

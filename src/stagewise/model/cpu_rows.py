@@ -15,10 +15,13 @@ from stagewise.model.vectors import (
     find_max_lane,
     get_lane_indices,
     load_vector,
+    prefetch_vector,
     select_if_less,
     store_vector,
     sum_lanes,
 )
+
+PREFETCH_ROW_COUNT = 4
 
 
 @compile_kernel()
@@ -90,6 +93,10 @@ def run_swiglu(output: np.ndarray, gate_up: np.ndarray, gradient: np.ndarray | N
                 store_vector(output, row, column, count, activation * up)
             else:
                 vector = load_vector(gradient, row, column, count)
+                prefetch_vector(gate_up, row + PREFETCH_ROW_COUNT, column)
+                prefetch_vector(gate_up, row + PREFETCH_ROW_COUNT, width + column)
+                prefetch_vector(output, row + PREFETCH_ROW_COUNT, column)
+                prefetch_vector(output, row + PREFETCH_ROW_COUNT, width + column)
                 slope = sigmoid + activation * (1.0 - sigmoid)
                 store_vector(output, row, column, count, vector * up * slope)
                 store_vector(output, row, width + column, count, vector * activation)

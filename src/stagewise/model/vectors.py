@@ -206,6 +206,22 @@ def _emit_bfloat16(builder: ir.IRBuilder, value: ir.Value) -> ir.Value:
     return builder.trunc(codes, ir.VectorType(ir.IntType(16), LANE_COUNT))
 
 
+def _emit_partial_store(
+    builder: ir.IRBuilder, pointer: ir.Value, count: ir.Value, value: ir.Value
+) -> None:
+    """Half a vector needs no mask. The rotary embedding of a head of 16 channels stores those."""
+    lanes = list(range(LANE_COUNT // 2))
+    with builder.if_else(builder.icmp_signed("==", count, count.type(len(lanes)))) as (half, other):
+        with half:
+            order = ir.VectorType(cgutils.int32_t, len(lanes))(lanes)
+            low = builder.shuffle_vector(value, value, order)
+            builder.store(low, builder.bitcast(pointer, low.type.as_pointer()), align=2)
+        with other:
+            name = f"llvm.masked.store.v16{value.type.element.intrinsic_name}.p0"
+            arguments = (value, pointer, cgutils.int32_t(2), _emit_mask(builder, count))
+            emit_call(builder, name, ir.VoidType(), *arguments)
+
+
 def emit_store(builder: ir.IRBuilder, address: ir.Value, count: ir.Value, value: ir.Value) -> None:
     """Store up to `count` lanes of `value` at `address`, as float32 or bfloat16."""
     if address.type.pointee != FLOATS.element:
@@ -216,9 +232,7 @@ def emit_store(builder: ir.IRBuilder, address: ir.Value, count: ir.Value, value:
         with full:
             builder.store(value, pointer, align=2)
         with partial:
-            name = f"llvm.masked.store.v16{value.type.element.intrinsic_name}.p0"
-            arguments = (value, pointer, cgutils.int32_t(2), _emit_mask(builder, count))
-            emit_call(builder, name, ir.VoidType(), *arguments)
+            _emit_partial_store(builder, pointer, count, value)
 
 
 @define_intrinsic
@@ -241,3 +255,17 @@ def store_vector(_: Any, array: Any, row: Any, column: Any, count: Any, vector: 
         return context.get_dummy_value()
 
     return types.none(array, types.intp, types.intp, types.intp, VECTOR), emit
+
+
+@define_intrinsic
+def prefetch_vector(_: Any, array: Any, row: Any, column: Any) -> Any:
+    """Start to load `array[row, column]` into the L2 cache. The indices may be out of bounds."""
+
+    def emit(context: Any, builder: ir.IRBuilder, _: Any, arguments: Any) -> ir.Value:
+        address = emit_address(context, builder, array, *arguments)
+        pointer = builder.bitcast(address, cgutils.voidptr_t)
+        is_write, locality, is_data = map(cgutils.int32_t, (0, 2, 1))
+        emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, is_write, locality, is_data)
+        return context.get_dummy_value()
+
+    return types.none(array, types.intp, types.intp), emit
