@@ -169,6 +169,38 @@ def test_repeated_forward_replaces_the_key_and_invalidates_its_backward(case):
     assert_close(executor.compute_weight_gradient([0, 1]), case.run_autograd([0, 1])[2])
 
 
+def create_advanced_executor(case):
+    """Return an executor that has summed keys 0 to 3 early, in chunks of one key."""
+    executor = case.create_executor()
+    executor._chunk_size = 1
+    case.run_forward(executor, [0, 1, 2, 3, 4])
+    case.run_backward(executor, [0, 1, 2])
+    assert not executor.can_advance_weight_gradient()
+    case.run_backward(executor, [3])
+    assert executor.can_advance_weight_gradient()
+    while executor.can_advance_weight_gradient():
+        executor.advance_weight_gradient()
+    case.run_backward(executor, [4])
+    return executor
+
+
+@pytest.mark.parametrize("keys", [[0, 1, 2, 3, 4], [0, 1, 2, 3], [0, 2, 3, 4]])
+def test_early_sum_does_not_change_the_weight_gradient(case, keys):
+    executor = create_advanced_executor(case)
+    early = executor.compute_weight_gradient(keys)
+    assert torch.equal(early, executor.compute_weight_gradient(keys))
+    assert_close(early, case.run_autograd(keys)[2])
+
+
+def test_repeated_pass_discards_the_early_sum(case):
+    executor = create_advanced_executor(case)
+    case.inputs[1], case.output_gradients[1] = case.inputs[4], case.output_gradients[4]
+    case.run_forward(executor, [1])
+    case.run_backward(executor, [1])
+    keys = list(range(BATCH_SIZE))
+    assert_close(executor.compute_weight_gradient(keys), case.run_autograd(keys)[2])
+
+
 def test_arguments_are_not_modified_and_results_are_not_retained(case):
     executor = case.create_executor()
     arguments = [case.inputs, case.labels, case.output_gradients, case.weights]

@@ -2,7 +2,8 @@
 
 `run_backward` computes only the input gradient, which the previous stage is waiting for.
 `compute_weight_gradient` runs once the admitted microbatches are known, as matrix products
-over exactly their rows. A dropped microbatch therefore never touches a sum.
+over exactly their rows. An idle worker starts that sum early for a large share, and discards the
+whole sum if one of its microbatches is dropped.
 
 The derivatives are written out, without autograd. Saved tensors are plain rows, so the three
 passes can batch their keys differently. Matrix products and attention run in `dtype`. The
@@ -21,9 +22,11 @@ from stagewise.model.layout import LayerTensors, StageLayout
 from stagewise.model.operations import Operations, TorchOperations
 from stagewise.model.tensor_store import Array, TensorStore
 
-CHUNK_ROWS_PER_CHANNEL = 6
+CHUNK_ROWS_PER_CHANNEL = 8
 """The weight gradient is summed over chunks of this many rows for each hidden channel. The rows of
 a narrow model then stay in the cache, and a wide model makes few passes over its gradient."""
+MIN_ADVANCED_CHUNK_COUNT = 4
+"""A smaller share is summed too quickly to gain from an early start, which a drop wastes."""
 
 
 class _StageArrays(NamedTuple):
@@ -33,6 +36,14 @@ class _StageArrays(NamedTuple):
     layers: list[LayerTensors]
     final_norm: Array
     head: Array
+
+
+class _PartialSum(NamedTuple):
+    """The weight gradient of `keys`. `arrays` are views of `flat`."""
+
+    keys: set[int]
+    flat: Tensor
+    arrays: _StageArrays
 
 
 def select_operations(
@@ -74,6 +85,11 @@ class StageExecutor:
         self._activations = TensorStore("forward", self._operations.concatenate_rows)
         self._matrix_inputs = TensorStore("forward", self._operations.concatenate_rows)
         self._gradients = TensorStore("backward", self._operations.concatenate_rows)
+        chunk_row_count = CHUNK_ROWS_PER_CHANNEL * layout.model.hidden_size
+        self._chunk_size = -(-chunk_row_count // layout.model.sequence_length)
+        self._unsummed_keys: list[int] = []
+        """The keys that `advance_weight_gradient` can still add, in the order of their passes."""
+        self._partial_sum: _PartialSum | None = None
 
     def load_weights(self, flat: Tensor) -> None:
         """Use `flat` for later passes. A float32 CPU executor does not copy it."""
@@ -96,6 +112,7 @@ class StageExecutor:
         self._activations.clear()
         self._matrix_inputs.clear()
         self._gradients.clear()
+        self._unsummed_keys, self._partial_sum = [], None
 
     def run_forward(self, keys: Sequence[int], inputs: Tensor, labels: Tensor | None) -> Tensor:
         """Return activations [batch, tokens, hidden], or losses [batch, tokens] at the last stage.
@@ -126,7 +143,7 @@ class StageExecutor:
             outputs = hidden.reshape(*batch_shape, -1)
         self._activations.save_tensors(keys, activations[::-1])
         self._matrix_inputs.save_tensors(keys, matrix_inputs[::-1])
-        self._gradients.discard_keys(keys)
+        self._discard_gradients(keys)
         return operations.export_tensor(outputs).cpu()
 
     def run_backward(self, keys: Sequence[int], output_gradients: Tensor | None) -> Tensor | None:
@@ -148,20 +165,46 @@ class StageExecutor:
             gradient = self._run_layer_backward(layer, gradient, activations, gradients)
         if self.layout.is_first:
             gradients.append(gradient)
+        self._discard_gradients(keys)
         self._gradients.save_tensors(keys, gradients)
+        self._unsummed_keys += keys
         if self.layout.is_first:
             return None
         return self._operations.export_tensor(gradient.reshape(hidden_shape)).cpu()
 
     def compute_weight_gradient(self, keys: Sequence[int]) -> Tensor:
         """Return the flat gradient summed over `keys`, which must have had a backward pass."""
-        flat = self._allocate_flat(torch.float32).zero_()
-        totals = self._import_stage(flat)
-        model = self.layout.model
-        chunk_size = -(-CHUNK_ROWS_PER_CHANNEL * model.hidden_size // model.sequence_length)
-        for start in range(0, len(keys), chunk_size):
-            self._add_weight_gradient(keys[start : start + chunk_size], totals)
-        return flat.cpu()
+        if self._partial_sum is not None and not self._partial_sum.keys.issubset(keys):
+            self._partial_sum = None
+        self._unsummed_keys = []
+        return self._extend_partial_sum(keys).flat.cpu()
+
+    def can_advance_weight_gradient(self) -> bool:
+        chunk_count = MIN_ADVANCED_CHUNK_COUNT if self._partial_sum is None else 1
+        return len(self._unsummed_keys) >= chunk_count * self._chunk_size
+
+    def advance_weight_gradient(self) -> None:
+        """Do one chunk of the next `compute_weight_gradient`, in case it names all these keys."""
+        keys = self._unsummed_keys[: self._chunk_size]
+        del self._unsummed_keys[: self._chunk_size]
+        self._partial_sum = self._extend_partial_sum(keys)
+
+    def _extend_partial_sum(self, keys: Sequence[int]) -> _PartialSum:
+        """Take the stored sum, so that an error cannot leave a part of a chunk in it."""
+        total, self._partial_sum = self._partial_sum, None
+        if total is None:
+            flat = self._allocate_flat(torch.float32).zero_()
+            total = _PartialSum(set(), flat, self._import_stage(flat))
+        new_keys = [key for key in keys if key not in total.keys]
+        for start in range(0, len(new_keys), self._chunk_size):
+            self._add_weight_gradient(new_keys[start : start + self._chunk_size], total.arrays)
+        total.keys.update(new_keys)
+        return total
+
+    def _discard_gradients(self, keys: Sequence[int]) -> None:
+        """A repeated pass outdates the gradients of `keys`, and any sum that includes them."""
+        if self._gradients.discard_keys(keys):
+            self._unsummed_keys, self._partial_sum = [], None
 
     def _allocate_flat(self, dtype: torch.dtype) -> Tensor:
         if self.device.type == "cpu":

@@ -63,6 +63,11 @@ class Engine:
         self._download = bytearray()
         self._download_hash: str | None = None
 
+    def get_idle_work(self) -> Callable[[], None] | None:
+        """Return a short call that is worth making while no request is queued."""
+        executor = self._executor
+        return executor.advance_weight_gradient if executor.can_advance_weight_gradient() else None
+
     def declare_weights(self) -> Ready:
         return Ready(list(self._replicas), self._download_hash, len(self._download))
 

@@ -23,6 +23,12 @@ MAX_LEADERLESS_COUNT = 2
 LEADERLESS_BACKOFF_COUNT = 4
 
 
+async def _yield_to_transport() -> None:
+    """A small stage computes on the event loop, which needs two iterations to send the replies."""
+    await asyncio.sleep(0)
+    await asyncio.sleep(0)
+
+
 class Session:
     """Executes requests in arrival order, and watches for a replacement of the verifier."""
 
@@ -73,8 +79,7 @@ class Session:
     async def _execute_requests(self) -> None:
         while not self._connection.is_closed:
             if not self._queue:
-                self._has_requests.clear()
-                await self._has_requests.wait()
+                await self._wait_for_request()
                 continue
             batch, futures = self._take_batch()
             try:
@@ -91,9 +96,20 @@ class Session:
                 for future, reply in zip(futures, replies, strict=True):
                     if not future.done():
                         future.set_result(reply)
-            # A small stage computes on the event loop, which must get to send the replies.
-            for _ in range(2 if self._queue else 0):
-                await asyncio.sleep(0)
+            if self._queue:
+                await _yield_to_transport()
+
+    async def _wait_for_request(self) -> None:
+        self._has_requests.clear()
+        while (idle_work := self._engine.get_idle_work()) is not None:
+            await _yield_to_transport()
+            if self._has_requests.is_set():
+                return
+            try:
+                await self._host.run_blocking(idle_work)
+            except Exception as error:
+                logger.warning("the early weight gradient failed: %r", error)
+        await self._has_requests.wait()
 
     def _take_batch(self) -> tuple[list[Message], list[asyncio.Future[Message]]]:
         batch: list[Message] = []
