@@ -12,6 +12,7 @@ from stagewise.data.sampler import Sampler
 from stagewise.testing.shares import Pipeline, transmit_gradient
 from stagewise.verification.checksum_gradients import create_reader
 from stagewise.verification.detector import StageDetector
+from stagewise.verification.opinions import Opinion
 
 MICROBATCH_COUNT = 32
 POOL_SIZE = 96
@@ -74,7 +75,9 @@ class Stage:
         layout = self.pipeline.layouts[self.stage_index]
         return StageDetector(layout, self.pipeline.config, b"secret", state)
 
-    def run_attempt(self, forward=None, backward=None, attackers=(0,), input_factor=1):
+    def run_attempt(
+        self, forward=None, backward=None, attackers=(0,), input_factor=1, opinion=None
+    ):
         """Return the flagged microbatches. Worker 1 computes in bfloat16."""
         rows = torch.randperm(POOL_SIZE, generator=self.generator)[:MICROBATCH_COUNT]
         _, inputs, labels, gradients = self.get_results(torch.float32).operands.select_rows(rows)
@@ -100,6 +103,8 @@ class Stage:
         flagged |= self.detector.seal_backward(
             [item for item in observations if item.microbatch not in flagged]
         )
+        if opinion is not None:
+            self._settle_disputes(set(microbatches) - flagged, opinion)
         self.detector.end_attempt(set(microbatches) - flagged)
         return flagged
 
@@ -113,6 +118,15 @@ class Stage:
 
     def get_convicted_ids(self):
         return sorted(item.worker_id for item in self.detector.get_convictions())
+
+    def _settle_disputes(self, untainted, opinion):
+        """Every reviewer returns `opinion`."""
+        capacities = dict.fromkeys(self.worker_ids.tolist(), 1.0)
+        for dispute in self.detector.open_disputes(untainted, capacities):
+            while requests := dispute.create_requests():
+                for request in requests:
+                    dispute.add_opinion(*request, opinion)
+            self.detector.settle_dispute(dispute)
 
     def _select_results(self, name, rows, corrupt, references, attackers):
         results = getattr(self.get_results(torch.float32), name)
@@ -160,6 +174,15 @@ def test_attackers_that_fill_a_stage_and_agree_pass_nothing(corrupt):
     stage = Stage(MIDDLE).run_honest_attempts()
     assert len(stage.run_attempt(corrupt, attackers=range(4))) == MICROBATCH_COUNT
     assert stage.get_convicted_ids() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize(("stage_index", "expected_ids"), [(LAST, []), (MIDDLE, [0])])
+def test_confirmed_results_withdraw_outliers_but_not_violations(stage_index, expected_ids):
+    stage = Stage(stage_index).run_honest_attempts()
+    for _ in range(5):
+        flagged = stage.run_attempt(CORRUPTIONS["doubled"], opinion=Opinion(0.0, ""))
+        assert flagged == stage.get_share(0)
+    assert stage.get_convicted_ids() == expected_ids
 
 
 @pytest.mark.parametrize("step_count", [39, 40, 41])

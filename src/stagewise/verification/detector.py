@@ -157,7 +157,7 @@ class StageDetector:
     def settle_dispute(self, dispute: Dispute) -> Ruling:
         """Add the evidence of a finished dispute, and decide on the worker's share."""
         judge = self._forward if dispute.is_forward else self._backward
-        return judge.disputes.settle_dispute(dispute, self._get_context().step)
+        return judge.settle_dispute(dispute, self._get_context().step)
 
     def seal_uploads(self, uploads: list[UploadObservation]) -> list[UploadVerdict]:
         """Judge all current uploads. One that was passed before adds no more evidence."""

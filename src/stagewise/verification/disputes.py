@@ -99,6 +99,11 @@ class Dispute:
         votes = [item.is_contradiction for item in self.opinions[microbatch].values() if item]
         return sum(votes), len(votes) - sum(votes)
 
+    def is_cleared(self) -> bool:
+        """Return whether several reviewers confirmed every repeated result, and none objected."""
+        counts = map(self.count_votes, self.opinions)
+        return all(against == 0 and in_favor >= 2 for against, in_favor in counts)
+
 
 class Ruling(NamedTuple):
     """The effect of a dispute on the step."""
@@ -139,6 +144,9 @@ class DisputeLog(EvidenceLog):
         """
         if shares and not doubts.implausible_worker_ids:
             self._default_count = 0
+        # Fast colluders must not supply all the confirmations of a doubted share.
+        typical = median_low(capacities.values() or [0.0])
+        capped_capacities = {key: min(value, typical) for key, value in capacities.items()}
         disputes = []
         for worker_id, share in shares.items():
             is_doubted = worker_id in doubts.worker_ids
@@ -151,7 +159,9 @@ class DisputeLog(EvidenceLog):
             else:
                 continue
             self._follow_up_ids.discard(worker_id)
-            reviewer_ids = self._order_reviewers(worker_id, capacities, generator)
+            reviewer_ids = self._order_reviewers(
+                worker_id, capped_capacities if is_doubted else capacities, generator
+            )
             dispute = Dispute(
                 worker_id,
                 is_forward,

@@ -10,7 +10,7 @@ import numpy as np
 
 from stagewise.verification.baseline import Moments, update_moments
 from stagewise.verification.context import AttemptContext
-from stagewise.verification.disputes import Dispute, DisputeLog
+from stagewise.verification.disputes import Dispute, DisputeLog, Ruling
 from stagewise.verification.drift import DriftLog, DriftState
 from stagewise.verification.evidence import EvidenceState
 from stagewise.verification.fences import (
@@ -153,6 +153,13 @@ class DirectionJudge:
                 b"reviewers %d %d " % (context.attempt_number, is_forward) + self._secret
             ),
         )
+
+    def settle_dispute(self, dispute: Dispute, step: int) -> Ruling:
+        """A flagged result that other workers reproduce is unusual data, and is no strike."""
+        is_flagged = any(item.microbatch == dispute.share[0] for item in self._flagged)
+        if is_flagged and dispute.is_cleared():
+            self.strikes.clear_outliers(dispute.worker_id)
+        return self.disputes.settle_dispute(dispute, step)
 
     @np.errstate(over="ignore")
     def judge_shadow(self, observations: list[Observation], step: int) -> bool:

@@ -68,6 +68,12 @@ class StrikeLog(EvidenceLog):
         evidence = self.state.workers.get(worker_id)
         return evidence is not None and evidence.scores[CHECKS.index("outliers")] > 0
 
+    def clear_outliers(self, worker_id: int) -> None:
+        """Withdraw the evidence of flags that were not violations."""
+        if (evidence := self.state.workers.get(worker_id)) is not None:
+            for check in ("outliers", "intermittent flags"):
+                evidence.scores[CHECKS.index(check)] = 0.0
+
     def add_cohort(self, tallies: dict[int, Tally], step: int) -> None:
         """Update the rate of isolated flags from a sealed cohort, and weigh its tallies."""
         # Workers with earlier evidence are left out while they are a minority. That choice does
