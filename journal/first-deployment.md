@@ -10,7 +10,7 @@ SmolLM2-135M, and once more on loopback with deliberate mistakes.
 | Finding | Change | Rejected |
 |---|---|---|
 | The first `init` took 24 s, to compile kernels that only supplied payload sizes. Later ones took 3.3 s. | Sizes are estimated from the codec's bits, and a test holds them within 6%: 0.8 s. | Sizes in a module without kernels: it would split each codec in two for one table. |
-| The coordinator imported the verifier, and with it PyTorch and the kernels. Its first start took about 40 s. | The verifier is imported when one starts. A restart leads the run after about 1 s. | |
+| The coordinator imported the verifier, and with it PyTorch and the kernels. It compiled them at its first start. | The verifier is imported when one starts. A restart leads the run after about 1 s. | |
 | `contributions` needed a login on a verifier, and the service user's files. | It downloads the ledger: 5.3 s for 50,000 steps, against 1.7 s from disk. | A request to the coordinator: its event loop would scan the ledger. |
 | The services' user can write neither to the installation nor to a home directory, so kernels would be compiled at every start. | The units have a `CacheDirectory`. | |
 | A checkpoint got the learning rate of a tiny random model, 60 times too high, unless the user read a comment. | The default follows `model.checkpoint`. | A warning. |
