@@ -234,3 +234,17 @@ def test_tiles_and_threads_do_not_change_the_result(
     assert actual.rotation.energy_ratio == pytest.approx(expected.rotation.energy_ratio, rel=1e-3)
     np.testing.assert_allclose(actual.residuals, expected.residuals, atol=1e-3)
     np.testing.assert_allclose(actual.log_norms, expected.log_norms, atol=1e-5)
+
+
+@pytest.mark.parametrize("codec_name", ["int0.5", "int1", "int2"])
+def test_gradient_aligned_with_the_weights_has_ordinary_scale_residuals(codec_name):
+    """A multiple of the weights satisfies the identities if both sides have equal norms."""
+    setup = Setup(RunConfig(model=ModelConfig(stage_count=3, layer_count=3, hidden_size=256)), 0)
+    share = setup.compute_share(1, [0])
+    layout, gradient = share.operands.layout, share.gradient.clone()
+    weights, tensors = layout.split(setup.pipeline.states[1].replica), layout.split(gradient)
+    for name, dimension in (("v_proj", 1), ("o_proj", 0)):
+        name = f"model.layers.1.self_attn.{name}.weight"
+        direction = weights[name] / weights[name].square().sum(dimension, keepdim=True)
+        tensors[name] += share.gradient.norm() * direction
+    assert setup.observe(share._replace(gradient=gradient), codec_name).energy_scores[1] < 2

@@ -307,3 +307,12 @@ def test_gradient_spikes_in_the_whole_cohort_convict_nobody(stage):
         stage.run_attempt(shares, "int1")
     peaks = stage.judge.get_peak_evidence().values()
     assert all(fraction < 0.5 for _, fraction in peaks)
+
+
+def test_residual_that_the_cohort_shares_is_no_evidence(stage):
+    for _ in range(10):
+        uploads = stage.observe_shares(stage.shares, "int0.5")
+        for upload in uploads[:3]:
+            upload.energy_scores += 6
+        assert all(verdict.is_accepted for verdict in stage.judge.seal_uploads(uploads))
+    assert all(fraction < 0.3 for _, fraction in stage.judge.get_peak_evidence().values())

@@ -33,9 +33,17 @@ from stagewise.verification.checksum_hand_offs import (
 from stagewise.verification.checksum_rotation import RotationResidual, Slope
 from stagewise.verification.checksum_scales import ScaleResiduals, create_scale_identities
 
+ARITHMETIC_ERROR = 0.02
+"""The relative error allowed in a weight gradient: about five times that of bfloat16."""
 INNER_PRODUCT_ERROR = 0.1
-"""The relative error allowed in a weight gradient for inner products with the weights, in which
-rounding errors are correlated."""
+"""The same for inner products with the weights, in which rounding errors are correlated."""
+MIN_COHERENCE = 0.01
+"""Near an optimum, the tokens' terms cancel and their rounding errors do not. If the sum has less
+than this fraction of the terms' energy, the allowed rounding noise grows in proportion."""
+GAIN_ERROR = 0.1
+"""Of a whole row or column, from the rounded scale codes."""
+SUBSAMPLING_GAIN_VARIANCE = 4.0
+"""Divided by the block size: twice the variance of a channel's gain below 1 bit."""
 MIN_HAND_OFF_ERROR = 0.005
 """Above the error of bfloat16, which is concentrated in the largest values."""
 MAX_STANDARD_SCORE = 7.0
@@ -134,11 +142,18 @@ class Checksum:
             description = "the squared norm of the gradient and the hand-offs"
             overflow = Comparison(description, energy, MAX_ENERGY)
             return ChecksumResult([overflow], sketch, squared_norms)
-        variances = (codec_error**2, self._hand_off_variance)
-        rotation = RotationResidual(self._sketcher, sketch, share, *variances)
+        cancellation = 1 + MIN_COHERENCE * share.token_energy / (
+            share.get_squared_norm() + MIN_ENERGY
+        )
+        variances = (cancellation * self._hand_off_variance, cancellation * ARITHMETIC_ERROR**2)
+        rotation = RotationResidual(self._sketcher, sketch, share, codec_error**2, *variances)
         slope = rotation.fit_scale()
-        noise_fraction = (codec_error**2 + INNER_PRODUCT_ERROR**2) / (1 + codec_error**2)
-        scales = self._scale_identities.compute_residuals(sketch, noise_fraction)
+        noise_variance = codec_error**2 + cancellation * INNER_PRODUCT_ERROR**2
+        noise_fraction = noise_variance / (1 + codec_error**2)
+        gain_variance = GAIN_ERROR**2
+        if codec_error > 1:
+            gain_variance += SUBSAMPLING_GAIN_VARIANCE / self._grid.block_size
+        scales = self._scale_identities.compute_residuals(sketch, noise_fraction, gain_variance)
         comparisons = [
             *_compare_residuals(rotation, slope, scales),
             *self._compare_operands(share, sketch, noise_fraction, squared_norms),

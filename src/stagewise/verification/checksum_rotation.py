@@ -13,8 +13,6 @@ import torch
 from stagewise.verification.checksum_gradients import MIN_ENERGY, GradientSketch, GradientSketcher
 from stagewise.verification.checksum_hand_offs import BackwardSketch
 
-ARITHMETIC_ERROR = 0.02
-"""The relative error allowed in a weight gradient: about five times that of bfloat16."""
 ERASED_UPDATE_FACTOR = 3.0
 """An update smaller than the codec's step rounds back to the input, which is a coherent error."""
 WHITENING_NOISE_FRACTION = 0.01
@@ -48,13 +46,14 @@ class RotationResidual:
         share: BackwardSketch,
         codec_variance: float,
         hand_off_variance: float,
+        arithmetic_variance: float,
     ) -> None:
         self.expected = _antisymmetrize(share.products[0] - share.products[1])
         residual = _antisymmetrize(sketcher.compute_rotation_sum(sketch)) - self.expected
         signal = _multiply_entries(self.expected, self.expected) + MIN_ENERGY
         codec_fraction = codec_variance / (1 + codec_variance)
         codec_noise = 2 * codec_fraction * sketch.rotation_energy
-        arithmetic_noise = 2 * ARITHMETIC_ERROR**2 * (1 - codec_fraction) * sketch.rotation_energy
+        arithmetic_noise = 2 * arithmetic_variance * (1 - codec_fraction) * sketch.rotation_energy
         hand_off_noise = 2 * hand_off_variance * share.compute_rounding_noise() + MIN_ENERGY
         noise = codec_noise + arithmetic_noise + ERASED_UPDATE_FACTOR * hand_off_noise
         self.energy_ratio = _multiply_entries(residual, residual) / noise

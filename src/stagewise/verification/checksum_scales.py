@@ -63,16 +63,22 @@ class ScaleIdentities:
         ]
         self._consumers, self._channels = map(np.concatenate, zip(*consumers, strict=True))
 
-    def compute_residuals(self, sketch: GradientSketch, noise_fraction: float) -> ScaleResiduals:
-        """`noise_fraction` is the expected squared error of a block, divided by its energy."""
-        products, variances, _ = sketch.line_sums.T
-        residuals = products[self._producers] - np.bincount(
-            self._channels, products[self._consumers]
-        )
+    def compute_residuals(
+        self, sketch: GradientSketch, noise_fraction: float, gain_variance: float
+    ) -> ScaleResiduals:
+        """`noise_fraction` is the expected squared error of a block, divided by its energy.
+
+        `gain_variance` is that of a factor that is common to a whole line. It dominates if the
+        gradient is aligned with the weights, so that the terms of a sum do not cancel.
+        """
+        products, random_energies, _ = sketch.line_sums.T
+        aligned_energies = np.maximum(products**2 - 4 * random_energies, 0)
+        variances = noise_fraction * random_energies + gain_variance * aligned_energies
+        consumed = np.bincount(self._channels, products[self._consumers])
         totals = variances[self._producers] + np.bincount(
             self._channels, variances[self._consumers]
         )
-        scores = residuals / np.sqrt(noise_fraction * totals + MIN_ENERGY)
+        scores = (products[self._producers] - consumed) / np.sqrt(totals + MIN_ENERGY)
         scores = scores.clip(-MAX_SCORE, MAX_SCORE)
         mean_squares = np.add.reduceat(scores**2, self._score_starts) / self._channel_counts
         return ScaleResiduals(scores, mean_squares, self._channel_counts)

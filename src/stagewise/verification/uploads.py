@@ -41,6 +41,8 @@ CHECKS = (
 """The stored scores are in this order, so a new check goes at the end."""
 THRESHOLD = 22.3
 MAX_SCORE_EVIDENCE = 6.0
+COMMON_SCORE_DECAY = 0.9
+"""For each attempt whose cohort is too small to measure its common excess of noise."""
 SUPPRESSION_SCORE = 8.0
 MAX_DRIFT_SCORE = 20.0
 SUPPRESSION_SCALE = 0.05
@@ -59,6 +61,8 @@ class _Event(NamedTuple):
 
 VIOLATION = _Event(probability=1e-5, stake=0.1)
 REJECTION = _Event(probability=0.02, stake=0.5)
+INCONCLUSIVE_REJECTION = _Event(probability=0.5, stake=0.5)
+"""Honest uploads can be too noisy to check for many steps, in a loss spike or at an optimum."""
 DRIFT_OUTLIER = _Event(probability=0.2, stake=0.5)
 NORM_OUTLIER = _Event(probability=0.2, stake=0.9)
 
@@ -99,12 +103,14 @@ class UploadJudge:
         self._gradient_memory = DirectionMemory(self._state.gradient_sums)
         self._step = 0
         self._cohort: list[UploadObservation] = []
+        self._common_energy_score = 0.0
         self._earlier_expected: dict[int, np.ndarray] = {}
         """By worker, the hand-offs' side of the rotation identity for its last sealed upload."""
 
     def begin_attempt(self, context: AttemptContext) -> UploadInspector:
         """Draw the attempt's probes, which no worker can predict without the secret."""
         self._step, self._cohort = context.step, []
+        self._common_energy_score *= COMMON_SCORE_DECAY
         self._residual_memory.retain_workers(context.worker_ids)
         self._gradient_memory.retain_workers(context.worker_ids)
         for values in (self._state.drift_scores, self._state.clip_debts, self._earlier_expected):
@@ -115,16 +121,19 @@ class UploadJudge:
     def seal_uploads(self, uploads: list[UploadObservation]) -> list[UploadVerdict]:
         """Judge a round's uploads. One that was passed before adds no more evidence."""
         self._measure_staleness(uploads)
-        self._cohort = [upload for upload in uploads if upload.passed_checksum]
+        self._discount_common_residuals(uploads)
+        self._cohort = [upload for upload in uploads if not upload.is_refuted]
         reference = self._compute_reference(self._cohort)
         scales = np.ones((len(uploads), len(self._layout.shapes)))
         if reference is not None and uploads:
             log_norms = np.array([upload.log_norms for upload in uploads])
             scales = influence.compute_clip_scales(log_norms, reference, self._layout.is_first)
-            if _has_quorum(self._cohort):
-                ratios = influence.compute_norm_ratios(log_norms, reference).tolist()
-                for upload, ratio in zip(uploads, ratios, strict=True):
-                    upload.norm_ratio = ratio
+            ratios = influence.compute_norm_ratios(log_norms, reference).tolist()
+            has_quorum = _has_quorum(self._cohort)
+            for upload, ratio in zip(uploads, ratios, strict=True):
+                upload.norm_ratio, upload.history_ratio = (
+                    (ratio, None) if has_quorum else (None, ratio)
+                )
         for upload, tensor_scales in zip(uploads, scales, strict=True):
             if not upload.is_counted and upload.is_accepted and not upload.has_weak_slope:
                 upload.clip_allowance = self._add_clip_debt(upload.worker_id, tensor_scales.min())
@@ -133,6 +142,9 @@ class UploadJudge:
 
     def judge_shadow(self, upload: UploadObservation) -> bool:
         """Apply the checksum alone: a shadow share has older weights than the cohort."""
+        if (reference := self._compute_reference([])) is not None:
+            upload.history_ratio = float(influence.compute_norm_ratios(upload.log_norms, reference))
+        upload.energy_scores = upload.energy_scores - self._common_energy_score
         self._add_evidence([upload])
         return upload.is_accepted
 
@@ -140,6 +152,8 @@ class UploadJudge:
         """Update the reference norms from the uploads that contain only `clean_microbatches`."""
         clean = [item for item in self._cohort if clean_microbatches.issuperset(item.microbatches)]
         self._cohort = []
+        if not _has_quorum(clean):
+            clean = [item for item in clean if not item.has_weak_slope]
         if not clean:
             return
         norms = _compute_median_norms(clean)
@@ -184,6 +198,16 @@ class UploadJudge:
             self._state.clip_debts[worker_id] = debt
         return allowance
 
+    def _discount_common_residuals(self, uploads: list[UploadObservation]) -> None:
+        """An excess of noise that a third of the cohort shares is an error of the noise model."""
+        new_uploads = [upload for upload in uploads if not upload.is_counted]
+        by_worker = {item.worker_id: item.energy_scores for item in new_uploads if item.rotation}
+        if len(by_worker) >= influence.QUORUM:
+            scores = np.quantile(list(by_worker.values()), 2 / 3, axis=0, method="lower")
+            self._common_energy_score = max(float(scores.max()), 0.0)
+        for upload in new_uploads:
+            upload.energy_scores = upload.energy_scores - self._common_energy_score
+
     def _measure_staleness(self, uploads: list[UploadObservation]) -> None:
         """Test each new upload against the other workers' shares, and against its earlier one."""
         measured = [
@@ -224,15 +248,12 @@ class UploadJudge:
     def _add_evidence(self, uploads: list[UploadObservation]) -> None:
         new_uploads = [upload for upload in uploads if not upload.is_counted]
         self._measure_drift([upload for upload in new_uploads if upload.is_accepted])
-        inconclusive = {upload.worker_id for upload in new_uploads if upload.is_inconclusive}
-        peer_count = max(len({upload.worker_id for upload in uploads}) - 1, 1)
         log_e_values: dict[int, np.ndarray] = {}
         examples: dict[int, UploadObservation] = {}
         for upload in sorted(new_uploads, key=lambda item: not item.is_accepted):
             upload.is_counted = True
             previous = log_e_values.get(upload.worker_id, 0.0)
-            peer_rate = len(inconclusive - {upload.worker_id}) / peer_count
-            log_e_values[upload.worker_id] = previous + np.array(_weigh_upload(upload, peer_rate))
+            log_e_values[upload.worker_id] = previous + np.array(_weigh_upload(upload))
             examples[upload.worker_id] = upload
         worker_ids = list(log_e_values)
         self._evidence.add_evidence(
@@ -262,15 +283,10 @@ def _weigh_scores(*scores: float, rate: float = 2.0, offset: float = 3.0) -> flo
     return min(math.log(sum(map(math.exp, limited)) / len(scores)), MAX_SCORE_EVIDENCE)
 
 
-def _weigh_upload(upload: UploadObservation, peer_rate: float) -> list[float]:
-    """Return one log e-value for each of `CHECKS`.
-
-    `peer_rate` is the fraction of the other workers with an inconclusive upload. It is high while
-    training is unstable, and then such an upload is weak evidence.
-    """
-    rejection = REJECTION
-    if upload.is_inconclusive:
-        rejection = REJECTION._replace(probability=max(REJECTION.probability, peer_rate))
+def _weigh_upload(upload: UploadObservation) -> list[float]:
+    """Return one log e-value for each of `CHECKS`."""
+    has_reference = upload.norm_ratio is not None or upload.history_ratio is not None
+    rejection = INCONCLUSIVE_REJECTION if has_reference and not upload.is_refuted else REJECTION
     norm_evidence = 0.0
     if upload.norm_ratio is not None:
         is_outlier = upload.norm_ratio > influence.OUTLIER_NORM_RATIO

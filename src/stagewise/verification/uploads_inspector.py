@@ -57,6 +57,8 @@ class UploadObservation:
     count_sketch: np.ndarray
     norm_ratio: float | None = None
     """The norm as a multiple of the cohort's, if there is a quorum."""
+    history_ratio: float | None = None
+    """Otherwise, as a multiple of the widened reference from earlier attempts, if there is one."""
     staleness_score: float = 0.0
     """The standard score of the residual toward the gradient of other microbatches."""
     residual_drift: float = 0.0
@@ -66,16 +68,16 @@ class UploadObservation:
 
     @property
     def passed_checksum(self) -> bool:
-        return self.violation is None and self.is_confirmed and self._find_outlier() is None
+        return self.is_confirmed and not self.is_refuted
+
+    @property
+    def is_refuted(self) -> bool:
+        """Whether an identity fails by more than its noise."""
+        return bool(self.violation or self._find_outlier())
 
     @property
     def is_accepted(self) -> bool:
         return self.find_rejection() is None
-
-    @property
-    def is_inconclusive(self) -> bool:
-        """Whether the upload is rejected only because it is too noisy to check."""
-        return not self.is_accepted and not self.violation and not self._find_outlier()
 
     @property
     def has_weak_slope(self) -> bool:
@@ -88,7 +90,7 @@ class UploadObservation:
         """Return why the upload must not enter the step, if it must not."""
         if reason := self.violation or self._find_outlier():
             return reason
-        norm_ratio = math.inf if self.norm_ratio is None else self.norm_ratio
+        norm_ratio = self.norm_ratio or self.history_ratio or math.inf
         # With an ordinary norm, the worker did not inflate the noise to widen its tolerance.
         if norm_ratio > OUTLIER_NORM_RATIO:
             if not self.is_confirmed:
@@ -96,7 +98,7 @@ class UploadObservation:
             if self.has_weak_slope and self.scale_mean_square > MAX_UNCONFIRMED_MEAN_SQUARE:
                 return "neither identity tells the gradient from noise"
         is_large = self.slope.deviation > LARGE_DEVIATION and self.slope.score > LARGE_SLOPE_SCORE
-        if is_large and norm_ratio > LARGE_NORM_RATIO:
+        if is_large and (self.norm_ratio or math.inf) > LARGE_NORM_RATIO:
             return self.describe_size()
         return None
 
