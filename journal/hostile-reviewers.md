@@ -24,7 +24,7 @@ simple majority, and backs off a worker that 9 of 30 workers contradict.
 
 With stale or constant losses, the last case still committed 143 and 172 microbatches in one seed of
 four. Reviewers were drawn by capacity, so fast colluders could supply all three confirmations.
-A uniform draw committed none in both seeds tried, that one included. The draw for a doubted share now
+A uniform draw committed none in three seeds, that one included. The draw for a doubted share now
 caps each capacity at the median.
 
 A false reviewer is never evicted. With 8 of 24, a full third, 36 of 40 attempts committed, at 170
