@@ -17,7 +17,7 @@ size, too much to write and replicate in each step.
 
 ## Exact replay
 
-- The optimizer uses NumPy, one IEEE 754 operation a call. Torch's `addcdiv`, `lerp` and fused AdamW
+- The optimizer is a numba kernel without `fastmath`, with the bits of 0.1.0's NumPy calls. Torch's `addcdiv`, `lerp` and fused AdamW
   may contract to fused multiply-adds, and its `sqrt` may call a vector library that does not promise
   correct rounding.
 - The learning rate and the bias corrections need `cos` and `pow`, so the log stores their results.
@@ -27,8 +27,8 @@ size, too much to write and replicate in each step.
   unfused multiply-add agree.
 - The log stores the resulting hashes, so a replay that differs is an error and never a silent one.
 
-A test replays in a process with NumPy's and torch's optional vector instructions disabled. No
-second CPU architecture was available.
+A test replays in a process with the optional vector instructions of NumPy, torch and numba disabled.
+No second CPU architecture was available.
 
 ## Failures
 
