@@ -36,6 +36,8 @@ rotated coordinates. It halves the slowest upload, and needed only a slice of th
 
 ## Speed
 
+This section is about the torch implementation of 0.1.0. [Kernels](codec-kernels.md) replaced it.
+
 One `home` stage (1,582,080 values), one thread of an AMD EPYC with AVX-512. Each row is that
 operation alone, with a warm cache.
 

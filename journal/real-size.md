@@ -122,7 +122,7 @@ In isolation the kernels of one upload take about 1.4 s on one core, which would
 16 cores. Together they take 3.5 CPU seconds each and keep only 6 cores busy. An upload makes about
 ten passes over 1.6 GB, and the additions to the sum are serialized. Decoding, checking and adding
 each tile while it is in the cache would remove most passes and lock acquisitions. It needs a
-tiled form of the checksum, and was not built.
+tiled form of the checksum, and was [built later](codec-kernels.md).
 
 ## The whole chain
 
