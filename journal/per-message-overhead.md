@@ -1,6 +1,7 @@
 # Per-message overhead and CPU time
 
-`tiny` measures what a hand-off costs besides its arithmetic. All wall times are from an otherwise
+`tiny` measures what a hand-off costs besides its arithmetic. These measurements predate the
+[CPU kernels](cpu-kernels.md). All wall times are from an otherwise
 idle virtual machine with 32 virtual cores of an AMD EPYC (family 25: AVX2, no AVX-512), restricted
 to 16 cores, with one worker a stage unless stated. Goodput is in microbatches a second.
 
