@@ -50,3 +50,20 @@ def test_malformed_replies_are_refused():
     for payloads in ([], [valid, valid], [valid[:-1]], [valid + b"0"], [short], [huge], [b"\xff"]):
         with pytest.raises(CodecError):
             CODEC.decompress(payloads, inputs[:1])
+
+
+def test_stream_padded_with_empty_blocks_is_refused():
+    outputs, inputs = create_payloads(0.1)
+    empty_stored_block = b"\x00\x00\x00\xff\xff"
+    padded = empty_stored_block * HAND_OFF.payload_size + CODEC.compress(outputs, inputs)[0]
+    assert len(zlib.decompress(padded, RAW_DEFLATE)) == HAND_OFF.payload_size
+    with pytest.raises(CodecError, match="bytes, above"):
+        CODEC.decompress([padded], inputs[:1])
+
+
+@pytest.mark.parametrize("shape", [(1, 2), (3, 6), (7, 34), (512, 256)])
+def test_incompressible_payload_is_within_the_size_limit(shape):
+    hand_off, generator = HandOffCodec("int8", *shape), random.Random(0)
+    codec = ResidualCodec(hand_off.record_type)
+    payloads, references = ([generator.randbytes(hand_off.payload_size)] for _ in range(2))
+    assert codec.decompress(codec.compress(payloads, references), references) == payloads

@@ -16,6 +16,7 @@ RATIO_BITS = 8
 MAX_RATIO_SHIFT = 14
 MANTISSA_BITS = 7
 RAW_DEFLATE = -15
+MAX_STREAM_OVERHEAD_BYTES = 64
 
 
 class ResidualCodec:
@@ -52,6 +53,9 @@ class ResidualCodec:
 
     def _decompress_payload(self, data: bytes, reference: bytes) -> bytes:
         size = self._record_type.itemsize
+        # Empty blocks take time but produce no output, so the output limit does not bound them.
+        if len(data) > (max_size := size + size // 8 + MAX_STREAM_OVERHEAD_BYTES):
+            raise CodecError(f"the compressed hand-off has {len(data)} bytes, above {max_size}")
         decompressor = zlib.decompressobj(RAW_DEFLATE)
         try:
             content = bytearray(decompressor.decompress(data, size + 1))
