@@ -70,3 +70,15 @@ def test_repeated_failures_back_off_but_never_starve():
     for _ in range(12 * FAILURE_DECAY_ATTEMPTS):
         reliability.record_delivery()
     assert reliability.failure_count == 0
+
+
+def test_complete_share_gets_no_further_task():
+    complete_count = 0
+    for seed in range(50):
+        router = Router({0: 0.1, **dict.fromkeys(range(1, 16), 1.0)}, random.Random(seed))
+        for _ in range(200):
+            router.draw_worker()
+        if router.is_share_complete(0, task_count=256):
+            complete_count += 1
+            assert 0 not in [router.draw_worker() for _ in range(56)]
+    assert complete_count > 10

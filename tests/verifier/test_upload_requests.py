@@ -7,7 +7,9 @@ from stagewise.verifier.tasks import WorkItem
 from stagewise.verifier.upload_requests import UploadRequests
 
 
-def create_requests(upload_delay_seconds: float) -> tuple[UploadRequests, list[list[int]]]:
+def create_requests(
+    upload_delay_seconds: float, is_share_complete: bool = False
+) -> tuple[UploadRequests, list[WorkItem], list[list[int]]]:
     """Also return the microbatches of each request. An upload's value is its microbatches."""
     requested = []
 
@@ -18,19 +20,20 @@ def create_requests(upload_delay_seconds: float) -> tuple[UploadRequests, list[l
     shares = mock.Mock()
     shares.pool.capacity.compute_upload_delay.return_value = upload_delay_seconds
     shares.tasks.request_upload = request_upload
-    return UploadRequests(shares), requested
-
-
-def create_share() -> list[WorkItem]:
     link = mock.Mock()
-    return [WorkItem(microbatch, b"", b"", link) for microbatch in range(3)]
+    share = [WorkItem(microbatch, b"", b"", link) for microbatch in range(3)]
+    shares.pool.active = {0: link}
+    shares.find_complete_share.return_value = share if is_share_complete else []
+    requests = UploadRequests(shares)
+    requests.begin_flow(len(share))
+    return requests, share, requested
 
 
 def test_early_upload_is_used_only_for_exactly_its_share():
     async def run_attempt() -> None:
-        (requests, requested), share = create_requests(1.0), create_share()
+        requests, share, requested = create_requests(1.0)
         requests.record_backward_results(share[:1])
-        requests.expect_work_items(share)
+        requests.record_forward_seal(share)
         requests.record_backward_results(share[1:2])
         await asyncio.sleep(0)
         assert requested == []
@@ -46,10 +49,23 @@ def test_early_upload_is_used_only_for_exactly_its_share():
 
 def test_fast_worker_uploads_only_on_demand():
     async def run_attempt() -> None:
-        (requests, requested), share = create_requests(-1.0), create_share()
-        requests.expect_work_items(share)
+        requests, share, requested = create_requests(-1.0)
+        requests.record_forward_seal(share)
         requests.record_backward_results(share)
         await asyncio.sleep(0)
         assert requested == []
+
+    asyncio.run(run_attempt())
+
+
+def test_complete_share_is_uploaded_once_before_the_forward_seal():
+    async def run_attempt() -> None:
+        requests, share, requested = create_requests(1.0, is_share_complete=True)
+        requests.record_backward_results(share)
+        await asyncio.sleep(0)
+        assert requested == [[0, 1, 2]]
+        requests.record_forward_seal(share)
+        assert await requests.fetch_upload(share) == [0, 1, 2]
+        assert requested == [[0, 1, 2]]
 
     asyncio.run(run_attempt())

@@ -17,7 +17,7 @@ from stagewise.protocol.trusted import Direction, FlowReport, HandOff, Plan, Sea
 from stagewise.verification.observation import Observation
 from stagewise.verifier.shares import Shares
 from stagewise.verifier.tasks import WorkItem, describe_hops
-from stagewise.verifier.upload_requests import MIN_EARLY_UPLOAD_FRACTION, UploadRequests
+from stagewise.verifier.upload_requests import UploadRequests
 
 MIN_NEIGHBOUR_STALL_SECONDS = 3.0
 
@@ -89,6 +89,7 @@ class Flow:
             address = (plan.attempt, plan.stage_index, Direction.FORWARD)
             self._inbox.put(Direction.FORWARD, HandOff(*address, microbatches, plan.tokens))
             self._inbox.put(Direction.FORWARD, Seal(*address, microbatches))
+        self._upload_requests.begin_flow(len(plan.sample_ids))
         async with self._group:
             self._group.create_task(self._tasks.prepare_uploads())
             self._group.create_task(self._run_forward_pass())
@@ -112,9 +113,8 @@ class Flow:
 
     async def _run_forward_pass(self) -> None:
         passed = await self._run_pass(Direction.FORWARD)
-        if len(passed) >= MIN_EARLY_UPLOAD_FRACTION * len(self._plan.sample_ids):
-            work_items = self._shares.work_items
-            self._upload_requests.expect_work_items([work_items[index] for index in passed])
+        work_items = self._shares.work_items
+        self._upload_requests.record_forward_seal([work_items[index] for index in passed])
 
     async def _run_pass(self, direction: Direction) -> list[int]:
         """Return the microbatches that are untainted after this stage in `direction`."""

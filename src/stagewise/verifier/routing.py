@@ -50,6 +50,11 @@ class Router:
                 return worker_id
         return None
 
+    def is_share_complete(self, worker_id: int, task_count: int) -> bool:
+        """Return whether the first `task_count` draws almost surely select the worker no more."""
+        end_time = (task_count + len(self._capacities) / 4) / sum(self._capacities.values())
+        return all(time > end_time for time, other, _ in self._schedule if other == worker_id)
+
     def remove_worker(self, worker_id: int) -> None:
         self._capacities.pop(worker_id, None)
 

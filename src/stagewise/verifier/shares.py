@@ -29,6 +29,14 @@ class Shares:
             self._router.remove_worker(worker_id)
         raise RequestError("stalled", NO_WORKER_CAUSE)
 
+    def find_complete_share(self, link: WorkerLink, microbatch_count: int) -> list[WorkItem]:
+        """Return the worker's work items, or none while it will probably get more."""
+        if not self.pool.is_active(link) or not self._router.is_share_complete(
+            link.worker_id, microbatch_count
+        ):
+            return []
+        return [work for work in self.work_items.values() if work.link is link]
+
     async def redo_forward(
         self, originals: Sequence[WorkItem], link: WorkerLink
     ) -> list[WorkItem] | None:

@@ -24,19 +24,24 @@ class UploadRequests:
         self._shares = shares
         self.is_early = True
         """False once the Reduce phase has begun, so that no spare time is left."""
-        self._unrequested: dict[WorkerLink, list[WorkItem]] = {}
+        self._slow_links: set[WorkerLink] = set()
+        """The workers whose upload should start early, and has not yet."""
+        self._microbatch_count = 0
+        self._sealed_shares: dict[WorkerLink, list[WorkItem]] | None = None
         self._returned: set[WorkItem] = set()
         self._requests: dict[frozenset[WorkItem], asyncio.Task[EncodedGradient | None]] = {}
 
-    def expect_work_items(self, work_items: list[WorkItem]) -> None:
-        """Name the work items that passed the forward seal, and will probably be admitted."""
-        capacity = self._shares.pool.capacity
-        self._unrequested = {
-            share[0].link: share
-            for share in group_by_worker(work_items)
-            if capacity.compute_upload_delay(share[0].link) > 0
+    def begin_flow(self, microbatch_count: int) -> None:
+        pool, self._microbatch_count = self._shares.pool, microbatch_count
+        self._slow_links = {
+            link for link in pool.active.values() if pool.capacity.compute_upload_delay(link) > 0
         }
-        self._request_finished_shares(list(self._unrequested))
+
+    def record_forward_seal(self, passed: list[WorkItem]) -> None:
+        if len(passed) < MIN_EARLY_UPLOAD_FRACTION * self._microbatch_count:
+            passed = []
+        self._sealed_shares = {share[0].link: share for share in group_by_worker(passed)}
+        self._request_finished_shares(self._sealed_shares)
 
     def record_backward_results(self, work_items: list[WorkItem]) -> None:
         self._returned.update(work_items)
@@ -53,9 +58,13 @@ class UploadRequests:
             request.cancel()
 
     def _request_finished_shares(self, links: Iterable[WorkerLink]) -> None:
-        for link in links:
-            if link in self._unrequested and self._returned.issuperset(self._unrequested[link]):
-                share = self._unrequested.pop(link)
+        for link in filter(self._slow_links.__contains__, links):
+            if self._sealed_shares is None:  # At the last stages, the seal ends the flow.
+                share = self._shares.find_complete_share(link, self._microbatch_count)
+            else:
+                share = self._sealed_shares.get(link, [])
+            if share and self._returned.issuperset(share):
+                self._slow_links.remove(link)
                 self._requests[frozenset(share)] = asyncio.create_task(self._request_upload(share))
 
     async def _request_upload(self, work_items: list[WorkItem]) -> EncodedGradient | None:
