@@ -52,8 +52,8 @@ replaces a product of 1.5 ms for each tensor. These rows have 64 probes; real si
   code to the features' for 5%.
 - **Outliers must be ordered** for a tile to find its own by bisection. The encoder writes them so. A
   payload with unordered, duplicate or out-of-range indices is sorted first, and decodes as before.
-- **The first encoder kernel called a function for each block.** Its time was the scalar search for
-  outliers and that call, not the divisions that I had suspected.
+- **The first encoder kernel** spent half of its time in a scalar search for outliers. It also called
+  a function for each block. The divisions, which I had suspected, are unchanged.
 - **Not built: integer products.** The projection is a matrix of bytes times a 64 x 64 factor, so int8
   levels could be multiplied exactly with VNNI. `torch._int_mm` takes 0.41 ms for 64 columns, against
   1.5 ms, but cannot apply a scale to each block. It would be a second, x86-only path, for an
@@ -95,6 +95,31 @@ stayed in the cache. Frames of 16 KB did not change. A header can now allocate u
 connection's frame limit, which is 4 KiB before authentication.
 
 A stage makes six such transfers for each microbatch. At 3.4 ms they take 20 of the 33 ms that 30
-microbatches a second allow on 16 cores, and the projections take 6. The remaining copies are inside
+microbatches a second allow on 16 cores, and the matrix products take 8. The remaining copies are inside
 the `ssl` module and the kernel. A record layer of our own on `cryptography`'s newer OpenSSL was
 rejected without a measurement, as too much security-critical code for the gain.
+
+## Result
+
+0.1.0 and commit `24e5d6e`, alternately, on an idle Zen 3 machine without AVX-512:
+
+| | 0.1.0 | Kernels |
+|---|--:|--:|
+| 512 hand-offs on 4 cores, bfloat16 | 2.8 to 3.4 s | 1.6 to 2.4 s |
+| The same, int8 | 3.3 s, one run | 1.6 to 2.4 s |
+| One activation at 64 x 64: singly, in batches of 8 | 0.39, 0.17 ms | 0.21, 0.08 ms |
+| One activation at 32 x 256 | 0.44 ms | 0.22 ms |
+| Chain of 16 stages on 16 cores, int8 | 4.4 a second, one run | 8.4 to 9.4 |
+| The same, bfloat16 | Not run | 5.3 to 7.7 |
+
+The gains are smaller than on Zen 5, where the libraries had left AVX-512 unused. One int8 chain with
+OpenSSL 3.6 gave 7.2 there, which is no gain. A chain of 4 stages on 4 shared Zen 5 cores went from
+9.5 to 16.4 with int8 and from 9.2 to 13.4 with bfloat16, in single runs. Half of its stages are end
+stages, which move half of the bytes, so it overstates the full chain. That was not run on Zen 5.
+
+At a load average of 53, with other processes on the same cores, the same 512 hand-offs took up to 3.3 s.
+
+The checks' cost in goodput, from three pairs of `step_cost.py` runs on 8 Zen 5 cores at `a550215`:
+10%, 20% and 26% on `tiny` with one worker a stage, and 3.7%, 3.7% and 5.1% on 4 stages of `home`.
+The workers became faster too, so the fraction on `tiny` did not fall. Beginning and ending an attempt
+still take about 5 ms, in the baselines' factorizations and moments.
