@@ -96,7 +96,9 @@ class Results:
             forward, share.operands.output_gradients, share.input_gradients
         )
         gradient = transmit_gradient(share, codec, next(self._seeds))
-        result = checksum.check_upload(sum_sketches(backward), create_reader(gradient), codec)
+        result = checksum.check_upload(
+            sum_sketches(backward), len(backward), create_reader(gradient), codec
+        )
         scores = [
             ("the rotation residual's score", result.rotation_energy_score, MAX_RESIDUAL_SCORE),
             ("the scale residual's score", result.energy_scores.max(), MAX_RESIDUAL_SCORE),

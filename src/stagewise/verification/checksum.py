@@ -37,9 +37,11 @@ ARITHMETIC_ERROR = 0.02
 """The relative error allowed in a weight gradient: about five times that of bfloat16."""
 INNER_PRODUCT_ERROR = 0.1
 """The same for inner products with the weights, in which rounding errors are correlated."""
-MIN_COHERENCE = 0.01
-"""Near an optimum, the tokens' terms cancel and their rounding errors do not. If the sum has less
-than this fraction of the terms' energy, the allowed rounding noise grows in proportion."""
+MIN_COHERENCE = 0.05
+MAX_DUPLICATE_COUNT = 32
+"""Near an optimum, the tokens' terms cancel. Their rounding errors do not, and those of duplicate
+samples add. The allowed rounding noise grows once the sum has less than `MIN_COHERENCE` of the
+terms' energy for each microbatch, up to this many."""
 GAIN_ERROR = 0.1
 """Of a whole row or column, from the rounded scale codes."""
 SUBSAMPLING_GAIN_VARIANCE = 4.0
@@ -130,7 +132,11 @@ class Checksum:
 
     @np.errstate(all="ignore")
     def check_upload(
-        self, share: BackwardSketch, read_values: ValueReader, codec_name: str
+        self,
+        share: BackwardSketch,
+        microbatch_count: int,
+        read_values: ValueReader,
+        codec_name: str,
     ) -> ChecksumResult:
         """Compare a decoded gradient with the sum of its microbatches' sketches."""
         sketch = self._sketcher.sketch_gradient(read_values)
@@ -142,9 +148,7 @@ class Checksum:
             description = "the squared norm of the gradient and the hand-offs"
             overflow = Comparison(description, energy, MAX_ENERGY)
             return ChecksumResult([overflow], sketch, squared_norms)
-        cancellation = 1 + MIN_COHERENCE * share.token_energy / (
-            share.get_squared_norm() + MIN_ENERGY
-        )
+        cancellation = _compute_cancellation(share, microbatch_count)
         variances = (cancellation * self._hand_off_variance, cancellation * ARITHMETIC_ERROR**2)
         rotation = RotationResidual(self._sketcher, sketch, share, codec_error**2, *variances)
         slope = rotation.fit_scale()
@@ -211,6 +215,12 @@ class Checksum:
             math.sqrt(energies[self._grid.tensor_starts[-1] :].sum()),
             3 * error_probability * self._max_head_input_norm,
         )
+
+
+def _compute_cancellation(share: BackwardSketch, microbatch_count: int) -> float:
+    """Return the factor of the variances that are due to rounding in the worker."""
+    min_energy = MIN_COHERENCE * min(microbatch_count, MAX_DUPLICATE_COUNT) * share.token_energy
+    return max(min_energy / (share.get_squared_norm() + MIN_ENERGY), 1.0)
 
 
 def _compare_residuals(

@@ -195,7 +195,7 @@ class UploadInspector:
     ) -> UploadObservation:
         share = sum_sketches(sketches)
         checksum, preconditioner, count_sketcher = self.prepare_tables()
-        result = checksum.check_upload(share, read_values, codec_name)
+        result = checksum.check_upload(share, len(sketches), read_values, codec_name)
         energy = share.get_squared_norm() if self._has_hand_offs else len(sketches) ** 2
         return UploadObservation(
             worker_id,
