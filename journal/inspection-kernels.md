@@ -95,7 +95,7 @@ stayed in the cache. Frames of 16 KB did not change. A header can now allocate u
 connection's frame limit, which is 4 KiB before authentication.
 
 A stage makes six such transfers for each microbatch. At 3.4 ms they take 20 of the 33 ms that 30
-microbatches a second allow on 16 cores, and the matrix products take 8. The remaining copies are inside
+microbatches a second allow on 16 cores, and the matrix products need 7. The remaining copies are inside
 the `ssl` module and the kernel. A record layer of our own on `cryptography`'s newer OpenSSL was
 rejected without a measurement, as too much security-critical code for the gain.
 
