@@ -1,20 +1,75 @@
-"""Compiles numeric loops with numba.
+"""Compiles numeric loops with numba, and caches the machine code.
 
-A kernel declares its signature, so it is compiled, or loaded from numba's cache, when its module is
-imported: before a node serves, and before the launcher forks. The cache is invalidated only by a
-change to the kernel's own file, so the functions that a kernel calls belong in that file.
+A kernel that declares its signature is compiled, or loaded from the cache, when its module is
+imported: before a node serves, and before the launcher forks. See journal/kernel-cache.md.
 """
 
+import contextlib
 import functools
+import pickle
+import re
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import numba
+from blake3 import blake3
 from numba import types
+from numba.core import caching, serialize
 from numba.core.registry import cpu_target
+
+from stagewise.files import replace_file
 
 CPU_FEATURES: list[str] = cpu_target.target_context.codegen().magic_tuple()[2].split(",")
 """The instruction sets for which numba compiles, such as `+avx2`. Part of its cache key."""
+
+_KERNEL_IMPORT = re.compile(rb"\n(?:from|import) (?:numba|stagewise\.jit)\b")
+_CHECKSUM_SIZE = blake3.digest_size
+
+
+@functools.cache
+def _hash_kernel_sources() -> bytes:
+    """A kernel's machine code includes the functions and constants of other kernel modules."""
+    sources = (path.read_bytes() for path in sorted(Path(__file__).parent.rglob("*.py")))
+    return blake3(b"".join(filter(_KERNEL_IMPORT.search, sources))).digest()
+
+
+class _KernelFiles:
+    """One checksummed file for each signature and CPU. An invalid file is a cache miss.
+
+    numba's own store checks only the kernel's source file, raises on a truncated file, and has an
+    index in which concurrent processes can map one signature to the code of another.
+    """
+
+    def __init__(self, directory: str, name: str) -> None:
+        self._directory, self._name = directory, name
+
+    def load(self, key: object) -> Any:
+        with contextlib.suppress(OSError):
+            content = self._get_path(key).read_bytes()
+            if content[:_CHECKSUM_SIZE] == self._compute_checksum(content[_CHECKSUM_SIZE:]):
+                return pickle.loads(content[_CHECKSUM_SIZE:])
+        return None
+
+    def save(self, key: object, data: Any) -> None:
+        content = serialize.dumps(data)
+        replace_file(self._get_path(key), self._compute_checksum(content) + content, False)
+
+    def _get_path(self, key: object) -> Path:
+        return Path(self._directory, f"{self._name}.{blake3(repr(key).encode()).hexdigest(8)}.nbc")
+
+    def _compute_checksum(self, content: bytes) -> bytes:
+        return blake3(numba.__version__.encode() + content, key=_hash_kernel_sources()).digest()
+
+
+class _KernelCache(caching.FunctionCache):
+    def __init__(self, function: Callable[..., Any]) -> None:
+        super().__init__(function)
+        self._cache_file = _KernelFiles(self.cache_path, self._impl.filename_base)
+
+    def save_overload(self, signature: Any, result: Any) -> None:
+        with contextlib.suppress(OSError):  # The disk is full.
+            super().save_overload(signature, result)
 
 
 def create_input_type(element_type: types.Type, dimension_count: int = 1) -> types.Array:
@@ -27,15 +82,16 @@ def compile_kernel(*signatures: Any, **options: Any) -> Callable[[Callable[..., 
 
     Without `signatures`, each combination of argument types is compiled at its first call.
     """
-    compile_function = functools.partial(
-        numba.njit, list(signatures) or None, nogil=True, error_model="numpy", **options
-    )
 
     def decorate(function: Callable[..., Any]) -> Any:
-        try:
-            return compile_function(cache=True)(function)
-        except (RuntimeError, OSError):
-            # The cache directory is read-only or full, as for a service without a home directory.
-            return compile_function(cache=False)(function)
+        kernel: Any = numba.njit(nogil=True, error_model="numpy", **options)(function)
+        # Raised if no cache directory is writable, as for a service without a home directory.
+        with contextlib.suppress(RuntimeError):
+            kernel._cache = _KernelCache(function)
+        for signature in signatures:
+            kernel.compile(signature)
+        if signatures:
+            kernel.disable_compile()
+        return kernel
 
     return decorate

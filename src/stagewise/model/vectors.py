@@ -6,7 +6,7 @@ register, two AVX2 registers or four NEON registers. Products and sums may be fu
 differ between processors in the last bit.
 
 Arrays are two-dimensional, with contiguous rows. A uint16 array holds bfloat16 values. Indices are
-not checked. numba's cache does not track this file: delete `__pycache__` after changing it.
+not checked.
 """
 
 import operator

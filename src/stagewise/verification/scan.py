@@ -80,7 +80,7 @@ def fold_tokens(
         for start in range(0, token_count, len(buffer)):
             tile = buffer[: token_count - start]
             decode_tile(hand_offs, index, start, tile)
-            _fold_tile(tile, multipliers[None], rows[index, start:])
+            _fold_tile(tile, multipliers.reshape(1, -1), rows[index, start:])
             if block_size:
                 peaks = find_block_maxima(tile.reshape(-1, block_size)).reshape(len(tile), -1)
                 for token in range(len(tile)):
