@@ -3,7 +3,8 @@
 A fixed limit on the rotation residual cannot work at 1 bit, where an honest residual is as large as
 the signal. The options were exact products with probes revealed after the upload (one more round
 trip), an occasional dense upload (the slowest links cannot afford it), and a model of the noise.
-Only the last was built.
+Only the last was built. [Later changes](rejecting-uploads-at-once.md) replaced several of the
+constants below.
 
 ## The noise is predictable
 

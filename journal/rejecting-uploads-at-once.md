@@ -52,6 +52,9 @@ activation fills whole codec blocks. Standard errors at `int0.5`, stages 1, 6 an
 The cost grows with the square of the count. Sparse probes (one channel in one probe) take 1
 multiplication for each parameter where dense ones took 64.
 
+The final detector commits 5 such uploads in the 57 runs that have weight-gradient attackers, and
+evicts within 10 attempts. All 5 are in cases with two workers or with a restart in every attempt.
+
 ## Noise in the null space
 
 It breaks the up/down scale identity, but at half a bit only raises that residual's energy by about
@@ -80,8 +83,8 @@ About a million honest uploads in disturbed runs showed none of these.
 
 | Run | Evicted | Cause | Correction |
 |---|--:|---|---|
-| `home` on a real cluster, steps 26 to 35 | 29 | Scale residuals of 3.5 to 6.3 for whole cohorts. Probably the per-channel gain error of `int0.5`, once gradients are aligned with the weights: a synthetic case scores 3.8 | A variance term for it, and a discount by the cohort's upper third |
-| Memorized data, bfloat16 | 8 | The tokens' terms cancel to 10⁻⁴ of their energy, and the rounding errors do not | The allowed rounding noise grows with the cancellation |
+| `home` on a real cluster, steps 26 to 35 | 29 | Scale residuals of 3.5 to 6.3 for whole cohorts. Probably the per-channel gain error of `int0.5`, once gradients are aligned with the weights: a synthetic case scores 3.8, but reruns with real gradients did not reproduce it | A variance term for it, and a discount by the cohort's upper third |
+| Memorized data, bfloat16 | 8 | The tokens' terms cancel to 10⁻⁴ of their energy, and the rounding errors do not | The allowed rounding noise grows with the cancellation. A first version ignored duplicates, and still evicted a worker after 600 steps |
 | Memorized data (also in 0.1.0) | 5 | Standard errors near 1 for many steps, so half of the uploads missed the fixed limit | Such a rejection is assumed to have probability 0.5, and history stands in for a missing quorum |
 
 ## Honest uploads that were clipped
@@ -89,4 +92,5 @@ About a million honest uploads in disturbed runs showed none of these.
 The norms have a power-law tail: on `tiny`, 5 of 38,000 uploads were over the limit, by up to a factor
 of 2.1, in embedding, gain, query and output tensors alike. A larger fixed limit would give every
 attacker that factor in every step. An allowance that a worker uses up and slowly regains adds 5% to
-the long-run limit. It does not cover the first-stage spikes of `home`.
+the long-run limit, at the price of one upload at 16 times the limit. It does not cover the
+first-stage spikes of `home`.
