@@ -1,8 +1,8 @@
 # CPU kernels for small stages
 
-On `tiny`, workers used 4.0 of a step's 7.7 core-seconds. The executor made about 70 PyTorch calls
+On `tiny`, workers used 4.0 of a step's 7.7 core-seconds. The executor made dozens of PyTorch calls
 for each batch, and took 0.65 ms a microbatch where its 23 MFLOP need 0.13 ms. MKL ran at half of the
-processor's rate, and the fused attention kernel took longer than all matrix products.
+processor's rate, and attention took [0.11 ms](per-message-overhead.md).
 
 Figures are from a shared virtual machine with a Zen 5 processor unless stated. **Other jobs changed
 the speed of a core by up to 30% within a minute**, so kernels were compared by their fastest
@@ -80,7 +80,28 @@ so the last bits of a test fixture's training. That exposed a real gap in the de
 an honest minority after a hostile majority had moved the baseline. 0.1.0 has it too, on a fixture
 that is trained one step longer.
 
+## Result
+
+Alternating with 0.1.0, medians of three runs. These include the concurrent work on codecs, inspection
+and bfloat16 products.
+
+| | 0.1.0 | Now |
+|---|--:|--:|
+| Executor, `tiny`, batches of 6, µs a microbatch | 497 | 244 |
+| Executor, `tiny`, batches of 1 | 796 | 286 |
+| Executor, `home`, bfloat16 | 3,271 | 1,814 |
+| Workers' core-seconds a step, `home` cut to 3 stages | 7.8 | 5.3 |
+
+On 16 Zen 3 cores `tiny` commits 548 microbatches a second (381 in 0.1.0, on another machine), and 256
+with 30 workers a stage (198). That is 3.75, 3.82 and 3.89 times hivemind in the three rounds, so the
+target of 4 is missed. With the checks on and off, the pairs were 445 and 655, 529 and 564, and 533 and
+631. Their median cost is 16%, but they do not show that it is below 20%: the checks are 22% of the
+CPU time.
+
 ## What remains
+
+With one worker a stage, TLS and sockets are about a fifth of the CPU time, and the cores are idle
+for a fifth of a step, while the pipeline fills and drains and the step is stored.
 
 With 30 workers a stage, random routing leaves about one microbatch in a message, and each message
 wakes a process whose caches are cold. The interpreter is then 41% of the samples and the kernels 13%.
