@@ -85,7 +85,10 @@ def test_gross_corruptions_are_violations(setup, stage_index, corruption):
 def test_share_of_256_microbatches_is_judged_like_a_small_one(setup, stage_index):
     share = setup.compute_share(stage_index, (ORDINARY + OTHER) * 16, torch.bfloat16)
     assert setup.observe(share, "int1").passed_checksum
-    assert setup.observe(share._replace(gradient=2 * share.gradient), "int1").violation
+    doubled = share._replace(gradient=2 * share.gradient)
+    assert setup.observe(doubled, "int1").is_refuted
+    # At this width, `auto` gives the last stage at least 2 bits.
+    assert setup.observe(doubled, "int2" if share.operands.layout.is_last else "int1").violation
 
 
 @STAGES
