@@ -94,3 +94,11 @@ of 2.1, in embedding, gain, query and output tensors alike. A larger fixed limit
 attacker that factor in every step. An allowance that a worker uses up and slowly regains adds 5% to
 the long-run limit, at the price of one upload at 16 times the limit. It does not cover the
 first-stage spikes of `home`.
+
+## No evidence from excess noise below 1 bit
+
+The cause of the evictions on `home` was never reproduced on real gradients, and the cohort discount
+protects only against an error that a third of the cohort shares. A standard error shrinks with the
+width of the model, and an error of the noise model does not. So the two residual tests now ignore
+`int0.5` uploads. Those can still be rejected, and the shadow shares that follow have 1 bit. The price
+is that quiet noise outside the rotation identity is not evicted from a worker that uploads half a bit.

@@ -236,7 +236,7 @@ def test_second_round_must_leave_out_the_dropped_microbatch(stage, is_replayed):
     assert (upload.staleness_score > 4.5) == is_replayed
 
 
-def test_fresh_noise_outside_the_rotation_identity_is_convicted_at_half_a_bit(stage):
+def test_fresh_noise_outside_the_rotation_identity_is_convicted_at_one_bit(stage):
     share, generator = stage.shares[0], torch.Generator().manual_seed(0)
     weights = stage.layout.split(stage.pipeline.states[1].replica)
     while not stage.judge.get_convictions() and stage.attempt_count < 20:
@@ -248,9 +248,18 @@ def test_fresh_noise_outside_the_rotation_identity_is_convicted_at_half_a_bit(st
                 basis = torch.linalg.qr(weight).Q
                 noise = matrix.std() * torch.randn(matrix.shape, generator=generator) - matrix
                 matrix += noise - basis @ basis.T @ noise
-        stage.run_attempt([share._replace(gradient=gradient)], "int0.5")
+        stage.run_attempt([share._replace(gradient=gradient)], "int1")
     (conviction,) = stage.judge.get_convictions()
-    assert conviction.evidence.check == "weight gradient MLP residual"
+    assert conviction.evidence.check in ("weight gradient MLP residual", "weight gradient residual")
+
+
+@pytest.mark.parametrize("excess", [4, 8])
+def test_p5_excess_noise_at_half_a_bit_convicts_no_one(stage, excess):
+    for _ in range(20):
+        uploads = stage.observe_shares(stage.shares, "int0.5")
+        uploads[0].energy_scores[:] = excess
+        stage.judge.seal_uploads(uploads)
+    assert stage.judge.get_convictions() == []
 
 
 def test_negated_gains_below_the_codec_noise_are_convicted(stage):

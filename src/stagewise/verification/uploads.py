@@ -286,7 +286,13 @@ def _weigh_scores(*scores: float, rate: float = 2.0, offset: float = 3.0) -> flo
 def _weigh_upload(upload: UploadObservation) -> list[float]:
     """Return one log e-value for each of `CHECKS`."""
     has_reference = upload.norm_ratio is not None or upload.history_ratio is not None
-    rejection = INCONCLUSIVE_REJECTION if has_reference and not upload.is_refuted else REJECTION
+    # Below 1 bit, an excess of noise can be the codec's. It rejects an upload, and the shadow
+    # shares that follow, which have more bits, supply the evidence.
+    is_conclusive = upload.is_refuted and not (
+        upload.is_subsampled and upload.has_only_excess_noise
+    )
+    rejection = INCONCLUSIVE_REJECTION if has_reference and not is_conclusive else REJECTION
+    energy_scores = upload.energy_scores * (not upload.is_subsampled)
     norm_evidence = 0.0
     if upload.norm_ratio is not None:
         is_outlier = upload.norm_ratio > influence.OUTLIER_NORM_RATIO
@@ -299,9 +305,9 @@ def _weigh_upload(upload: UploadObservation) -> list[float]:
         # The identities share tensors, so their residuals are correlated.
         _weigh_scores(upload.residual_drift / 1.5),
         norm_evidence,
-        _weigh_scores(*upload.energy_scores.tolist()),
-        # Noise that the rotation identity cannot see shows only here, and weakly at half a bit.
-        _weigh_scores(*upload.energy_scores[MLP_IDENTITIES].tolist(), rate=1.5, offset=1.2),
+        _weigh_scores(*energy_scores.tolist()),
+        # Noise that the rotation identity cannot see shows only here.
+        _weigh_scores(*energy_scores[MLP_IDENTITIES].tolist(), rate=1.5, offset=1.2),
     ]
 
 

@@ -10,6 +10,7 @@ import blake3
 import numpy as np
 from torch import Tensor
 
+from stagewise.codecs.gradient import RELATIVE_ERRORS
 from stagewise.codecs.hand_off import HandOffs
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
@@ -55,6 +56,8 @@ class UploadObservation:
     residuals: np.ndarray
     """The standard scores of the scale identities, folded."""
     count_sketch: np.ndarray
+    is_subsampled: bool
+    """Whether the codec has less than a bit for each value. Its noise is then modelled loosely."""
     norm_ratio: float | None = None
     """The norm as a multiple of the cohort's, if there is a quorum."""
     history_ratio: float | None = None
@@ -74,6 +77,11 @@ class UploadObservation:
     def is_refuted(self) -> bool:
         """Whether an identity fails by more than its noise."""
         return bool(self.violation or self._find_outlier())
+
+    @property
+    def has_only_excess_noise(self) -> bool:
+        is_slope_plausible = self.violation is None and abs(self.slope.score) <= MAX_SLOPE_SCORE
+        return is_slope_plausible and bool(self.energy_scores.max() > MAX_RESIDUAL_SCORE)
 
     @property
     def is_accepted(self) -> bool:
@@ -210,4 +218,5 @@ class UploadInspector:
             float(np.square(result.scale_scores).mean()),
             fold_scores(result.scale_scores),
             count_sketcher.fold_buckets(result.sketch.buckets),
+            is_subsampled=RELATIVE_ERRORS.get(codec_name, 0) > 1,
         )
