@@ -122,6 +122,12 @@ row. Slow workers have shares of one to five.
 The upload target used to be a fraction of the slowest selected worker's time, so one slow worker
 made all its peers send more bits, until they were as late. It now follows the median uplink.
 
+The last stage has the largest uploads, and was the slowest on some seeds. Its forward seal arrives
+with the last microbatch, so no upload there started early. The router now tells when a worker's
+share is complete. Seed 101 went from 3.07 to 2.73 s, but a noisy machine was replaced in between,
+and the Reduce phase gained only 0.09 s. With that change and one upload target for all stages,
+2,048 workers went from 15.0 to 11.6 s.
+
 ### Links that change
 
 With each link redrawn every 600 s on average, the median step was 3.5 s and the worst 9.4 s.
@@ -130,7 +136,12 @@ With each link redrawn every 600 s on average, the median step was 3.5 s and the
   was asked for 8 bits, and was late. Three slow frames in a row now lower the estimate.
 - Deadlines applied to the oldest request only. Forty tasks of 0.15 s each were all on time, and the
   flow took 6.4 s. A task that queues for half a flow, while the peers are idle, now makes its worker
-  late. The slowest flow of the next run took 2.7 s.
+  late. The slowest flow of the next run took 2.7 s in steps 9 to 31.
+
+That run then evicted 29 honest workers of stages 3 to 7 in steps 32 to 35, all by the sequential test
+on the uploads' scale residuals, and refused 19 attempts. The scores were 3.5 to 6.3 for many workers
+of a stage at once. Two runs of 44 steps did not repeat it, and neither did a synthetic gradient of
+rank 1. The scores are now discounted by the cohort's.
 
 ### A 1 Gbit/s verifier
 
@@ -138,7 +149,8 @@ The verifier sends 18 MB in a step, which takes 3.7 s, and little of it can over
 the update log precede the flow, and both passes cross the late stages at the same time. The queue
 model, now with that link, gives 4.9 s. Starting periodic shadow shares after the flow was meant to
 help here, and did not change the flow (3.68 against 3.67 s). Background snapshots, which the model
-leaves out, are the likely rest. That was not tested.
+leaves out, are the likely rest. That was not tested. The later start of shadow
+shares was kept without a measurement of its own gain at 10 Gbit/s.
 
 ## Wrong guesses
 
