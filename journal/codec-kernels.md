@@ -32,6 +32,10 @@ the cluster as in a loop, and what remains is spread widely.
 The first guess was that the codecs and the replica delta on 480 workers dominated. They were 15%.
 The executor was 40%, because a call has 1.3 microbatches on average and always finds cold caches.
 
+The whole preset with 48 attackers on 32 Zen 3 vCPUs, which have no bfloat16 instructions: three
+alternating runs of 11 steps, `7e82538` against `98db8be`. The median step went from 4.35 to 4.52 s
+to 3.18 to 3.55 s, and the CPU time of a run from 1,420 s to 1,020 s. That includes the new scheduler.
+
 ## The gradient codec
 
 The rotation is 128 multiply-adds for each value, and the old code made about ten torch calls around
@@ -108,6 +112,10 @@ steps each, before the shared queue:
 |---|--:|--:|--:|--:|--:|
 | 0.1.0 | 23.8 to 27.4 s | 2.3 to 5.6 s | 0.7 to 1.0 s | 26.9 to 34.0 s | 23.6 GB |
 | Kernels | 9.7 to 10.4 s | 0.5 to 0.6 s | 0.7 to 1.0 s | 11.0 to 11.9 s | 22.5 GB |
+
+With the shared queue and the single kernel call, on 16 Zen 3 vCPUs, 14 are busy in place of 8.5. Check
+and sum take 5.8 and 6.6 s, and the total is 7.0 and 7.9 s. When the uploads arrive from 4 s to 8 s,
+4.3 and 3.3 s remain after the last one.
 
 ## Compilation
 
