@@ -102,3 +102,15 @@ protects only against an error that a third of the cohort shares. A standard err
 width of the model, and an error of the noise model does not. So the two residual tests now ignore
 `int0.5` uploads. Those can still be rejected, and the shadow shares that follow have 1 bit. The price
 is that quiet noise outside the rotation identity is not evicted from a worker that uploads half a bit.
+
+## The slowest link
+
+In a run of `home`, a last-stage worker that scaled its weight gradient by 10 was evicted only in
+attempt 22. Its link needed about 7 attempts for one shadow share, and three violations were required.
+The harness delays a shadow share by at most 2 attempts, so it never showed this.
+
+| Option | Verdict |
+|---|---|
+| The smallest codec for slow links | Not built. Half the time, but a doubled gradient is then no longer a violation at the last stage |
+| Upload a secret part of the gradient | Not built. It would remove the dependence on the link, but changes the protocol and the checksum |
+| **Two violations evict if each shadow share took 3 attempts or more** | Built. No honest upload of the long runs was a violation |

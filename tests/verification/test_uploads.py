@@ -110,6 +110,17 @@ def test_shadow_uploads_convict_after_their_attempt_has_ended(stage):
     assert [conviction.worker_id for conviction in stage.judge.get_convictions()] == [0]
 
 
+@pytest.mark.parametrize(("age_attempts", "expected_ids"), [(2, []), (3, [0])])
+def test_p4_two_violations_convict_a_worker_whose_shadow_shares_are_slow(
+    stage, age_attempts, expected_ids
+):
+    doubled = stage.shares[0]._replace(gradient=2 * stage.shares[0].gradient)
+    for _ in range(2):
+        for upload in stage.observe_shares([doubled, stage.shares[1]], "int2"):
+            stage.judge.judge_shadow(upload, age_attempts)
+    assert [conviction.worker_id for conviction in stage.judge.get_convictions()] == expected_ids
+
+
 @pytest.mark.parametrize(("factor", "check"), [(1.07, "too large"), (0.93, "too small")])
 def test_bias_below_the_codec_noise_accumulates(stage, factor, check):
     scaled = stage.shares[0]._replace(gradient=factor * stage.shares[0].gradient)

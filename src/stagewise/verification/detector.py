@@ -172,11 +172,12 @@ class StageDetector:
         self, forward: list[Observation], backward: list[Observation], upload: UploadObservation
     ) -> bool:
         """Return whether one worker's shadow share passes, and add its evidence."""
-        step = self._get_context().step
+        context = self._get_context()
+        step, age = context.step, context.attempt_number - forward[0].attempt_number
         verdicts = (
             self._forward.judge_shadow(forward, step),
             self._backward.judge_shadow(backward, step),
-            self._uploads.judge_shadow(upload),
+            self._uploads.judge_shadow(upload, age),
         )
         return all(verdicts)
 

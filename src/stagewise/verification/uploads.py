@@ -60,6 +60,10 @@ class _Event(NamedTuple):
 
 
 VIOLATION = _Event(probability=1e-5, stake=0.1)
+SLOW_VIOLATION = _Event(probability=1e-6, stake=0.1)
+"""Shadow shares that take `MIN_SLOW_SHADOW_ATTEMPTS` are too far apart to have a common cause, and
+too rare for three of them to arrive in 20 attempts. Two violations evict."""
+MIN_SLOW_SHADOW_ATTEMPTS = 3
 REJECTION = _Event(probability=0.02, stake=0.5)
 INCONCLUSIVE_REJECTION = _Event(probability=0.5, stake=0.5)
 """Honest uploads can be too noisy to check for many steps, in a loss spike or at an optimum."""
@@ -140,8 +144,9 @@ class UploadJudge:
         self._add_evidence(uploads)
         return list(map(self._create_verdict, uploads, scales.tolist()))
 
-    def judge_shadow(self, upload: UploadObservation) -> bool:
+    def judge_shadow(self, upload: UploadObservation, age_attempts: int = 0) -> bool:
         """Apply the checksum alone: a shadow share has older weights than the cohort."""
+        upload.is_slow = age_attempts >= MIN_SLOW_SHADOW_ATTEMPTS
         if (reference := self._compute_reference([])) is not None:
             upload.history_ratio = float(influence.compute_norm_ratios(upload.log_norms, reference))
         upload.energy_scores = upload.energy_scores - self._common_energy_score
@@ -298,7 +303,9 @@ def _weigh_upload(upload: UploadObservation) -> list[float]:
         is_outlier = upload.norm_ratio > influence.OUTLIER_NORM_RATIO
         norm_evidence = NORM_OUTLIER.compute_log_e_value(is_outlier)
     return [
-        VIOLATION.compute_log_e_value(upload.violation is not None),
+        (SLOW_VIOLATION if upload.is_slow else VIOLATION).compute_log_e_value(
+            upload.violation is not None
+        ),
         rejection.compute_log_e_value(not upload.is_accepted),
         _weigh_scores(upload.slope.score),
         _weigh_scores(-upload.slope.score),

@@ -67,6 +67,8 @@ class UploadObservation:
     residual_drift: float = 0.0
     clip_allowance: float = 1.0
     """The factor by which this upload may exceed the clipping limits."""
+    is_slow: bool = False
+    """Whether it is a shadow upload that took several attempts."""
     is_counted: bool = False
 
     @property
