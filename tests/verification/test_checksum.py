@@ -89,6 +89,12 @@ def test_share_of_256_microbatches_is_judged_like_a_small_one(setup, stage_index
     assert setup.observe(doubled, "int1").is_refuted
     # At this width, `auto` gives the last stage at least 2 bits.
     assert setup.observe(doubled, "int2" if share.operands.layout.is_last else "int1").violation
+    judge = UploadJudge(share.operands.layout, CONFIG, b"secret", None)
+    for attempt_number in range(4):
+        inspector = judge.begin_attempt(setup.pipeline.create_context(stage_index, attempt_number))
+        upload = observe_share(inspector, 0, doubled, "int1", seed=attempt_number)
+        assert not judge.seal_uploads([upload])[0].is_accepted
+    assert judge.get_convictions()
 
 
 @STAGES

@@ -7,6 +7,7 @@ import torch
 from stagewise.config import ModelConfig, RunConfig
 from stagewise.data.sampler import Sampler
 from stagewise.testing.shares import GROSS_CORRUPTIONS, Pipeline, observe_share
+from stagewise.verification import influence
 from stagewise.verification.influence import CLIP_FACTOR, MAX_CLIP_DEBT
 from stagewise.verification.uploads import CHECKS, SUPPRESSION_SCALE, UploadJudge, UploadVerdict
 
@@ -121,10 +122,18 @@ def test_p4_two_violations_convict_a_worker_whose_shadow_shares_are_slow(
     assert [conviction.worker_id for conviction in stage.judge.get_convictions()] == expected_ids
 
 
-@pytest.mark.parametrize(("factor", "check"), [(1.07, "too large"), (0.93, "too small")])
-def test_bias_below_the_codec_noise_accumulates(stage, factor, check):
+@pytest.mark.parametrize(
+    ("factor", "is_accepted", "check"),
+    [
+        (1.07, True, "too large"),
+        (0.93, True, "too small"),
+        (1.12, False, "too large"),
+        (0.88, False, "too small"),
+    ],
+)
+def test_bias_below_the_codec_noise_accumulates(stage, factor, is_accepted, check):
     scaled = stage.shares[0]._replace(gradient=factor * stage.shares[0].gradient)
-    assert stage.run_attempt([scaled], "int1")[0].is_accepted
+    assert stage.run_attempt([scaled], "int1")[0].is_accepted == is_accepted
     assert check in stage.run_until_conviction([scaled], "int1").check
 
 
@@ -164,15 +173,15 @@ def test_null_space_noise_does_not_hide_a_missing_gradient(stage, relative_norm)
 
 def test_large_tensor_that_passes_the_checksum_is_clipped_and_convicted(stage):
     hostile = stage.add_null_space_noise(stage.shares[0], relative_norm=10)
-    for _ in range(3):  # The first two uploads use up the worker's allowance.
-        verdict, *others = stage.run_attempt([hostile, *stage.shares[1:]])
-    assert others == [UploadVerdict(True)] * 4
-    assert verdict.is_accepted
-    assert list(verdict.scales) == [GATE_NAME]
     hostile_norm, honest_norm = (
         stage.layout.split(share.gradient)[GATE_NAME].norm() for share in (hostile, stage.shares[0])
     )
-    assert verdict.scales[GATE_NAME] * hostile_norm / honest_norm < 2 * CLIP_FACTOR
+    for allowance in (1 + MAX_CLIP_DEBT, 1, 1):  # The first upload uses the whole allowance.
+        verdict, *others = stage.run_attempt([hostile, *stage.shares[1:]])
+        assert others == [UploadVerdict(True)] * 4
+        assert verdict.is_accepted
+        assert list(verdict.scales) == [GATE_NAME]
+        assert verdict.scales[GATE_NAME] * hostile_norm / honest_norm < 2 * CLIP_FACTOR * allowance
     assert stage.run_until_conviction([hostile, *stage.shares[1:]]).check == "weight gradient norm"
 
 
@@ -188,11 +197,11 @@ def test_norm_counts_more_where_the_second_moment_is_small(stage):
     assert norms[1][index] > norms[0][index] + 1
 
 
-def test_without_a_quorum_only_clean_history_sets_the_limit(stage):
+def test_without_a_quorum_only_clean_history_sets_the_limit(stage, monkeypatch):
+    monkeypatch.setattr(influence, "MAX_CLIP_DEBT", 0)  # An allowance would also change the scales.
     hostile = stage.add_null_space_noise(stage.shares[0], relative_norm=30)
     stage.run_attempt(stage.shares)
-    for _ in range(2):  # The first upload uses up the worker's allowance.
-        first = stage.run_attempt([hostile], clean_microbatches=[])
+    first = stage.run_attempt([hostile], clean_microbatches=[])
     assert list(first[0].scales) == [GATE_NAME]
     second = stage.run_attempt([hostile], clean_microbatches=[])
     assert second[0].scales == pytest.approx(first[0].scales, rel=0.2)
