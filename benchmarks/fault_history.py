@@ -35,6 +35,7 @@ from stagewise.testing.history.checker import CHECKS, find_violations
 from stagewise.testing.history.events import (
     OPERATOR_NODE,
     EventWriter,
+    ResultSent,
     StatusReceived,
     get_history_directory,
 )
@@ -148,6 +149,8 @@ def print_summary(history: History) -> None:
     event_counts = Counter(type(event).__name__ for event in history.events)
     record_counts = Counter(type(record).__name__ for record in history.records)
     print(f"events: {dict(event_counts)}\nrecords: {dict(record_counts)}")
+    compressed_count = sum(result.is_compressed for result in history.select_events(ResultSent))
+    print(f"{compressed_count} results were compressed")
     step_count = len(history.timeline.steps)
     started = {name for name, attack in history.attacks.items() if attack.start_step < step_count}
     evicted = {history.names[worker_id] for worker_id in history.timeline.evictions}

@@ -14,6 +14,7 @@ from stagewise.testing.history.events import (
     Event,
     Joined,
     OutageEnded,
+    RepeatReceived,
     ResultSent,
     StatusReceived,
     TaskReceived,
@@ -124,6 +125,11 @@ def send_task_after_eviction(history: History) -> History:
     return add_events(history, task)
 
 
+def ask_attacker_for_opinion(history: History, replica_hash: str) -> History:
+    (attacker,) = history.attacks
+    return add_events(history, RepeatReceived(replica_hash, node=attacker))
+
+
 def load_detector(history: History, attempt_count: int) -> History:
     state_hash = history.timeline.detector_hashes[attempt_count].get(1)
     restart = max(history.select_events(DetectorLoaded), key=lambda load: load.min_attempt_count)
@@ -180,6 +186,12 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
         lambda h: declare_attack(h, AttackSpec("constant", target="activation", start_step=STEP)),
     ),
     ("P2", "operator heard of", roll_back_ledger),
+    ("P2", "second opinion on uncommitted", lambda h: ask_attacker_for_opinion(h, "0")),
+    (
+        "P3",
+        "second opinion after its eviction",
+        lambda h: ask_attacker_for_opinion(h, get_commit(h).stages[1].replica_hash),
+    ),
     (
         "P2",
         "other hashes",

@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.promises.recorded_cluster import RecordedCluster, find_worker
+from stagewise.testing.history.events import RepeatReceived
+from tests.promises.recorded_cluster import RecordedCluster, check_history, find_worker
 
 MAX_STEP_COUNT = 300
 
@@ -30,3 +31,4 @@ def test_quiet_attacker_is_evicted_beside_bfloat16_workers(tmp_path, attack):
     ]
     assert evicted == find_worker(status, attacker)
     assert "second opinions" in evicted.evidence.check
+    assert check_history(cluster).select_events(RepeatReceived)

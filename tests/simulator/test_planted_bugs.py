@@ -19,6 +19,7 @@ from stagewise.testing.simulator.scenario import create_scenario
 from stagewise.testing.simulator.simulation import Simulation, run_seed
 from stagewise.testing.simulator.world import ViolationError
 from stagewise.verification.detector import StageDetector
+from stagewise.verification.disputes import Ruling
 from stagewise.verification.uploads import UploadVerdict
 from stagewise.verifier.durability import StageStorage
 from stagewise.verifier.reduction import Reduction
@@ -103,6 +104,10 @@ def accept_every_upload(monkeypatch):
     monkeypatch.setattr(StageDetector, "seal_uploads", accept_uploads)
 
 
+def ignore_lost_disputes(monkeypatch):
+    monkeypatch.setattr(StageDetector, "settle_dispute", lambda detector, dispute: Ruling([]))
+
+
 def restart_without_baselines(monkeypatch):
     monkeypatch.setattr(StageStorage, "load_detector", return_nothing)
 
@@ -141,6 +146,7 @@ def ignore_failed_links(monkeypatch):
         (forget_evictions, "P3: evicted"),
         (keep_uploads_of_dropped_microbatches, "P1: .* the change of first_moment"),
         (accept_every_upload, "P1: .* the change of first_moment"),
+        (ignore_lost_disputes, "P1: .* has loss"),
         (restart_without_baselines, "P8: .* without state"),
         (convict_on_timeouts, "P5: honest"),
         (disable_failover, "progress: expected that .* steps are committed"),

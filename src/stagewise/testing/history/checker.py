@@ -14,6 +14,7 @@ from stagewise.testing.history.events import (
     Joined,
     OutageEnded,
     ProgressReceived,
+    RepeatReceived,
     ResultSent,
     StatusReceived,
     TaskReceived,
@@ -60,6 +61,9 @@ def check_served_weights(history: History) -> Iterator[str]:
             stage = steps[task.attempt.step - 1].commit.stages[stage_indices[task.node]]
             if task.replica_hash != stage.replica_hash:
                 yield f"{task.node} got uncommitted weights in {task.attempt}"
+    for repeat in history.select_events(RepeatReceived):
+        if repeat.replica_hash not in history.replica_attempt_numbers:
+            yield f"{repeat.node} was asked for a second opinion on uncommitted weights"
 
 
 def check_eviction_permanence(history: History) -> Iterator[str]:
@@ -79,6 +83,10 @@ def check_eviction_permanence(history: History) -> Iterator[str]:
     for task in history.select_events(TaskReceived):
         if task.attempt.number > last_attempts.get(task.node, task.attempt.number):
             yield f"{task.node} got a task of {task.attempt} after its eviction"
+    for repeat in history.select_events(RepeatReceived):
+        attempt_number = history.replica_attempt_numbers.get(repeat.replica_hash, 0)
+        if attempt_number > last_attempts.get(repeat.node, attempt_number):
+            yield f"{repeat.node} was asked for a second opinion after its eviction"
 
 
 def check_identities(history: History) -> Iterator[str]:

@@ -61,6 +61,12 @@ class TaskReceived(Event, frozen=True):
     """None except in a forward task."""
 
 
+class RepeatReceived(Event, frozen=True):
+    """A worker was asked for a second opinion. The request names no attempt."""
+
+    replica_hash: str
+
+
 class ResultSent(Event, frozen=True):
     """A worker answered a task with a result. An upload has no inputs and no outputs."""
 
@@ -70,6 +76,8 @@ class ResultSent(Event, frozen=True):
     inputs: tuple[Digest, ...] = ()
     labels: tuple[Digest, ...] = ()
     outputs: tuple[Digest, ...] = ()
+    is_compressed: bool = False
+    """If so, `outputs` are the digests after decompression."""
 
 
 class ProgressReceived(Event, frozen=True):
@@ -120,6 +128,7 @@ AnyEvent = (
     WorkerStarted
     | Joined
     | TaskReceived
+    | RepeatReceived
     | ResultSent
     | ProgressReceived
     | DetectorLoaded

@@ -55,6 +55,17 @@ class History:
             results[event.attempt, event.node].append(event)
         return results
 
+    @functools.cached_property
+    def replica_attempt_numbers(self) -> dict[str, int]:
+        """By replica hash, the number of the first attempt that may use it."""
+        numbers = {
+            stage.replica_hash: step.commit.attempt.number + 1
+            for step in reversed(self.timeline.steps)
+            for stage in step.commit.stages
+        }
+        tasks = (task for task in self.select_events(TaskReceived) if task.attempt.step == 0)
+        return numbers | {task.replica_hash: 0 for task in tasks if task.replica_hash}
+
     def select_events(self, event_type: type[EventType]) -> list[EventType]:
         return [event for event in self.events if isinstance(event, event_type)]
 

@@ -16,6 +16,7 @@ from stagewise.protocol.worker import (
     Backward,
     Forward,
     Progress,
+    Repeat,
     Tensors,
     Upload,
     WeightGradient,
@@ -27,8 +28,10 @@ from stagewise.testing.history.events import (
     EventWriter,
     Joined,
     ProgressReceived,
+    RepeatReceived,
     ResultSent,
     StatusReceived,
+    TaskKind,
     TaskReceived,
     WorkerStarted,
     compute_digest,
@@ -71,6 +74,8 @@ class WorkerRecorder:
         if isinstance(message, Task):
             replica_hash = message.replica_hash if isinstance(message, Forward) else None
             return TaskReceived(verifier, message.attempt, replica_hash, node=self._name)
+        if isinstance(message, Repeat):
+            return RepeatReceived(message.replica_hash, node=self._name)
         if isinstance(message, Progress) and message.step != self._committed_step_count:
             self._committed_step_count = message.step
             return ProgressReceived(message.step, node=self._name)
@@ -89,9 +94,12 @@ class WorkerRecorder:
         results = reply.payloads
         if task.compress_results and self._residual_codec is not None:
             results = self._residual_codec.decompress(results, task.get_hand_offs())
-        digests = (tuple(map(compute_digest, items)) for items in (*operands, results))
+        inputs, labels, outputs = (
+            tuple(map(compute_digest, items)) for items in (*operands, results)
+        )
+        kind: TaskKind = "forward" if is_forward else "backward"
         return ResultSent(
-            "forward" if is_forward else "backward", *address, *digests, node=self._name
+            kind, *address, inputs, labels, outputs, task.compress_results, node=self._name
         )
 
 
