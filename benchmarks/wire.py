@@ -32,7 +32,7 @@ from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig, ModelConfig, RunConfig
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import create_layout
-from stagewise.model.parallel import set_task_thread_count
+from stagewise.numerics.parallel import set_task_thread_count
 from stagewise.protocol.records import AttemptId
 from stagewise.storage.blobs import create_blob_id
 from stagewise.training.state import apply_gradient, create_initial_state

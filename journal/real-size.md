@@ -88,7 +88,7 @@ The four projections of each result are 550 GFLOP a step, or 0.83 s on 4 cores a
 The benchmark had set one thread for each library, and `stagewise verifier` had not. With the
 defaults, each concurrent check started its own OpenMP team and shared OpenBLAS's pool. On the idle
 Zen 3 machine the int8 hand-offs then took 17 s, and the 30 uploads 53 s and 422 CPU seconds on 16
-cores. The verifier now limits the libraries to one thread, and `model/parallel.py` splits large
+cores. The verifier now limits the libraries to one thread, and `numerics/parallel.py` splits large
 operations into independent tasks.
 
 The first version of that did not finish one reduction in 45 s. Every torch call releases and

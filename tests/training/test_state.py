@@ -8,8 +8,8 @@ import torch
 
 from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.config import CompressionConfig, ModelConfig, OptimizerConfig, RunConfig
-from stagewise.model import parallel
 from stagewise.model.layout import create_layout
+from stagewise.numerics import parallel
 from stagewise.training.state import (
     StateError,
     apply_gradient,

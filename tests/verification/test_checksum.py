@@ -9,8 +9,8 @@ import torch
 from stagewise.codecs.gradient import INTEGER_CODECS
 from stagewise.config import ModelConfig, OptimizerConfig, RunConfig
 from stagewise.data.sampler import Sampler
-from stagewise.model import parallel
 from stagewise.model.layout import EMBEDDING_NAME, create_layout
+from stagewise.numerics import parallel
 from stagewise.testing.shares import GROSS_CORRUPTIONS, Pipeline, observe_share, transmit_gradient
 from stagewise.verification import checksum_gradients
 from stagewise.verification.checksum import list_checkable_codecs

@@ -3,8 +3,8 @@ import pytest
 import torch
 
 from stagewise.codecs.hand_off import HandOffCodec
+from stagewise.verification.linear_algebra import compute_product
 from stagewise.verification.scan import compute_mean_updates, fold_tokens, project_tokens
-from stagewise.verification.tile_matmul import compute_product
 
 pytestmark = pytest.mark.filterwarnings("error")
 CODEC_CASES = pytest.mark.parametrize("name", ["float32", "bfloat16", "int8"])

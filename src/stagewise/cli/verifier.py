@@ -16,11 +16,11 @@ def command(run_directory: RunDirectory, index: int | None, listen_address: str 
     name = select_node_name(run_directory, "verifier", index)
     configure_logging()
     listen_address = select_listen_address(run_directory, name, listen_address)
-    # The libraries read these when they are imported. `model.parallel` gives the reason.
+    # The libraries read these when they are imported. `numerics.parallel` gives the reason.
     os.environ.update(OMP_NUM_THREADS="1", MKL_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
 
     from stagewise.deployment.trusted_nodes import run_until_signal, serve_verifier
-    from stagewise.model.parallel import set_task_thread_count
+    from stagewise.numerics.parallel import set_task_thread_count
     from stagewise.transport.system import count_cores
 
     set_task_thread_count(count_cores())

@@ -15,7 +15,7 @@ import numpy as np
 from numba import types
 
 from stagewise.jit import compile_kernel, create_input_type
-from stagewise.model.parallel import map_index_ranges
+from stagewise.numerics.parallel import map_index_ranges
 
 GROUP_SIZE = 1024
 BYTE_REPLICATOR = 0x0101010101010101

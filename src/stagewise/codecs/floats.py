@@ -1,13 +1,9 @@
 """Little-endian float32 and bfloat16 encodings of tensors."""
 
-from collections.abc import Iterable
-
 import numpy as np
 import torch
 from torch import Tensor
 
-from stagewise.model.buffers import allocate_bytes
-from stagewise.model.parallel import map_row_ranges
 from stagewise.protocol.parts import Buffer
 
 FLOAT_TYPES = {"float32": torch.float32, "bfloat16": torch.bfloat16}
@@ -24,21 +20,6 @@ def view_bytes(values: Tensor) -> memoryview:
     return array.ravel().view(np.uint8).data
 
 
-def copy_to_tensor(payload: Buffer, dtype: torch.dtype) -> Tensor:
-    """Copy a read-only, possibly unaligned buffer into a new one-dimensional tensor."""
-    return torch.from_numpy(np.frombuffer(payload, np.uint8).copy()).view(dtype)
-
-
-def concatenate_buffers(buffers: Iterable[Buffer]) -> memoryview:
-    """Like `bytes.join`, but other threads run during the copy."""
-    parts = [np.frombuffer(buffer, np.uint8) for buffer in buffers]
-    result, offset = allocate_bytes(sum(map(len, parts))), 0
-    for part in parts:
-        map_row_ranges(np.copyto, result[offset : offset + len(part)], part)
-        offset += len(part)
-    return result.data
-
-
 def encode_floats(values: Tensor, name: str) -> bytes:
     """Round `values` to the nearest even value of the type `name` and serialize them."""
     return bytes(view_bytes(values.to(FLOAT_TYPES[name])))
@@ -46,4 +27,6 @@ def encode_floats(values: Tensor, name: str) -> bytes:
 
 def decode_floats(payload: Buffer, name: str) -> Tensor:
     """Return the one-dimensional float32 tensor that `encode_floats` serialized."""
-    return copy_to_tensor(payload, FLOAT_TYPES[name]).float()
+    # The copy makes a read-only, possibly unaligned `payload` usable as a tensor.
+    data = np.frombuffer(payload, np.uint8).copy()
+    return torch.from_numpy(data).view(FLOAT_TYPES[name]).float()

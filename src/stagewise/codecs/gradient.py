@@ -21,9 +21,9 @@ from stagewise.codecs.floats import (
     encode_floats,
 )
 from stagewise.codecs.quantizer import Dequantizer, quantize_blocks
-from stagewise.model.buffers import allocate_floats
 from stagewise.model.layout import StageLayout
-from stagewise.model.parallel import map_index_ranges
+from stagewise.numerics.buffers import allocate_floats
+from stagewise.numerics.parallel import map_index_ranges
 from stagewise.protocol.parts import Buffer
 
 INTEGER_CODECS = ("int0.5", "int1", "int2", "int4", "int8")

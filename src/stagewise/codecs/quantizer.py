@@ -23,9 +23,9 @@ from stagewise.codecs.blocks import (
     pack_codes,
     unpack_codes,
 )
-from stagewise.codecs.integer_matmul import multiply_rows, pack_matrix
 from stagewise.codecs.rotation import create_rotation, create_signs
 from stagewise.jit import compile_kernel, create_input_type
+from stagewise.numerics.integer_matmul import multiply_rows, pack_matrix
 
 GAUSSIAN_STEPS = {1: 1.0, 2: 0.9957, 4: 0.3352, 8: 0.0308}
 """The level spacing with the least mean squared error on a unit Gaussian, by bit count."""

@@ -24,11 +24,11 @@ from stagewise.codecs.blocks import (
     unpack_codes,
 )
 from stagewise.codecs.errors import check_payload_size
-from stagewise.codecs.floats import concatenate_buffers, decode_floats, view_bytes
+from stagewise.codecs.floats import decode_floats, view_bytes
 from stagewise.jit import compile_kernel, create_input_type
-from stagewise.model.buffers import allocate_floats
 from stagewise.model.layout import StageLayout
-from stagewise.model.parallel import get_thread_count
+from stagewise.numerics.buffers import allocate_floats, concatenate_buffers
+from stagewise.numerics.parallel import get_thread_count
 from stagewise.protocol.parts import Buffer
 
 BIT_COUNTS = {"int1": 1, "int2": 2}

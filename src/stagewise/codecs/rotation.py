@@ -11,7 +11,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from stagewise.model.matmul import multiply_matrices
+from stagewise.numerics.torch_matmul import multiply_matrices
 
 
 def create_signs(label: str, count: int) -> Tensor:

@@ -8,13 +8,13 @@ pass recomputes the probabilities. `cosines` and `sines` are [tokens, head_size 
 import numpy as np
 
 from stagewise.jit import compile_kernel
-from stagewise.model.cpu_matmul import (
+from stagewise.numerics.float_matmul import (
     TILE_ROW_COUNT,
     allocate_padded,
     copy_transposed,
     multiply_tile,
 )
-from stagewise.model.vectors import (
+from stagewise.numerics.vectors import (
     LANE_COUNT,
     broadcast_scalar,
     compute_exp,

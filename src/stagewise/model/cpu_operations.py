@@ -12,7 +12,6 @@ from torch import Tensor
 
 from stagewise.config import ModelConfig
 from stagewise.model.cpu_attention import run_attention
-from stagewise.model.cpu_matmul import HAS_BFLOAT16_PRODUCTS, copy_columns, multiply_into, pair_rows
 from stagewise.model.cpu_rows import (
     add_norm_gradient,
     compute_cross_entropy,
@@ -21,6 +20,12 @@ from stagewise.model.cpu_rows import (
 )
 from stagewise.model.layout import StageLayout
 from stagewise.model.reference import compute_rotary_angles
+from stagewise.numerics.float_matmul import (
+    HAS_BFLOAT16_PRODUCTS,
+    copy_columns,
+    multiply_into,
+    pair_rows,
+)
 
 # Beyond these sizes the scratch matrices leave the L2 cache, and threads pay.
 MAX_MATRIX_SIZE = 2**19

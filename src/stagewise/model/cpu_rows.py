@@ -8,7 +8,7 @@ import math
 import numpy as np
 
 from stagewise.jit import compile_kernel
-from stagewise.model.vectors import (
+from stagewise.numerics.vectors import (
     LANE_COUNT,
     broadcast_scalar,
     compute_exp,

@@ -16,11 +16,11 @@ from typing import NamedTuple
 import torch
 from torch import Tensor
 
-from stagewise.model.buffers import allocate_floats
 from stagewise.model.cpu_operations import CpuOperations, is_model_small
 from stagewise.model.layout import LayerTensors, StageLayout
 from stagewise.model.operations import Operations, TorchOperations
 from stagewise.model.tensor_store import Array, TensorStore
+from stagewise.numerics.buffers import allocate_floats
 
 CHUNK_ROWS_PER_CHANNEL = 8
 """The weight gradient is summed over chunks of this many rows for each hidden channel. The rows of

@@ -9,7 +9,7 @@ from torch.nn import functional
 
 from stagewise.model.attention import Attention
 from stagewise.model.layout import StageLayout
-from stagewise.model.matmul import multiply_any_shape, multiply_matrices
+from stagewise.numerics.torch_matmul import multiply_any_shape, multiply_matrices
 
 Array = TypeVar("Array")
 

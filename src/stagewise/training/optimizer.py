@@ -17,8 +17,8 @@ from torch import Tensor
 
 from stagewise.config import OptimizerConfig
 from stagewise.jit import compile_kernel, create_input_type
-from stagewise.model.buffers import allocate_floats
-from stagewise.model.parallel import map_row_ranges
+from stagewise.numerics.buffers import allocate_floats
+from stagewise.numerics.parallel import map_row_ranges
 from stagewise.training.schedule import compute_learning_rate
 
 TILE_SIZE = 1024

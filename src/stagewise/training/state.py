@@ -15,17 +15,12 @@ import msgspec
 import numpy as np
 from torch import Tensor
 
-from stagewise.codecs.floats import (
-    FLOAT_TYPES,
-    concatenate_buffers,
-    decode_floats,
-    view_bytes,
-)
+from stagewise.codecs.floats import FLOAT_TYPES, decode_floats, view_bytes
 from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.config import RunConfig
-from stagewise.model.buffers import allocate_floats
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import StageLayout
+from stagewise.numerics.buffers import allocate_floats, concatenate_buffers
 from stagewise.protocol.parts import Buffer, encode_parts
 from stagewise.training.optimizer import AdamScalars, compute_mean, compute_scalars, run_adam_step
 

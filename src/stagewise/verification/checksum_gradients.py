@@ -18,8 +18,8 @@ from torch import Tensor
 from stagewise.codecs.blocks import select_block_size
 from stagewise.codecs.gradient import MAX_BLOCK_SIZE
 from stagewise.model.layout import EMBEDDING_NAME, StageLayout
-from stagewise.model.matmul import multiply_matrices
-from stagewise.model.parallel import get_task_thread_count, map_tasks
+from stagewise.numerics.parallel import get_task_thread_count, map_tasks
+from stagewise.numerics.torch_matmul import multiply_matrices
 from stagewise.verification.checksum_hand_offs import Probes
 from stagewise.verification.checksum_kernel import scan_tile
 

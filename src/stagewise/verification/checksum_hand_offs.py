@@ -19,14 +19,14 @@ from stagewise.codecs.blocks import select_block_size
 from stagewise.codecs.hand_off import MAX_BLOCK_SIZE, HandOffs, view_hand_offs
 from stagewise.jit import compile_kernel
 from stagewise.model.layout import StageLayout
-from stagewise.verification.scan import fold_tokens
-from stagewise.verification.tile_matmul import (
+from stagewise.verification.linear_algebra import (
     VECTOR_MATH,
     Matrix,
     Vector,
     accumulate_product,
     sum_squares,
 )
+from stagewise.verification.scan import fold_tokens
 
 PROBE_COUNT = 64
 MIN_WIDE_HIDDEN_SIZE = 512

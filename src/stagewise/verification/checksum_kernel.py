@@ -8,7 +8,7 @@ with the variance that it would have under noise as large as the gradient itself
 import numpy as np
 
 from stagewise.jit import compile_kernel
-from stagewise.model.vectors import (
+from stagewise.numerics.vectors import (
     LANE_COUNT,
     broadcast_scalar,
     load_vector,

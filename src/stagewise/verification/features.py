@@ -14,8 +14,7 @@ from numba import float32, float64, types
 from stagewise.codecs.hand_off_kernels import EncodedHandOffs
 from stagewise.jit import compile_kernel
 from stagewise.verification.baseline import Predictor
-from stagewise.verification.scan import compute_mean_updates
-from stagewise.verification.tile_matmul import (
+from stagewise.verification.linear_algebra import (
     VECTOR_MATH,
     Batch,
     Matrix,
@@ -24,6 +23,7 @@ from stagewise.verification.tile_matmul import (
     compute_triangular_product,
     sum_squares,
 )
+from stagewise.verification.scan import compute_mean_updates
 
 RETAINED_TOKEN_COUNT = 64
 TINY = np.float32(1e-36)

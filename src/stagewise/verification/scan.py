@@ -13,8 +13,8 @@ from stagewise.codecs.hand_off_kernels import (
     find_block_maxima,
 )
 from stagewise.jit import compile_kernel
-from stagewise.model.vectors import LANE_COUNT, broadcast_scalar, load_vector, store_vector
-from stagewise.verification.tile_matmul import (
+from stagewise.numerics.vectors import LANE_COUNT, broadcast_scalar, load_vector, store_vector
+from stagewise.verification.linear_algebra import (
     VECTOR_MATH,
     Matrix,
     Vector,

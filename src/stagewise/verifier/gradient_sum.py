@@ -7,9 +7,9 @@ from collections.abc import Sequence
 import numpy as np
 
 from stagewise.codecs.gradient import GradientDecoder
-from stagewise.model.buffers import allocate_floats
 from stagewise.model.layout import StageLayout
-from stagewise.model.parallel import get_task_thread_count, map_row_ranges, map_tasks
+from stagewise.numerics.buffers import allocate_floats
+from stagewise.numerics.parallel import get_task_thread_count, map_row_ranges, map_tasks
 from stagewise.verification.checksum_gradients import TILE_SIZE, ValueReader
 
 

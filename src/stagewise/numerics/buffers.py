@@ -5,10 +5,14 @@ memory cost more than the optimizer's arithmetic, most of all in a virtual machi
 """
 
 import weakref
+from collections.abc import Iterable
 
 import numpy as np
 import torch
 from torch import Tensor
+
+from stagewise.numerics.parallel import map_row_ranges
+from stagewise.protocol.parts import Buffer
 
 REUSE_MIN_BYTES = 1 << 25
 SIZE_MULTIPLE = 1 << 21
@@ -42,3 +46,13 @@ def allocate_floats(count: int, dtype: torch.dtype = torch.float32) -> Tensor:
     glibc cannot do for torch's aligned allocations once small objects surround them.
     """
     return torch.from_numpy(allocate_bytes(count * dtype.itemsize)).view(dtype)
+
+
+def concatenate_buffers(buffers: Iterable[Buffer]) -> memoryview:
+    """Like `bytes.join`, but other threads run during the copy."""
+    parts = [np.frombuffer(buffer, np.uint8) for buffer in buffers]
+    result, offset = allocate_bytes(sum(map(len, parts))), 0
+    for part in parts:
+        map_row_ranges(np.copyto, result[offset : offset + len(part)], part)
+        offset += len(part)
+    return result.data

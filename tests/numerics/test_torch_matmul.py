@@ -3,7 +3,7 @@
 import pytest
 import torch
 
-from stagewise.model.matmul import multiply_matrices
+from stagewise.numerics.torch_matmul import multiply_matrices
 
 
 @pytest.mark.parametrize("size", [8, 160])

@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 import torch
 
-from stagewise.model import buffers
-from stagewise.model.buffers import REUSE_MIN_BYTES, allocate_bytes
+from stagewise.numerics import buffers
+from stagewise.numerics.buffers import REUSE_MIN_BYTES, allocate_bytes
 
 
 @pytest.fixture(autouse=True)

@@ -4,8 +4,8 @@ import torch
 
 from stagewise.codecs.gradient import GradientCodec
 from stagewise.config import ModelConfig, RunConfig
-from stagewise.model import parallel
 from stagewise.model.layout import create_layout
+from stagewise.numerics import parallel
 from stagewise.training.state import apply_gradient, create_initial_state
 
 

@@ -16,7 +16,7 @@ from numba import types
 from numba.core import cgutils
 
 from stagewise.jit import CPU_FEATURES, compile_kernel
-from stagewise.model.vectors import (
+from stagewise.numerics.vectors import (
     FLOATS,
     LANE_COUNT,
     VECTOR,

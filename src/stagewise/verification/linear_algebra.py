@@ -4,7 +4,12 @@ import numpy as np
 from numba import types
 
 from stagewise.jit import compile_kernel, create_input_type
-from stagewise.model.cpu_matmul import PANEL_WIDTH, allocate_padded, copy_columns, multiply_panel
+from stagewise.numerics.float_matmul import (
+    PANEL_WIDTH,
+    allocate_padded,
+    copy_columns,
+    multiply_panel,
+)
 
 Vector, Matrix, Batch = (create_input_type(types.float32, count) for count in (1, 2, 3))
 VECTOR_MATH = {"reassoc", "contract"}

@@ -14,7 +14,7 @@ from numba import types
 from numba.core import cgutils
 
 from stagewise.jit import CPU_FEATURES, compile_kernel
-from stagewise.model.vectors import define_intrinsic
+from stagewise.numerics.vectors import define_intrinsic
 
 ROW_MULTIPLE = 4
 COLUMN_MULTIPLE = 64
