@@ -26,7 +26,8 @@ from stagewise.storage.files import read_records
 from stagewise.testing.harness.unchecked import PlainObservation, UncheckedDetector
 from stagewise.verifier import hosting
 from stagewise.verifier.gradient_sum import GradientSum
-from stagewise.verifier.tasks import EncodedGradient, StageTasks, WorkItem
+from stagewise.verifier.tasks import EncodedGradient, StageTasks
+from stagewise.verifier.work_items import WorkItem
 
 
 class UncheckedCluster(LocalCluster):

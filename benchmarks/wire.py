@@ -41,7 +41,8 @@ from stagewise.transport.system import count_cores, create_host
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.detector import StageDetector
 from stagewise.verifier.reduction import Reduction
-from stagewise.verifier.tasks import EncodedGradient, StageTasks, WorkItem, describe_hops
+from stagewise.verifier.tasks import EncodedGradient, StageTasks
+from stagewise.verifier.work_items import WorkItem, describe_hops
 
 WORKER_COUNT = 30
 MICROBATCH_COUNT = 256

@@ -17,7 +17,8 @@ from stagewise.protocol.records import AttemptId
 from stagewise.protocol.trusted import Direction
 from stagewise.protocol.worker import Tensors, WeightsChunk
 from stagewise.verifier.flow import Flow
-from stagewise.verifier.tasks import StageTasks, WorkItem
+from stagewise.verifier.tasks import StageTasks
+from stagewise.verifier.work_items import WorkItem
 from stagewise.worker.engine import Engine
 
 CONFIG = RunConfig()

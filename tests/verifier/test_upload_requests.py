@@ -3,8 +3,8 @@
 import asyncio
 from unittest import mock
 
-from stagewise.verifier.tasks import WorkItem
 from stagewise.verifier.upload_requests import UploadRequests
+from stagewise.verifier.work_items import WorkItem
 
 
 def create_requests(

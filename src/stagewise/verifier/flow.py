@@ -16,8 +16,8 @@ from stagewise.protocol.base import RequestError
 from stagewise.protocol.trusted import Direction, FlowReport, HandOff, Plan, Seal
 from stagewise.verification.observation import Observation
 from stagewise.verifier.shares import Shares
-from stagewise.verifier.tasks import WorkItem, describe_hops
 from stagewise.verifier.upload_requests import UploadRequests
+from stagewise.verifier.work_items import WorkItem, describe_hops
 
 MIN_NEIGHBOUR_STALL_SECONDS = 3.0
 

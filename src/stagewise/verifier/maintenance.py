@@ -12,7 +12,8 @@ from stagewise.protocol.worker import LinkSample, MeasureLink
 from stagewise.verifier.link import RequestKind, WorkerLink
 from stagewise.verifier.pool import WorkerPool
 from stagewise.verifier.replica_feed import ReplicaFeed
-from stagewise.verifier.tasks import StageTasks, WorkItem
+from stagewise.verifier.tasks import StageTasks
+from stagewise.verifier.work_items import WorkItem
 
 SHADOW_SHARE_SIZE = 2
 SHADOW_SOURCE_COUNT = 32

@@ -16,8 +16,9 @@ from stagewise.protocol.trusted import ReduceReport
 from stagewise.verification.uploads import UploadObservation
 from stagewise.verifier.gradient_sum import GradientSum
 from stagewise.verifier.shares import Shares
-from stagewise.verifier.tasks import EncodedGradient, WorkItem, group_by_worker
+from stagewise.verifier.tasks import EncodedGradient
 from stagewise.verifier.upload_requests import UploadRequests
+from stagewise.verifier.work_items import WorkItem, group_by_worker
 
 # The scan of one upload uses all cores, while others compute their final statistics on one each.
 MAX_CONCURRENT_CHECK_COUNT = 3

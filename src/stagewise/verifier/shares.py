@@ -6,7 +6,8 @@ from stagewise.protocol.base import RequestError
 from stagewise.verifier.link import WorkerLink
 from stagewise.verifier.pool import WorkerPool
 from stagewise.verifier.routing import Router
-from stagewise.verifier.tasks import StageTasks, TensorRequest, WorkItem
+from stagewise.verifier.tasks import StageTasks, TensorRequest
+from stagewise.verifier.work_items import WorkItem
 
 NO_WORKER_CAUSE = "no verified live worker"
 

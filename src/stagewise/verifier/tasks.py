@@ -8,12 +8,10 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
-from blake3 import blake3
-
 from stagewise.codecs.errors import CodecError
 from stagewise.codecs.gradient import GradientDecoder
 from stagewise.codecs.stage import StageCodecs
-from stagewise.protocol.records import AttemptId, Hop
+from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import Backward, Forward, Tensors, Upload, WeightGradient
 from stagewise.transport.host import Host
 from stagewise.transport.inline import select_compute_host
@@ -24,6 +22,7 @@ from stagewise.verification.observation import Observation
 from stagewise.verification.uploads import UploadObservation
 from stagewise.verifier.gradient_sum import GradientSum, create_upload_reader
 from stagewise.verifier.link import RequestKind, WorkerLink
+from stagewise.verifier.work_items import WorkItem, group_by_worker
 
 # Batching saves per-message overhead, but a result waits for the rest of its batch to transfer.
 MAX_TASK_SIZE = 8
@@ -33,43 +32,10 @@ MAX_TASK_TRANSFER_SECONDS = 0.005
 INSPECTION_BATCH_ELEMENTS = 3 * 2**14
 # The approximate cost of decoding and inspecting one value of a hand-off or an upload.
 MULTIPLICATIONS_PER_VALUE = 256
-DIGEST_SIZE = 8
 # On a faster uplink, compressing a result takes longer than sending the bytes that it saves.
 MAX_COMPRESSING_UPLINK_BYTES_PER_SECOND = 20e6
 
 Result = TypeVar("Result")
-
-
-@dataclass(eq=False)
-class WorkItem:
-    """One microbatch assigned to one worker. Payloads are kept as they were received."""
-
-    microbatch: int
-    input: bytes
-    labels: bytes
-    link: WorkerLink
-    output: bytes = b""
-    output_gradient: bytes = b""
-    input_gradient: bytes = b""
-    forward: Observation | None = None
-    backward: Observation | None = None
-    previous_worker_ids: tuple[int, ...] = ()
-    """The workers that ran this microbatch before, and whose results were used."""
-
-    @property
-    def worker_ids(self) -> tuple[int, ...]:
-        return (*self.previous_worker_ids, self.link.worker_id)
-
-    def copy_for(self, link: WorkerLink) -> "WorkItem":
-        """Return the same task for another worker, with no results."""
-        return WorkItem(
-            self.microbatch,
-            self.input,
-            self.labels,
-            link,
-            output_gradient=self.output_gradient,
-            previous_worker_ids=self.worker_ids,
-        )
 
 
 TensorRequest = Callable[[list[WorkItem]], Awaitable[list[WorkItem] | None]]
@@ -294,21 +260,3 @@ class StageTasks:
     def _reject_malformed_reply(self, link: WorkerLink, detail: str) -> None:
         self.detector.add_malformed_strike(link.worker_id, detail)
         link.connection.close(f"malformed reply: {detail}")
-
-
-def describe_hops(work_items: Sequence[WorkItem]) -> list[Hop]:
-    """Return the workers of each work item, and the digests of its payloads."""
-    hops = []
-    for work in work_items:
-        payloads = (work.input, work.output, work.output_gradient, work.input_gradient)
-        digests = (blake3(payload).digest(DIGEST_SIZE) for payload in payloads)
-        hops.append(Hop(work.worker_ids, *digests))
-    return hops
-
-
-def group_by_worker(work_items: Sequence[WorkItem]) -> list[list[WorkItem]]:
-    """Split `work_items` into one list for each connection, in order of first appearance."""
-    groups: dict[WorkerLink, list[WorkItem]] = {}
-    for work in work_items:
-        groups.setdefault(work.link, []).append(work)
-    return list(groups.values())

@@ -11,7 +11,8 @@ from collections.abc import Iterable
 
 from stagewise.verifier.link import WorkerLink
 from stagewise.verifier.shares import Shares
-from stagewise.verifier.tasks import EncodedGradient, WorkItem, group_by_worker
+from stagewise.verifier.tasks import EncodedGradient
+from stagewise.verifier.work_items import WorkItem, group_by_worker
 
 # With more drops than this, other stages probably drop more, and early uploads would be wasted.
 MIN_EARLY_UPLOAD_FRACTION = 0.95
