@@ -10,7 +10,6 @@ import importlib
 import operator
 import pkgutil
 import struct
-from collections import deque
 from collections.abc import Iterator
 
 import msgspec
@@ -18,6 +17,7 @@ import msgspec
 import stagewise.protocol
 from stagewise.protocol.base import Done, Failure, Message
 from stagewise.protocol.parts import MIN_SHARED_BYTES, Buffer, encode_parts
+from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES, RateEstimator
 from stagewise.protocol.worker import WORKER_MESSAGES
 
 HEADER = struct.Struct("<IBI")
@@ -26,14 +26,6 @@ MAX_CALL_ID = 2**32 - 1
 MAX_PREALLOCATED_BYTES = 9 * 2**20
 """Covers a float32 hand-off of the 7B model. Zeroing a larger buffer would stall the event loop."""
 
-# Smaller frames arrive in too few packets to show a rate.
-MIN_TIMED_FRAME_BYTES = 4096
-MAX_BYTES_PER_SECOND = 1e10
-_RATE_SAMPLE_COUNT = 16
-_LONG_SAMPLE_COUNT = 5
-# If this many frames in a row are slower than the estimate by this ratio, the link has changed.
-_DECLINE_SAMPLE_COUNT, _DECLINE_RATIO = 3, 1.5
-_LONG_FRAME_BYTES = 96 * 1024
 _TLS_RECORD_BYTES = 16384
 
 _encoder = msgspec.msgpack.Encoder()
@@ -123,10 +115,7 @@ class FrameParser:
         """The end of `_partial`, if that is preallocated."""
         self._first_chunk_time = 0.0
         self._first_chunk_bytes = 0
-        self._rate_samples: deque[tuple[int, float]] = deque(maxlen=_RATE_SAMPLE_COUNT)
-        self._long_samples: deque[tuple[int, float]] = deque(maxlen=_LONG_SAMPLE_COUNT)
-        self._bytes_per_second: float | None = None
-        """The estimate from the current samples, if it has been computed."""
+        self._rate_estimator = RateEstimator()
 
     def get_receive_buffer(self) -> memoryview:
         """Return memory, possibly none, from which `parse_chunk` need not copy the next chunk."""
@@ -155,7 +144,7 @@ class FrameParser:
                 frame, self._partial, self._unfilled = self._partial, bytearray(), memoryview(b"")
                 if size >= MIN_TIMED_FRAME_BYTES:
                     timed_bytes = len(frame) - min(self._first_chunk_bytes, _TLS_RECORD_BYTES)
-                    self._add_rate_sample(timed_bytes, now - self._first_chunk_time)
+                    self._rate_estimator.add_sample(timed_bytes, now - self._first_chunk_time)
                 yield kind, call_id, memoryview(frame)[HEADER.size :]
         while view:
             end = HEADER.size
@@ -168,32 +157,13 @@ class FrameParser:
                 self._first_chunk_bytes = len(view)
                 return
             if size >= MIN_TIMED_FRAME_BYTES:
-                self._add_rate_sample(size, 0.0)
+                self._rate_estimator.add_sample(size, 0.0)
             yield kind, call_id, view[HEADER.size : end]
             view = view[end:]
 
     def estimate_bytes_per_second(self) -> float | None:
-        """Estimate the sender's rate from the first-to-last-byte times of recent large frames.
-
-        A busy receiver shortens some samples, down to zero, and lengthens others by as much. A
-        ratio of sums cancels these errors, and trimming both tails removes process pauses.
-        A burst of short frames can also arrive in one read, so long frames take precedence.
-        """
-        if self._bytes_per_second is not None or not self._rate_samples:
-            return self._bytes_per_second
-        samples = sorted(
-            self._long_samples or self._rate_samples, key=lambda sample: sample[1] / sample[0]
-        )
-        trimmed_count = (len(samples) + 5) // 8
-        samples = samples[trimmed_count : len(samples) - trimmed_count]
-        byte_count = sum(size for size, _ in samples)
-        seconds = sum(duration for _, duration in samples)
-        estimate = byte_count / max(seconds, byte_count / MAX_BYTES_PER_SECOND)
-        recent = list(self._rate_samples)[-_DECLINE_SAMPLE_COUNT:]
-        if all(size * _DECLINE_RATIO < estimate * duration for size, duration in recent):
-            estimate = max(size / duration for size, duration in recent)
-        self._bytes_per_second = estimate
-        return estimate
+        """Return the sender's rate, or None before the first large frame."""
+        return self._rate_estimator.estimate_bytes_per_second()
 
     def _begin_frame(self, prefix: memoryview, size: int) -> None:
         """Keep the `prefix` of a frame, or of a header, of `size` bytes."""
@@ -202,12 +172,6 @@ class FrameParser:
         memoryview(self._partial)[: len(prefix)] = prefix
         if size <= MAX_PREALLOCATED_BYTES:
             self._unfilled = memoryview(self._partial)[len(prefix) :]
-
-    def _add_rate_sample(self, byte_count: int, seconds: float) -> None:
-        self._bytes_per_second = None
-        self._rate_samples.append((byte_count, seconds))
-        if byte_count >= _LONG_FRAME_BYTES:
-            self._long_samples.append((byte_count, seconds))
 
     def _parse_header(self, data: bytearray | memoryview) -> tuple[int, int, int]:
         size, kind, call_id = HEADER.unpack_from(data)

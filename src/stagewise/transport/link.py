@@ -15,7 +15,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from stagewise.protocol.framing import MIN_TIMED_FRAME_BYTES
+from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
 
 # Timers have a resolution of 1 ms, so rounding to the nearest one leaves no bias.
 _TIMER_TOLERANCE_SECONDS = 0.0005
