@@ -140,8 +140,10 @@ class HealthMonitor:
             peaks
         )
         for health in self._verifiers.values():
-            is_responsive = health.silent_seconds < self._timeout_seconds / 2
-            health.responsive_seconds = is_responsive * (health.responsive_seconds + POLL_SECONDS)
+            if health.silent_seconds < self._timeout_seconds / 2:
+                health.responsive_seconds += POLL_SECONDS
+            else:
+                health.responsive_seconds = 0.0
             health.silent_seconds += POLL_SECONDS
         self._adopt_reported_silence()
         self._exclude_for_failed_links()

@@ -34,7 +34,7 @@ class WorkerMaintenance:
         self._sources: list[WorkItem] = []
         self._wakeups: dict[WorkerLink, asyncio.Event] = {}
         self._decoding = asyncio.Lock()
-        """Admits one shadow upload at a time, since each decodes to the size of the stage."""
+        """Admits one shadow upload at a time, since the check of one can use all cores."""
 
     def begin_attempt(self, tasks: StageTasks) -> None:
         self._tasks = tasks

@@ -14,9 +14,7 @@ from stagewise.verification.checksum import list_checkable_codecs
 from stagewise.verifier.capacity import CapacityModel
 from stagewise.verifier.link import RequestKind, WorkerLink
 from stagewise.verifier.reliability import Reliability
-from stagewise.verifier.routing import (
-    compute_upload_budget,
-)
+from stagewise.verifier.routing import compute_upload_budget
 
 logger = logging.getLogger(__name__)
 
@@ -142,7 +140,7 @@ class WorkerPool:
             link.reliability.record_failure(self._attempt_number)
             link.abandon_requests()
 
-    def get_capacities(self) -> dict[int, float]:
+    def compute_capacities(self) -> dict[int, float]:
         """Return the relative share of each active worker."""
         return self.capacity.compute_capacities(self.active)
 

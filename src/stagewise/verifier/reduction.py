@@ -57,7 +57,7 @@ class Reduction:
         """Start the uploads for `expected`, while the backward pass is still at earlier stages."""
         self._early_collection = asyncio.create_task(self._collect_uploads(expected))
 
-    def reject_later(self, disputes: asyncio.Task[list[int]]) -> None:
+    def set_disputes(self, disputes: asyncio.Task[list[int]]) -> None:
         """Make every round wait for `disputes`, and reject the microbatches that it returns."""
         self._disputes = disputes
 
@@ -104,17 +104,15 @@ class Reduction:
         ]
         if len(valid) < len(self._contributions):
             self._contributions, self._running_sum = valid, None
-        covered = {work.microbatch for item in valid for work in item.work_items}.union(
-            self._rejected
-        )
+        covered = {work.microbatch for item in valid for work in item.work_items}
+        covered.update(self._rejected)
         return [index for index in admitted if index not in covered]
 
     async def _collect_uploads(self, microbatches: list[int]) -> None:
+        work_items = [self._shares.work_items[index] for index in microbatches]
         async with asyncio.TaskGroup() as group:
-            for work_items in group_by_worker(
-                [self._shares.work_items[index] for index in microbatches]
-            ):
-                group.create_task(self._collect_share(work_items))
+            for share in group_by_worker(work_items):
+                group.create_task(self._collect_share(share))
 
     async def _collect_share(self, work_items: list[WorkItem]) -> None:
         pool, link = self._shares.pool, work_items[0].link

@@ -24,7 +24,7 @@ def start_disputes(shares: Shares, microbatches: Container[int]) -> asyncio.Task
     pool = shares.pool
     capacities = {
         worker_id: capacity * (BUSY_CAPACITY_FACTOR if pool.active[worker_id].pending else 1)
-        for worker_id, capacity in (pool.get_capacities() if pool.active else {}).items()
+        for worker_id, capacity in (pool.compute_capacities() if pool.active else {}).items()
     }
     disputes = shares.tasks.detector.open_disputes(microbatches, capacities)
     replies = {dispute: _send_requests(shares, dispute) for dispute in disputes}

@@ -21,7 +21,7 @@ class Shares:
         self.pool = pool
         self.tasks = tasks
         self.work_items: dict[int, WorkItem] = {}
-        self._router = Router(pool.get_capacities(), tasks.host.random)
+        self._router = Router(pool.compute_capacities(), tasks.host.random)
 
     def draw_link(self) -> WorkerLink:
         while (worker_id := self._router.draw_worker()) is not None:

@@ -85,46 +85,30 @@ class Stage:
     async def run_flow(
         self, plan: Plan, ledger: LedgerState, inbox: Inbox, send: Sender
     ) -> FlowReport:
-        pool, start_time = self.workers.pool, asyncio.get_running_loop().time()
-        worker_ids = sorted(ledger.eligible_worker_ids[plan.stage_index])
-        context = AttemptContext(
-            attempt_number=plan.attempt.number,
-            step=plan.attempt.step,
-            sample_ids=plan.sample_ids,
-            worker_ids=worker_ids,
-            replica=self.state.replica,
-            second_moment=self.state.second_moment,
-        )
-        inspector = self._detector.begin_attempt(context)
-        replica_hash = self.state.replica_hash
-        tasks = StageTasks(
-            self._host, plan.attempt, replica_hash, self._codecs, self._detector, inspector
-        )
-        self._refresh_selection()
-        pool.begin_attempt(plan.attempt.number, replica_hash)
-        self.workers.maintenance.begin_attempt(tasks)
-        shares = Shares(pool, tasks)
-        reduction = Reduction(self._layout, shares)
-        flow = Flow(self._layout, plan, shares, reduction.upload_requests, inbox, send)
-        self._open = _OpenAttempt(plan.attempt, shares, flow, reduction)
+        """Run and seal both passes. Then start the second opinions and the uploads."""
+        start_time = asyncio.get_running_loop().time()
+        self._open = attempt = self._begin_attempt(plan, ledger, inbox, send)
         try:
-            report = await flow.run()
+            report = await attempt.flow.run()
         finally:
             self.workers.maintenance.end_flow(plan.attempt.number)
-        self._record_flow_measurements(flow, tasks, start_time)
-        reduction.reject_later(start_disputes(shares, report.hops))
+        self._record_flow_measurements(attempt, start_time)
+        attempt.reduction.set_disputes(start_disputes(attempt.shares, report.hops))
         if len(report.hops) >= MIN_EARLY_UPLOAD_FRACTION * len(plan.sample_ids):
-            reduction.collect_early(list(report.hops))
+            attempt.reduction.collect_early(list(report.hops))
         return report
 
     async def reduce_gradients(self, request: Reduce) -> ReduceReport:
+        """Run one round: await the second opinions, and check and sum the admitted uploads."""
         reduction = self._get_open_attempt(request.attempt).reduction
-        if not reduction.admitted:
+        is_first_round = not reduction.admitted
+        if is_first_round:
             spare_seconds = asyncio.get_running_loop().time() - self._flow_end_time
             self.workers.pool.capacity.spare_times.append(spare_seconds)
         return await reduction.run_round(request.admitted)
 
     async def prepare_step(self, request: Prepare, ledger: LedgerState) -> Prepared:
+        """Compute and store the next state. `follow_ledger` adopts it once it is committed."""
         attempt = self._get_open_attempt(request.attempt)
         admitted, gradient_sum = attempt.reduction.admitted, attempt.reduction.gradient_sum
         if gradient_sum is None:
@@ -194,16 +178,41 @@ class Stage:
         is_first_attempt = ledger.attempt_count == 0 and not ledger.evictions
         return self._create_report(self.workers.find_stall_cause(enrolled_count, is_first_attempt))
 
+    def _begin_attempt(
+        self, plan: Plan, ledger: LedgerState, inbox: Inbox, send: Sender
+    ) -> _OpenAttempt:
+        context = AttemptContext(
+            attempt_number=plan.attempt.number,
+            step=plan.attempt.step,
+            sample_ids=plan.sample_ids,
+            worker_ids=sorted(ledger.eligible_worker_ids[plan.stage_index]),
+            replica=self.state.replica,
+            second_moment=self.state.second_moment,
+        )
+        inspector = self._detector.begin_attempt(context)
+        replica_hash = self.state.replica_hash
+        tasks = StageTasks(
+            self._host, plan.attempt, replica_hash, self._codecs, self._detector, inspector
+        )
+        self._refresh_selection()
+        self.workers.pool.begin_attempt(plan.attempt.number, replica_hash)
+        self.workers.maintenance.begin_attempt(tasks)
+        shares = Shares(self.workers.pool, tasks)
+        reduction = Reduction(self._layout, shares)
+        flow = Flow(self._layout, plan, shares, reduction.upload_requests, inbox, send)
+        return _OpenAttempt(plan.attempt, shares, flow, reduction)
+
     def _create_report(self, stall_cause: str | None) -> StageReport:
         workers = self.workers
         return StageReport(stall_cause, workers.report_workers(), workers.pool.second_opinion_count)
 
-    def _record_flow_measurements(self, flow: Flow, tasks: StageTasks, start_time: float) -> None:
-        pool, self._flow_end_time = self.workers.pool, asyncio.get_running_loop().time()
+    def _record_flow_measurements(self, attempt: _OpenAttempt, start_time: float) -> None:
+        pool, arrival_time = self.workers.pool, attempt.flow.first_arrival_time
+        self._flow_end_time = asyncio.get_running_loop().time()
         pool.flow_seconds = self._flow_end_time - start_time
-        pool.capacity.compression_ratio = tasks.get_compression_ratio()
-        if self._delta_time is not None and flow.first_arrival_time is not None:
-            pool.capacity.lead_times.append(flow.first_arrival_time - self._delta_time)
+        pool.capacity.compression_ratio = attempt.shares.tasks.get_compression_ratio()
+        if self._delta_time is not None and arrival_time is not None:
+            pool.capacity.lead_times.append(arrival_time - self._delta_time)
         self._delta_time = None
 
     def _refresh_selection(self) -> None:
