@@ -98,7 +98,7 @@ class Stage:
         """Return the dropped microbatches. `get_opinion` takes a reviewer's ID."""
         doubts = Doubts(list(doubted_ids), np.zeros(0), list(implausible_ids))
         arguments = (doubts, [ACCUSED_ID], self.capacities, self.enrolled_count, self.generator)
-        [dispute] = self.log.open_disputes(True, {ACCUSED_ID: SHARE}, *arguments)
+        [dispute] = self.log.open_disputes({ACCUSED_ID: SHARE}, *arguments, is_forward=True)
         while requests := dispute.create_requests():
             for reviewer_id, microbatch in requests:
                 assert reviewer_id != ACCUSED_ID

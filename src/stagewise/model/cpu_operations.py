@@ -51,9 +51,10 @@ def _multiply_operands(
     output: np.ndarray,
     left: np.ndarray,
     right: np.ndarray,
-    is_left_transposed: bool,
-    is_right_transposed: bool,
-    accumulates: bool,
+    *,
+    is_left_transposed: bool = False,
+    is_right_transposed: bool = False,
+    accumulates: bool = False,
 ) -> None:
     """Like `multiply_into`, for two float32 or two bfloat16 operands."""
     depth = left.shape[0 if is_left_transposed else 1]
@@ -98,21 +99,22 @@ class CpuOperations:
     def run_linear_forward(
         self, inputs: np.ndarray, matrix: np.ndarray, residual: np.ndarray | None = None
     ) -> np.ndarray:
-        adds_residual = residual is not None
         shape = (len(inputs), len(matrix))
         output = np.empty(shape, self._dtype) if residual is None else residual.copy()
-        _multiply_operands(output, inputs, matrix, False, True, adds_residual)
+        _multiply_operands(
+            output, inputs, matrix, is_right_transposed=True, accumulates=residual is not None
+        )
         return output
 
     def run_linear_backward(self, gradient: np.ndarray, matrix: np.ndarray) -> np.ndarray:
         output: np.ndarray = np.empty((len(gradient), matrix.shape[1]), self._dtype)
-        _multiply_operands(output, gradient, matrix, False, False, False)
+        _multiply_operands(output, gradient, matrix)
         return output
 
     def add_matrix_gradient(
         self, total: np.ndarray, gradient: np.ndarray, inputs: np.ndarray
     ) -> None:
-        _multiply_operands(total, gradient, inputs, True, False, True)
+        _multiply_operands(total, gradient, inputs, is_left_transposed=True, accumulates=True)
 
     def run_norm_forward(
         self, hidden: np.ndarray, gain: np.ndarray, saved: list[np.ndarray]

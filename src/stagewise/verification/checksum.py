@@ -154,28 +154,34 @@ class Checksum:
         slope = rotation.fit_scale()
         noise_variance = codec_error**2 + cancellation * INNER_PRODUCT_ERROR**2
         noise_fraction = noise_variance / (1 + codec_error**2)
-        gain_variance = GAIN_ERROR**2
-        if codec_error > 1:
-            gain_variance += SUBSAMPLING_GAIN_VARIANCE / self._grid.block_size
+        gain_variance = self._compute_gain_variance(codec_error)
         scales = self._scale_identities.compute_residuals(sketch, noise_fraction, gain_variance)
         comparisons = [
             *_compare_residuals(rotation, slope, scales),
             *self._compare_operands(share, sketch, noise_fraction, squared_norms),
         ]
         noise_scale = codec_error / RELATIVE_ERRORS["int1"] * PROBE_COUNT / len(rotation.expected)
-        return ChecksumResult(
-            *(comparisons, sketch, squared_norms, rotation, slope),
-            abs(slope.deviation) <= MAX_SLOPE_DEVIATION * max(noise_scale, 1),
-            scales.scores,
-            _standardize_mean_square(
-                scales.mean_squares / SCALE_ENERGY_TOLERANCE, scales.channel_counts
-            ),
-            float(
-                _standardize_mean_square(
-                    rotation.whitened_ratio / ROTATION_ENERGY_TOLERANCE, rotation.entry_count
-                )
-            ),
+        energy_scores = _standardize_mean_square(
+            scales.mean_squares / SCALE_ENERGY_TOLERANCE, scales.channel_counts
         )
+        rotation_energy_score = _standardize_mean_square(
+            rotation.whitened_ratio / ROTATION_ENERGY_TOLERANCE, rotation.entry_count
+        )
+        return ChecksumResult(
+            comparisons,
+            sketch,
+            squared_norms,
+            rotation,
+            slope,
+            is_confirmed=abs(slope.deviation) <= MAX_SLOPE_DEVIATION * max(noise_scale, 1),
+            scale_scores=scales.scores,
+            energy_scores=energy_scores,
+            rotation_energy_score=float(rotation_energy_score),
+        )
+
+    def _compute_gain_variance(self, codec_error: float) -> float:
+        excess = SUBSAMPLING_GAIN_VARIANCE / self._grid.block_size if codec_error > 1 else 0.0
+        return GAIN_ERROR**2 + excess
 
     def _compare_operands(
         self,

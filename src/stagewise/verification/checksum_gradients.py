@@ -216,10 +216,18 @@ class GradientSketcher:
             tile = read_values(start, stop).reshape(-1, column_count)
             blocks = slice(start // size, stop // size)
             scan_tile(
-                *(tile, self._weights[start:stop].reshape(tile.shape)),
-                *(buckets, line_sums[rows], column_sums, output),
-                *(column_multipliers, row_multipliers[rows], self._block_factors[blocks]),
-                *(sketch.block_energies[blocks], first_row, tensor.is_transposed),
+                tile,
+                self._weights[start:stop].reshape(tile.shape),
+                buckets,
+                line_sums[rows],
+                column_sums,
+                output,
+                column_multipliers,
+                row_multipliers[rows],
+                self._block_factors[blocks],
+                sketch.block_energies[blocks],
+                first_row,
+                tensor.is_transposed,
             )
         if tensor.is_transposed:
             output = np.ascontiguousarray(output.T)

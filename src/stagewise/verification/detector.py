@@ -12,6 +12,7 @@ The detector does no I/O, and its randomness derives from `secret`. docs/verific
 the method.
 """
 
+import functools
 from collections.abc import Container, Mapping
 from typing import Any
 
@@ -144,15 +145,19 @@ class StageDetector:
         capacities = {key: value for key, value in capacities.items() if key not in convicted}
         memorized = find_memorized(self._forward.passed) if self._layout.is_last else set()
 
-        def is_excluded(item: Observation) -> bool:
-            return item.worker_id in convicted or item.microbatch in memorized
+        def is_convicted(item: Observation) -> bool:
+            return item.worker_id in convicted
 
-        return [
-            *self._forward.open_disputes(
-                microbatches, lambda item: item.worker_id in convicted, capacities, context, True
-            ),
-            *self._backward.open_disputes(microbatches, is_excluded, capacities, context, False),
-        ]
+        def is_convicted_or_memorized(item: Observation) -> bool:
+            return is_convicted(item) or item.microbatch in memorized
+
+        forward = self._forward.open_disputes(
+            microbatches, is_convicted, capacities, context, is_forward=True
+        )
+        backward = self._backward.open_disputes(
+            microbatches, is_convicted_or_memorized, capacities, context, is_forward=False
+        )
+        return forward + backward
 
     def settle_dispute(self, dispute: Dispute) -> Ruling:
         """Add the evidence of a finished dispute, and decide on the worker's share."""
@@ -164,7 +169,9 @@ class StageDetector:
         # Filtered shares are dropped only now, so that the checksum still gathers its evidence.
         filtered = self._forward.filtered_microbatches | self._backward.filtered_microbatches
         return [
-            verdict if filtered.isdisjoint(upload.microbatches) else UploadVerdict(False)
+            verdict
+            if filtered.isdisjoint(upload.microbatches)
+            else UploadVerdict(is_accepted=False)
             for upload, verdict in zip(uploads, self._uploads.seal_uploads(uploads), strict=True)
         ]
 
@@ -222,29 +229,30 @@ class StageDetector:
 
     def _create_judges(self, secret: bytes) -> tuple[DirectionJudge, DirectionJudge]:
         layout, state = self._layout, self._state
+        create_judge = functools.partial(DirectionJudge, secret=secret, is_randomized=True)
         if layout.is_last:
             # The last stage's backward task depends only on its forward task, which is randomized.
             loss_fences = LossFences(layout.model)
             gradient_fences = HandOffFences(END_STAGE_LIMITS, self._rounding_energy)
             return (
-                DirectionJudge(
-                    "loss", loss_fences, True, secret, state.forward, find_doubted_losses
+                create_judge(
+                    "loss", loss_fences, state=state.forward, find_doubts=find_doubted_losses
                 ),
-                DirectionJudge(
+                create_judge(
                     "input gradient",
                     gradient_fences,
-                    True,
-                    secret,
-                    state.backward,
-                    find_doubted_gradients,
+                    state=state.backward,
+                    find_doubts=find_doubted_gradients,
                 ),
             )
         limits = END_STAGE_LIMITS if layout.is_first else ACTIVATION_LIMITS
         activation_fences = HandOffFences(limits, self._rounding_energy)
         gradient_fences = HandOffFences(GRADIENT_LIMITS, self._rounding_energy)
         return (
-            DirectionJudge("activation", activation_fences, True, secret, state.forward),
-            DirectionJudge("input gradient", gradient_fences, False, secret, state.backward),
+            create_judge("activation", activation_fences, state=state.forward),
+            create_judge(
+                "input gradient", gradient_fences, state=state.backward, is_randomized=False
+            ),
         )
 
     def _is_untrained(self) -> bool:

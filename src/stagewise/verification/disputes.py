@@ -129,13 +129,14 @@ class DisputeLog(EvidenceLog):
 
     def open_disputes(
         self,
-        is_forward: bool,
         shares: Mapping[int, Sequence[int]],
         doubts: Doubts,
         suspect_ids: Collection[int],
         capacities: Mapping[int, float],
         enrolled_count: int,
         generator: random.Random,
+        *,
+        is_forward: bool,
     ) -> list[Dispute]:
         """Return a dispute for each worker that is doubted or suspected, or that has evidence.
 
@@ -149,15 +150,10 @@ class DisputeLog(EvidenceLog):
         capped_capacities = {key: min(value, typical) for key, value in capacities.items()}
         disputes = []
         for worker_id, share in shares.items():
-            is_doubted = worker_id in doubts.worker_ids
-            if worker_id in self.state.workers or worker_id in self._follow_up_ids:
-                result_count = MAX_RESULT_COUNT
-            elif is_doubted:
-                result_count = DOUBT_RESULT_COUNT
-            elif worker_id in suspect_ids:
-                result_count = 1
-            else:
+            result_count = self._choose_result_count(worker_id, doubts, suspect_ids)
+            if result_count == 0:
                 continue
+            is_doubted = worker_id in doubts.worker_ids
             self._follow_up_ids.discard(worker_id)
             reviewer_ids = self._order_reviewers(
                 worker_id, capped_capacities if is_doubted else capacities, generator
@@ -204,6 +200,16 @@ class DisputeLog(EvidenceLog):
         self._outvoted_ids.discard(worker_id)
         self._follow_up_ids.discard(worker_id)
         self._drop_debts.pop(worker_id, None)
+
+    def _choose_result_count(
+        self, worker_id: int, doubts: Doubts, suspect_ids: Collection[int]
+    ) -> int:
+        """Return how many of the worker's results to repeat: 0 if it needs no dispute."""
+        if worker_id in self.state.workers or worker_id in self._follow_up_ids:
+            return MAX_RESULT_COUNT
+        if worker_id in doubts.worker_ids:
+            return DOUBT_RESULT_COUNT
+        return 1 if worker_id in suspect_ids else 0
 
     def _add_drop_debt(self, worker_id: int, step: int) -> bool:
         """Return whether one more share of the worker may be dropped without a quorum."""

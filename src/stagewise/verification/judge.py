@@ -75,9 +75,10 @@ class DirectionJudge:
         self,
         result_name: str,
         fences: Fences,
-        is_randomized: bool,
         secret: bytes,
         state: JudgeState,
+        *,
+        is_randomized: bool,
         find_doubts: DoubtFinder | None = None,
     ) -> None:
         """`is_randomized`: whether the worker is drawn after its task's inputs are fixed."""
@@ -125,6 +126,7 @@ class DirectionJudge:
         is_excluded: Callable[[Observation], bool],
         capacities: Mapping[int, float],
         context: AttemptContext,
+        *,
         is_forward: bool,
     ) -> list[Dispute]:
         """Return the disputes about the last cohort's flagged and `untainted` results."""
@@ -142,16 +144,15 @@ class DirectionJudge:
         # Equal priorities keep the secret order of the cohort.
         for row in np.argsort(-priorities, kind="stable").tolist():
             shares[results[row].worker_id].append(results[row].microbatch)
+        seed = b"reviewers %d %d " % (context.attempt_number, is_forward) + self._secret
         return self.disputes.open_disputes(
-            is_forward,
             shares,
             doubts,
             self.drift.suspicions.take_suspects(shares, threshold),
             capacities,
             len(context.worker_ids),
-            random.Random(
-                b"reviewers %d %d " % (context.attempt_number, is_forward) + self._secret
-            ),
+            random.Random(seed),
+            is_forward=is_forward,
         )
 
     def settle_dispute(self, dispute: Dispute, step: int) -> Ruling:

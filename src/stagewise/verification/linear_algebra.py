@@ -32,11 +32,11 @@ def accumulate_product(left: np.ndarray, right: np.ndarray, output: np.ndarray) 
     for start in range(0, depth, PANEL_DEPTH):
         stop = min(start + PANEL_DEPTH, depth)
         for column in range(0, whole_count, PANEL_WIDTH):
-            multiply_panel(output, left, right, column, column, start, stop, True)
+            multiply_panel(output, left, right, column, column, start, stop, accumulates=True)
     if whole_count < column_count:
         panel = allocate_padded(depth, PANEL_WIDTH)
         copy_columns(panel, right, whole_count)
-        multiply_panel(output, left, panel, whole_count, 0, 0, depth, True)
+        multiply_panel(output, left, panel, whole_count, 0, 0, depth, accumulates=True)
 
 
 @compile_kernel(types.float32[:, ::1](Matrix.copy(layout="A"), Matrix), fastmath=VECTOR_MATH)
@@ -56,7 +56,7 @@ def compute_triangular_product(left: np.ndarray, right: np.ndarray) -> np.ndarra
     output = np.empty((len(left), column_count), np.float32)
     for column in range(0, column_count, PANEL_WIDTH):
         stop = depth - column_count + column + PANEL_WIDTH
-        multiply_panel(output, left, right, column, column, 0, stop, False)
+        multiply_panel(output, left, right, column, column, 0, stop, accumulates=False)
     return output
 
 
