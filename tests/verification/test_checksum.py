@@ -56,6 +56,10 @@ class Setup:
         return self.observe(share._replace(gradient=gradient)).violation or ""
 
 
+def has_passed_checksum(upload):
+    return upload.is_confirmed and not upload.is_refuted
+
+
 @pytest.fixture(scope="module", params=[0, 25], ids=["step_0", "step_25"])
 def setup(request):
     return Setup(CONFIG, request.param)
@@ -68,7 +72,7 @@ def test_honest_uploads_pass_under_every_codec(setup, stage_index, dtype):
         share = setup.compute_share(stage_index, rows, dtype)
         for codec_name in CODECS:
             upload = setup.observe(share, codec_name)
-            assert upload.passed_checksum, (rows, codec_name, upload.violation)
+            assert has_passed_checksum(upload), (rows, codec_name, upload.violation)
 
 
 @STAGES
@@ -84,7 +88,7 @@ def test_gross_corruptions_are_violations(setup, stage_index, corruption):
 @STAGES
 def test_share_of_256_microbatches_is_judged_like_a_small_one(setup, stage_index):
     share = setup.compute_share(stage_index, (ORDINARY + OTHER) * 16, torch.bfloat16)
-    assert setup.observe(share, "int1").passed_checksum
+    assert has_passed_checksum(setup.observe(share, "int1"))
     doubled = share._replace(gradient=2 * share.gradient)
     assert setup.observe(doubled, "int1").is_refuted
     # At this width, `auto` gives the last stage at least 2 bits.
@@ -163,7 +167,7 @@ def test_reported_losses_must_fit_the_gradient_of_the_head(setup, factor):
 def test_zero_output_gradients_and_a_zero_upload_pass(setup):
     operands = setup.operands[1].select_rows(ORDINARY)
     operands = operands._replace(output_gradients=0 * operands.output_gradients)
-    assert setup.observe(setup.pipeline.compute_share(operands), "int1").passed_checksum
+    assert has_passed_checksum(setup.observe(setup.pipeline.compute_share(operands), "int1"))
 
 
 def test_rounding_errors_that_add_while_the_gradients_cancel_are_not_evidence():
@@ -176,7 +180,7 @@ def test_rounding_errors_that_add_while_the_gradients_cancel_are_not_evidence():
     gradients = (choices - 0.999 * choices.mean(0))[indices]
     operands = operands._replace(inputs=inputs.clone(), output_gradients=gradients)
     upload = setup.observe(setup.pipeline.compute_share(operands))
-    assert upload.passed_checksum
+    assert has_passed_checksum(upload)
     assert upload.slope.deviation == 0
 
 
@@ -194,7 +198,7 @@ def test_massive_activations_and_zero_gains_are_not_violations():
     for stage_index in range(3):
         share = setup.compute_share(stage_index, dtype=torch.bfloat16)
         for codec_name in CODECS:
-            assert setup.observe(share, codec_name).passed_checksum, (stage_index, codec_name)
+            assert has_passed_checksum(setup.observe(share, codec_name)), (stage_index, codec_name)
         assert setup.observe(share._replace(gradient=2 * share.gradient), "int4").violation
 
 
@@ -203,7 +207,7 @@ def test_model_with_one_stage_has_no_hand_offs_but_still_rejects_noise():
     share = setup.compute_share(0)
     noisy = share._replace(gradient=GROSS_CORRUPTIONS["matched noise"](share))
     for codec_name in ("float32", "int2"):
-        assert setup.observe(share, codec_name).passed_checksum
+        assert has_passed_checksum(setup.observe(share, codec_name))
         assert setup.observe(noisy, codec_name).violation
 
 
@@ -239,7 +243,7 @@ def test_tiles_and_threads_do_not_change_the_result(
     monkeypatch.setattr(parallel, "PARALLEL_MIN_ELEMENTS", 1)
     monkeypatch.setattr(parallel, "_task_thread_count", 3)
     actual = setup.observe(share)
-    assert expected.passed_checksum
+    assert has_passed_checksum(expected)
     assert actual.rotation.energy_ratio == pytest.approx(expected.rotation.energy_ratio, rel=1e-3)
     np.testing.assert_allclose(actual.residuals, expected.residuals, atol=1e-3)
     np.testing.assert_allclose(actual.log_norms, expected.log_norms, atol=1e-5)

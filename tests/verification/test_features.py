@@ -5,9 +5,9 @@ import pytest
 
 from stagewise.verification.baseline import fit_predictor, update_moments
 from stagewise.verification.features import (
+    ENERGY_EPSILON,
     FEATURE_COUNT,
     SLOPE_PRIOR_FRACTION,
-    TINY,
     Feature,
     measure_against_inputs,
     measure_hand_offs,
@@ -29,7 +29,7 @@ def create_case(token_count, size):
 def compute_expected_features(reference, output, predictor):
     token_count, size = output.shape
     energies = np.square(np.stack((reference, output)), dtype=np.float64).sum(2)
-    energies += predictor.token_floor * energies[0].mean() + TINY
+    energies += predictor.token_floor * energies[0].mean() + ENERGY_EPSILON
     rows = np.hstack((reference, output)) * np.sqrt(2 / energies.sum(0))[:, None]
     x, y = np.hsplit(rows, 2)
     errors = rows @ predictor.error_matrix - predictor.error_offset

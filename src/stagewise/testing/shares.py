@@ -119,8 +119,8 @@ def observe_share(
     inspector: UploadInspector, worker_id: int, share: Share, codec_name: str, seed: int
 ) -> UploadObservation:
     """Pass all three results of `share` to `inspector`. Its microbatches are numbered from 0."""
-    _, inputs, labels, output_gradients = share.operands
-    forward = inspector.sketch_forward(inputs, share.outputs, labels)
+    _, inputs, _, output_gradients = share.operands
+    forward = inspector.sketch_forward(inputs, share.outputs)
     backward = inspector.sketch_backward(forward, output_gradients, share.input_gradients)
     gradients = transmit_gradient(share, codec_name, seed)[None]
     microbatches = [range(len(inputs))]

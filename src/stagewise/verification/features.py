@@ -26,7 +26,7 @@ from stagewise.verification.linear_algebra import (
 from stagewise.verification.scan import compute_mean_updates
 
 RETAINED_TOKEN_COUNT = 64
-TINY = np.float32(1e-36)
+ENERGY_EPSILON = np.float32(1e-36)
 SLOPE_PRIOR_FRACTION = 0.1
 """A reference that varies less than this fraction of the rounding noise has a slope near 1."""
 
@@ -138,7 +138,7 @@ def measure_against_inputs(
         product = np.float32(0)
         for channel in range(size):
             product += inputs[channel] * (output[channel] - reference[channel])
-        norm = np.sqrt(sum_squares(inputs) + TINY)
+        norm = np.sqrt(sum_squares(inputs) + ENERGY_EPSILON)
         radial_sum += product / norm
         log_norm_sum += np.log(norm)
     features[Feature.RADIAL.value] = radial_sum / token_count
@@ -182,7 +182,7 @@ def _normalize_tokens(
         for token in range(token_count):
             reference_energies[token] = sum_squares(references[index, token])
             reference_sum += reference_energies[token]
-        floor = np.float32(token_floor * reference_sum / token_count + TINY)
+        floor = np.float32(token_floor * reference_sum / token_count + ENERGY_EPSILON)
         reference_sum += floor * np.float64(token_count)
         for token in range(token_count):
             reference, output = references[index, token], outputs[index, token]

@@ -73,7 +73,7 @@ class Inspector:
                 worker_ids,
                 microbatches,
                 suffixes,
-                self._upload_inspector.sketch_forward(inputs, outputs, labels),
+                self._upload_inspector.sketch_forward(inputs, outputs),
                 strict=True,
             )
         ]

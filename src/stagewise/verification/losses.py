@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from stagewise.config import ModelConfig
-from stagewise.verification.features import TINY
+from stagewise.verification.features import ENERGY_EPSILON
 from stagewise.verification.fences import (
     MIN_SHARE_SIZE,
     Fences,
@@ -95,7 +95,7 @@ def measure_losses(
         means[:, 1],
         0.5 * np.log(alignment_variances),
         1 + (ordered_labels[:, 1:] != ordered_labels[:, :-1]).sum(1),
-        0.5 * np.log(np.vecdot(inputs, inputs) + TINY).mean(1),
+        0.5 * np.log(np.vecdot(inputs, inputs) + ENERGY_EPSILON).mean(1),
     )
     return np.array(columns, np.float32).T
 

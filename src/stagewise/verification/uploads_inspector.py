@@ -72,10 +72,6 @@ class UploadObservation:
     is_counted: bool = False
 
     @property
-    def passed_checksum(self) -> bool:
-        return self.is_confirmed and not self.is_refuted
-
-    @property
     def is_refuted(self) -> bool:
         """Whether an identity fails by more than its noise."""
         return bool(self.violation or self._find_outlier())
@@ -167,10 +163,7 @@ class UploadInspector:
                 self._tables = _Tables(checksum, preconditioner, count_sketcher)
             return self._tables
 
-    def sketch_forward(
-        self, inputs: HandOffs, outputs: HandOffs, labels: Tensor | None
-    ) -> list[ForwardSketch]:
-        """Return one sketch for each microbatch. No identity involves the `labels`."""
+    def sketch_forward(self, inputs: HandOffs, outputs: HandOffs) -> list[ForwardSketch]:
         return self._probes.sketch_forward(inputs, outputs)
 
     def sketch_backward(
