@@ -164,8 +164,9 @@ def print_summary(history: History) -> None:
 
 
 def print_gaps(statuses: list[StatusReceived]) -> None:
-    """Print the long intervals between commits, as the operator with the most statuses saw them."""
-    [(observer, _)] = Counter((item.node, item.clock_id) for item in statuses).most_common(1)
+    """Print the long intervals between commits, from the operator that saw the most steps."""
+    sightings = {(item.node, item.clock_id, item.committed_step_count) for item in statuses}
+    [(observer, _)] = Counter(sighting[:2] for sighting in sightings).most_common(1)
     statuses = [item for item in statuses if (item.node, item.clock_id) == observer]
     groups = [[statuses[0]]]
     for status in statuses:
