@@ -10,6 +10,7 @@ import time
 
 import pytest
 
+from stagewise.cli.formatting import KERNEL_NOTICE
 from stagewise.deployment.control import get_run_status
 from stagewise.deployment.errors import EXIT_EVICTED, DeploymentError
 from stagewise.deployment.run_directory import RunDirectory
@@ -57,7 +58,8 @@ def test_run_from_init_to_eviction_and_a_new_run(tmp_path):
         worker = start_command(stack, *arguments, "--device=CPU", "--upload-mbit=1000")
         wait_for_status(directory, lambda status: status.committed_step_count >= 2)
         worker.send_signal(signal.SIGINT)
-        assert "Left the run" in worker.communicate()[0] and worker.returncode == 0
+        output = worker.communicate()[0]
+        assert KERNEL_NOTICE in output and "Left the run" in output and worker.returncode == 0
         assert wait_for_status(directory, lambda status: status.stalls).stalls[0].stage_index == 0
         assert "stalled: stage 0" in invoke_command("status", directory)
 

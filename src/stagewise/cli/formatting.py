@@ -4,6 +4,8 @@ from rich.console import Console
 
 from stagewise.protocol.status import Stall, WorkerStatus
 
+KERNEL_NOTICE = "Loading the kernels. The first start compiles them, which takes about a minute."
+
 
 def create_console(stderr: bool = False) -> Console:
     return Console(stderr=stderr, markup=False, emoji=False, highlight=False)

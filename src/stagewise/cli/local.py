@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from stagewise.cli.formatting import create_console, format_goodput
+from stagewise.cli.formatting import KERNEL_NOTICE, create_console, format_goodput
 from stagewise.cli.options import EXISTING_FILE, override_option
 from stagewise.cli.progress import ProgressDisplay
 from stagewise.deployment.run_directory import RunDirectory
@@ -103,6 +103,7 @@ def _follow_progress(cluster: "LocalCluster") -> bool:
             f"microbatches a step, {status.committed_step_count} of "
             f"{config.training.step_count} steps committed"
         )
+        display.print_line(KERNEL_NOTICE)
         dashboard_url = None
         try:
             while True:

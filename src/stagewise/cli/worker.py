@@ -12,7 +12,7 @@ import click
 from rich.console import Console
 from rich.logging import RichHandler
 
-from stagewise.cli.formatting import create_console, escape_text
+from stagewise.cli.formatting import KERNEL_NOTICE, create_console, escape_text
 from stagewise.cli.worker_display import display_progress
 from stagewise.deployment.errors import EXIT_EVICTED
 from stagewise.deployment.volunteer import (
@@ -86,9 +86,9 @@ def command(
     state_directory = state_directory or get_default_state_directory(
         Path(click.get_app_dir("stagewise")), invitation
     )
+    click.echo(KERNEL_NOTICE)
     device_name = _select_device_name(device_name)
     click.echo(f"Joining run {invitation.run_id} on {device_name}. Key in {state_directory}")
-    click.echo("Loading the kernels. The first start compiles them, which can take a minute.")
 
     from stagewise.worker.device import create_tested_executor
     from stagewise.worker.node import run_worker
