@@ -4,7 +4,7 @@ from rich.console import Console
 
 from stagewise.protocol.status import Stall, WorkerStatus
 
-KERNEL_NOTICE = "Loading the kernels. The first start compiles them, which takes about a minute."
+KERNEL_NOTICE = "Loading the kernels. The first start compiles them, which can take a minute."
 
 
 def create_console(stderr: bool = False) -> Console:

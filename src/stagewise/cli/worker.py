@@ -86,9 +86,9 @@ def command(
     state_directory = state_directory or get_default_state_directory(
         Path(click.get_app_dir("stagewise")), invitation
     )
-    click.echo(KERNEL_NOTICE)
     device_name = _select_device_name(device_name)
     click.echo(f"Joining run {invitation.run_id} on {device_name}. Key in {state_directory}")
+    click.echo(KERNEL_NOTICE)
 
     from stagewise.worker.device import create_tested_executor
     from stagewise.worker.node import run_worker
