@@ -43,3 +43,37 @@ were in stall reports, deadlines, memory, repair and the reported loss.
 
 The first matrix run passed 55 of 56 scenarios. In the other, etcd could not start, because an outgoing
 connection had taken its port. The fixture now reserves its ports.
+
+## What the histories did not cover
+
+An independent reading of second opinions, early uploads, the worker's early sum, compressed results and
+placement around failed links found no path from a dropped microbatch or an evicted worker to a commit.
+But three of these ran in no end-to-end check. Every history used the `tiny` preset, with float32 and no
+link emulation. In 30 simulator seeds there were 814 second opinions, no early upload and no early sum.
+
+| Gap | Added |
+|---|---|
+| Early uploads and early sums | 40 simulator seeds that force both, and two planted bugs |
+| Compressed results | A recorded run on emulated links with an eviction in mid-step, and a second pair of runs on ten machines |
+| Second opinions were not recorded | An event, two checks, and a planted bug that ignores every ruling |
+
+The first version of the early-sum test waited for one of the simulator's own violations, and 100 seeds
+with the planted bug gave none. The checksum keeps a wrong upload out of the commit, and the case is too rare
+to evict anyone. The test now requires that no honest upload is refuted.
+
+The benchmark printed a gap of 26 s that was the observer's own power loss: it used the operator with the
+most statuses. It now uses the one that saw the most steps.
+
+Disputes had replaced the last stage's slope filter, and colluders confirm each other. So stages with only
+attackers were run again: 5 gross attacks on 8 combinations of stage and tensor. 34 committed no attacked
+step. The 6 with constant or stale weight gradients committed one, whose uploads are honest by the
+definition of those attacks, and then all three attackers were evicted.
+
+## Tests that had been changed after a failure
+
+| Change | Finding | Now |
+|---|---|---|
+| The first output of a `constant` attacker counts as honest | It is honest, so the exemption is needed. It is too wide by one row if that first reply is lost. Withholding it after any unanswered task would give false alarms when a task is lost before it runs. | Kept. The two runs that counted it never used it. |
+| A doubled gradient at the last stage needs a strike only at 2 bits | No regression: at 1 bit and step 24, 0.1.0 gave a strike in 9 of 20 attempts, and the present code in 7. Both convict within 4. | At 1 bit, every attempt must be rejected, and the fourth must convict. |
+| The clipping tests skipped the first uploads | The allowance is a real loss: the first hostile tensor is scaled by 0.70, where 0.1.0 had 0.044. But only one upload is affected, and one test skipped two. | Every upload is bounded. The history test runs as before, with the allowance set to 0. |
+| The bias test moved from 12% to 7% | Stricter, since 12% is now rejected at once. | It has both sizes. |
