@@ -46,6 +46,8 @@ def summarize_run(directory: Path, warmup_step_count: int) -> dict:
         "attacker_count": len(attackers),
         "evicted_attacker_count": sum(worker["evicted_step"] is not None for worker in attackers),
         "max_attempts_to_evict": max((w["attempts_to_evict"] or 0 for w in attackers), default=0),
+        # On several machines, the attempts above cover only the attackers of the first one.
+        "last_eviction_step": max((w["evicted_step"] or 0 for w in attackers), default=0),
         "honest_evictions": [
             f"stage {workers[conviction.worker_id]['stage_index']}: {conviction.evidence}"
             for record in records
