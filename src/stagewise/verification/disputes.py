@@ -100,9 +100,10 @@ class Dispute:
         return sum(votes), len(votes) - sum(votes)
 
     def is_cleared(self) -> bool:
-        """Return whether several reviewers confirmed every repeated result, and none objected."""
+        """Return whether reviewers confirmed every repeated result, and none objected."""
+        required_count = 2 if len(self.reviewer_ids) > 1 else 1
         counts = map(self.count_votes, self.opinions)
-        return all(against == 0 and in_favor >= 2 for against, in_favor in counts)
+        return all(against == 0 and in_favor >= required_count for against, in_favor in counts)
 
 
 class Ruling(NamedTuple):

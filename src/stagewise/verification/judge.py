@@ -30,6 +30,8 @@ from stagewise.verification.suspicion import (
 )
 
 MAX_BASELINE_MICROBATCHES = 24
+CONFIRMED_TOLERANCES = (0.02, 0.05)
+"""Relative and absolute: how much the features of one sample differ between honest routes."""
 
 DoubtFinder = Callable[[np.ndarray, Cohort, Statistics | None], Doubts]
 """Takes the features, the cohort and the baseline."""
@@ -95,6 +97,9 @@ class DirectionJudge:
         self.passed: list[Observation] = []
         """The measured results that the last seal did not flag."""
         self._flagged: list[Observation] = []
+        self._confirmed: list[np.ndarray] = []
+        """The features of flagged results that reviewers reproduced in `_confirmed_step`."""
+        self._confirmed_step = 0
 
     @np.errstate(over="ignore")
     def seal_cohort(
@@ -103,6 +108,13 @@ class DirectionJudge:
         """Return the flagged microbatches, and add the cohort's evidence."""
         measured = _select_measured(self._shuffle_observations(observations, context))
         flags = self._judge_measured(measured, context, is_untrained) if measured else {}
+        if context.step != self._confirmed_step:
+            self._confirmed, self._confirmed_step = [], context.step
+        flags = {
+            item: flag
+            for item, flag in flags.items()
+            if flag.is_violation or not self._is_confirmed(item)
+        }
         tallies = _count_results(observations, flags)
         # A repeated tensor is nearly right for the sample that it was computed on.
         distrusted = {
@@ -156,10 +168,14 @@ class DirectionJudge:
         )
 
     def settle_dispute(self, dispute: Dispute, step: int) -> Ruling:
-        """A flagged result that other workers reproduce is unusual data, and is no strike."""
-        is_flagged = any(item.microbatch == dispute.share[0] for item in self._flagged)
-        if is_flagged and dispute.is_cleared():
+        """A flagged result that other workers reproduce is unusual data, and is no strike.
+
+        A refused attempt is repeated on the same samples and weights, so that result passes then.
+        """
+        repeated = [item for item in self._flagged if item.microbatch in dispute.opinions]
+        if repeated and dispute.is_cleared():
             self.strikes.clear_outliers(dispute.worker_id)
+            self._confirmed += list(self._stack_scalars(repeated))
         return self.disputes.settle_dispute(dispute, step)
 
     @np.errstate(over="ignore")
@@ -192,6 +208,13 @@ class DirectionJudge:
         rows = [rows for index in indices if (rows := clean[index].rows) is not None]
         if rows:
             state.moments = update_moments(state.moments, np.concatenate(rows))
+
+    def _is_confirmed(self, observation: Observation) -> bool:
+        if not self._confirmed:
+            return False
+        features = self._stack_scalars([observation])
+        are_close = np.isclose(features, self._confirmed, *CONFIRMED_TOLERANCES)
+        return bool(are_close.all(1).any())
 
     def _shuffle_observations(
         self, observations: list[Observation], context: AttemptContext

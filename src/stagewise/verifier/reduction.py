@@ -61,6 +61,10 @@ class Reduction:
         """Make every round wait for `disputes`, and reject the microbatches that it returns."""
         self._disputes = disputes
 
+    async def wait_for_disputes(self, timeout_seconds: float) -> None:
+        if self._disputes is not None:
+            await asyncio.wait([self._disputes], timeout=timeout_seconds)
+
     def cancel(self) -> None:
         if self._disputes is not None:
             self._disputes.cancel()

@@ -129,8 +129,13 @@ class Stage:
         return Prepared(commit)
 
     async def abort_attempt(self, request: Abort, ledger: LedgerState) -> Aborted:
-        if self._open is not None:
-            self._open.reduction.cancel()
+        if (attempt := self._open) is not None:
+            # The flags that refused this attempt would refuse the next, unless they are settled.
+            timeout_seconds = self._config.scheduling.task_timeout_seconds
+            await attempt.reduction.wait_for_disputes(
+                max(timeout_seconds, self.workers.pool.flow_seconds)
+            )
+            attempt.reduction.cancel()
         self.workers.allow_settling()
         detector_state = self._update_detector(request.clean)
         backup = ledger.placements[request.stage_index].backup
