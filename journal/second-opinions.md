@@ -103,3 +103,23 @@ worker that looked ordinary was almost never disputed.
 | 7 colluders left 10 honest reviewers, one short of the quorum | 9 votes always drop the share and back the worker off |
 | The deadline of a repetition decayed while none was asked for, so honest reviewers of SmolLM2 were late | A peak decays only after a new sample |
 | Repetitions queued behind early uploads, and cost up to 1.3 s on `home` | They are sent first, and to idle workers |
+
+## False flags that repeat
+
+Two of three attack-free runs of 50,000 steps (2 stages, 12 or 16 workers, 4 microbatches) evicted 9
+and 4 honest workers, at steps 27,950 and 23,021. The second also stalled for 490 attempts.
+
+In both, the loss fences flagged 3 of the step's 4 samples, once after a loss spike. The attempt was
+refused, and the next one had the same samples and the same weights. So the same flags fell on other
+workers, again and again, while the strikes assume independent flags. Disputes would have withdrawn the
+strikes, but a refusal cancelled them. The harness settles disputes at once, so it hid that, and with
+32 or 256 microbatches a few flags never refuse an attempt.
+
+| Option | Verdict |
+|---|---|
+| No evidence from a sample that was flagged before | Rejected: the stall remains, and an attacker that causes refusals is never evicted |
+| Pass a sample that two workers score alike | Rejected: two colluders suffice |
+| Replace the flagged samples | Not built: a refusal would have to change the data cursor |
+| **A refusal waits for the disputes, and a result that reviewers reproduced passes next time** | Built |
+
+A test that flags every loss evicts honest workers without this change, and commits with it.

@@ -32,7 +32,7 @@ def read_json(path):
 
 def test_this_release_has_a_stored_run():
     assert "0.1.0" in RELEASES
-    assert version("stagewise") in RELEASES or ".dev" in version("stagewise")
+    assert version("stagewise") in RELEASES
 
 
 def test_stored_run_is_audited_resumed_and_audited_again(run_directory):

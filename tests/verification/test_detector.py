@@ -270,7 +270,7 @@ def test_flagged_results_do_not_enter_the_baseline():
 
 
 @pytest.mark.parametrize(
-    ("state", "message"), [(b"\xc1", "malformed"), (b"\x81\xaeformat_version\x02", "version 2")]
+    ("state", "message"), [(b"\xc1", "malformed"), (b"\x81\xaeformat_version\x03", "version 3")]
 )
 def test_unreadable_state_is_refused(state, message):
     with pytest.raises(ValueError, match=message):

@@ -42,7 +42,8 @@ from stagewise.verification.strikes import Tally
 from stagewise.verification.suspicion import find_doubted_gradients, find_doubted_losses
 from stagewise.verification.uploads import UploadJudge, UploadObservation, UploadVerdict
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Version 1 lacks the disputes and two of the uploads' checks, which then start from zero."""
 MIN_ROUNDING_ENERGY = 1e-4
 """The squared relative error of int8 encoding plus bfloat16 arithmetic, rounded up."""
 FORWARD_TOKEN_FLOOR = 1e-9
@@ -73,8 +74,9 @@ def _decode_array(_: type, encoded: Any) -> np.ndarray:
 def _decode_state(data: bytes) -> _DetectorState:
     try:
         version = msgspec.msgpack.decode(data, type=_StateHeader).format_version
-        if version != FORMAT_VERSION:
-            raise ValueError(f"the detector state has version {version}, expected {FORMAT_VERSION}")
+        if not 1 <= version <= FORMAT_VERSION:
+            detail = f"version {version}, expected 1 to {FORMAT_VERSION}"
+            raise ValueError(f"the detector state has {detail}")
         return msgspec.msgpack.decode(data, type=_DetectorState, dec_hook=_decode_array)
     except msgspec.DecodeError as error:
         raise ValueError(f"the detector state is malformed: {error}") from error
@@ -224,6 +226,7 @@ class StageDetector:
 
     def encode_state(self) -> bytes:
         """Return the baselines, the evidence and the pending convictions."""
+        self._state.format_version = FORMAT_VERSION
         self._state.uploads = self._uploads.encode_state()
         return msgspec.msgpack.encode(self._state, enc_hook=_encode_array)
 
