@@ -145,8 +145,9 @@ def check_fencing(history: History) -> Iterator[str]:
 
 def check_outages(history: History) -> Iterator[str]:
     """A step that began and was reported during a node's outage does not depend on that node."""
+    statuses = history.select_events(StatusReceived)
     for outage in history.select_events(OutageEnded):
-        for step in _select_steps_within(history, outage):
+        for step in _select_steps_within(history, statuses, outage):
             nodes = {name for stage in step.commit.stages for name in stage.holders}
             for stage in step.commit.stages:
                 nodes.update(history.names.get(key, "") for key in stage.contributors)
@@ -154,14 +155,16 @@ def check_outages(history: History) -> Iterator[str]:
                 yield f"{step.commit.attempt} names {outage.node}, which was cut off"
 
 
-def _select_steps_within(history: History, outage: OutageEnded) -> Iterator[CommittedStep]:
+def _select_steps_within(
+    history: History, statuses: list[StatusReceived], outage: OutageEnded
+) -> Iterator[CommittedStep]:
     """Use only times from the outage's clock. Attempt numbers order the other machines' events."""
 
     def is_after_start(event: Event) -> bool:
         return event.clock_id == outage.clock_id and event.monotonic_time > outage.start_time
 
     reported_count, open_attempt_number, has_started = 0, 0, False
-    for status in history.select_events(StatusReceived):
+    for status in statuses:
         if status.clock_id == outage.clock_id and status.monotonic_time < outage.monotonic_time:
             reported_count = max(reported_count, status.committed_step_count)
             if not has_started:  # The first status in the outage bounds the attempt at its start.
