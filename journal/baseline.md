@@ -5,29 +5,50 @@ end to end with verification, TLS and durable commits. It already compresses, an
 workers by uplink, so it is not a naive design.
 
 Goodput is in committed microbatches a second: the median and range of three runs, alternating the
-two commits. The machine has 32 virtual cores of an AMD EPYC (family 25: AVX2, no AVX-512), and was
-otherwise idle. Python 3.11, PyTorch 2.13.0.
+two commits. Each row has its own measurement of the baseline. The machine has 32 virtual cores of
+an AMD EPYC (family 25: AVX2, no AVX-512), and ran nothing else. Python 3.11, PyTorch 2.13.0.
 
-| Run | Baseline | Later commit | Ratio |
-|---|---|---|---|
-| `tiny`, 16 x 1, 16 cores | 279 (257 to 295) | 381 (360 to 383) at `62a0b06` | 1.37 |
-| `tiny`, 16 x 30, 16 cores | 158 (148 to 159) | 198 (191 to 205) at `62a0b06` | 1.26 |
-| `home`, 16 x 30, 48 attackers, 32 cores | 41.7 (39.4 to 42.2) | 52.5 (49.8 to 57.2) at `3999ad1` | 1.26 |
+| Run | Later commit | Baseline's goodput | Later goodput | Ratio |
+|---|---|---|---|---|
+| `tiny`, 16 x 1, 16 cores | `62a0b06` | 279 (257 to 295) | 381 (360 to 383) | 1.37 |
+| | `07a7d9d` | 271 (211 to 289) | 512 (485 to 531) | 1.89 |
+| `tiny`, 16 x 30, 16 cores | `62a0b06` | 158 (148 to 159) | 198 (191 to 205) | 1.26 |
+| | `07a7d9d` | 164 (157 to 166) | 219 (212 to 302) | 1.33 |
+| `home`, 16 x 30, 48 attackers, 32 cores | `3999ad1`, 10 steps | 41.7 (39.4 to 42.2) | 52.5 (49.8 to 57.2) | 1.26 |
+| | `07a7d9d`, 22 steps | 38.0 (37.8 to 39.5) | 62.1 (59.4 to 63.1) | 1.63 |
 
-On one machine `home` is bound by the CPU, so this row understates any gain on the links. Its median
-step is 6.1 s (6.0 to 6.4) at the baseline, and 5.0 s (4.3 to 5.1) later. The baseline's workers
-compute in float32. The later ones use bfloat16, which this processor has to emulate. Within the 10
-steps the baseline evicts 30 or 31 of the 48 attackers, and the later commit 47. Neither evicts an
-honest worker.
+The physical host is shared. In the `07a7d9d` comparison, the virtual cores waited for it for 6 to
+12% of their CPU time. Two ranges are wide, so the runs do not establish that `tiny` at 16 x 30
+gained between the two later commits by any particular amount.
+
+## `home`
+
+On one machine `home` is bound by the CPU, so its rows understate any gain on the links. The
+baseline's workers compute in float32. The later ones use bfloat16, which this processor has to
+emulate.
+
+| | Baseline, 10 steps | `3999ad1`, 10 steps | Baseline, 22 steps | `07a7d9d`, 22 steps |
+|---|---|---|---|---|
+| Median step, seconds | 6.1 (6.0 to 6.4) | 5.0 (4.3 to 5.1) | 6.7 (6.6 to 6.8) | 4.3 (4.0 to 4.3) |
+| Attackers evicted, of 48 | 30 or 31 | 47 | 32 | 48 |
+| Largest `attempts_to_evict` of an evicted attacker | | | 11 to 15 | 9 or 10 |
+| Honest workers evicted | 0 | 0 | 0 | 0 |
+| Refused attempts | | | 2 | 1 or 2 |
+| Peak memory, GiB | | | 33.9 to 34.3 | 27.4 to 27.7 |
+
+Empty cells were not recorded. At `07a7d9d`, the slowest eviction in all three runs is that of
+`scale,target=weight_gradient` at the last stage. Peak memory is `MemTotal - MemAvailable`, sampled
+once a second, on a machine with 126 GiB and without `local.memory_limit_gib`.
 
 ## Commands
 
-The baseline has no `benchmarks/goodput.py`. Run the current script in a checkout of each commit:
+The baseline has no `benchmarks/goodput.py`. Run the current script in a checkout of each commit,
+after one short run that fills the kernel cache:
 
 ```sh
 export OMP_NUM_THREADS=1 PYTHONPATH=$PWD/src
 goodput="python CURRENT_CHECKOUT/benchmarks/goodput.py --set data.validation_fraction=0"
 taskset -c 0-15 $goodput --preset tiny --workers-per-stage 1 --steps 18 --warmup-steps 3
 taskset -c 0-15 $goodput --preset tiny --workers-per-stage 30 --steps 10 --warmup-steps 3
-$goodput --preset home --attack mixed,count=48 --steps 10 --warmup-steps 4
+$goodput --preset home --attack mixed,count=48 --steps 22 --warmup-steps 4
 ```
