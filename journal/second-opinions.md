@@ -123,3 +123,7 @@ strikes, but a refusal cancelled them. The harness settles disputes at once, so 
 | **A refusal waits for the disputes, and a result that reviewers reproduced passes next time** | Built |
 
 A test that flags every loss evicts honest workers without this change, and commits with it.
+
+Five runs with ten times as many loss spikes then evicted one more honest worker. At the first stage,
+three single results within four steps had a slope near 10, against 1.65, and were violations. An end
+stage's violations are only far outliers, so reviewers can now withdraw those too.

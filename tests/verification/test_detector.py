@@ -186,6 +186,17 @@ def test_confirmed_results_withdraw_outliers_but_not_violations(stage_index, exp
     assert stage.get_convicted_ids() == expected_ids
 
 
+@pytest.mark.parametrize(("excess", "expected_ids"), [(0.0, []), (5.0, [0])])
+def test_confirmed_results_withdraw_violations_at_the_first_stage(excess, expected_ids):
+    def scale_one_result(results, _):
+        return torch.cat((1e6 * results[:1], results[1:]))
+
+    stage = Stage(FIRST, worker_count=MICROBATCH_COUNT).run_honest_attempts()
+    for _ in range(4):
+        assert stage.run_attempt(scale_one_result, opinion=Opinion(excess, "")) == {0}
+    assert stage.get_convicted_ids() == expected_ids
+
+
 @pytest.mark.parametrize("step_count", [39, 40, 41])
 def test_hostile_majority_does_not_flag_the_honest_worker(step_count):
     stage = Stage(MIDDLE, step_count=step_count).run_honest_attempts()

@@ -97,6 +97,8 @@ def extend_violations(flags: dict[int, Flag], cohort: Cohort) -> dict[int, Flag]
 class Fences(ABC):
     """The rules for one kind of result. A feature row starts with `feature_count` numbers."""
 
+    has_absolute_rules = False
+    """Whether violations follow from the model's structure. Otherwise they are far outliers."""
     feature_count: ClassVar[int]
     ranked_names: ClassVar[tuple[str, ...]]
     """The names of the leading features, on which workers are ranked."""

@@ -140,6 +140,7 @@ class HandOffFences(Fences):
     ranked_names = FEATURE_NAMES
 
     def __init__(self, limits: Limits, rounding_energy: float) -> None:
+        self.has_absolute_rules = limits.is_residual
         self._limits = limits
         self._rounding_size = 0.5 * math.log(rounding_energy)
         self._min_fences = np.array([np.inf, *limits.min_fences, np.inf], np.float32)

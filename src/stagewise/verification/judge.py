@@ -100,6 +100,7 @@ class DirectionJudge:
         self._confirmed: list[np.ndarray] = []
         """The features of flagged results that reviewers reproduced in `_confirmed_step`."""
         self._confirmed_step = 0
+        self._are_violations_relative = False
 
     @np.errstate(over="ignore")
     def seal_cohort(
@@ -115,6 +116,7 @@ class DirectionJudge:
             for item, flag in flags.items()
             if flag.is_violation or not self._is_confirmed(item)
         }
+        self._are_violations_relative = not (is_untrained or self._fences.has_absolute_rules)
         tallies = _count_results(observations, flags)
         # A repeated tensor is nearly right for the sample that it was computed on.
         distrusted = {
@@ -174,7 +176,9 @@ class DirectionJudge:
         """
         repeated = [item for item in self._flagged if item.microbatch in dispute.opinions]
         if repeated and dispute.is_cleared():
-            self.strikes.clear_outliers(dispute.worker_id)
+            self.strikes.withdraw_strikes(
+                dispute.worker_id, includes_violations=self._are_violations_relative
+            )
             self._confirmed += list(self._stack_scalars(repeated))
         return self.disputes.settle_dispute(dispute, step)
 

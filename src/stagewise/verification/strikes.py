@@ -68,10 +68,10 @@ class StrikeLog(EvidenceLog):
         evidence = self.state.workers.get(worker_id)
         return evidence is not None and evidence.scores[CHECKS.index("outliers")] > 0
 
-    def clear_outliers(self, worker_id: int) -> None:
-        """Withdraw the evidence of flags that were not violations."""
+    def withdraw_strikes(self, worker_id: int, *, includes_violations: bool) -> None:
+        """Withdraw the evidence of outliers, and perhaps of violations, but not of the gate."""
         if (evidence := self.state.workers.get(worker_id)) is not None:
-            for check in ("outliers", "intermittent flags"):
+            for check in CHECKS[1 if includes_violations else 2 :]:
                 evidence.scores[CHECKS.index(check)] = 0.0
 
     def add_cohort(self, tallies: dict[int, Tally], step: int) -> None:
