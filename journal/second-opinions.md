@@ -124,6 +124,8 @@ strikes, but a refusal cancelled them. The harness settles disputes at once, so 
 
 A test that flags every loss evicts honest workers without this change, and commits with it.
 
-Five runs with ten times as many loss spikes then evicted one more honest worker. At the first stage,
-three single results within four steps had a slope near 10, against 1.65, and were violations. An end
-stage's violations are only far outliers, so reviewers can now withdraw those too.
+Five runs with ten times as many loss spikes then evicted two more honest workers in 131,000 steps. At
+the first stage, three single results within four steps were violations, such as a slope of 10 against 1.65. An end
+stage's violations are only far outliers, so reviewers can now withdraw those too. Ten such runs,
+105,000 steps in all, then evicted nobody. At the earlier rate they would have evicted one or two, so
+that is weak evidence; the unit test shows the mechanism.
