@@ -15,6 +15,7 @@ from stagewise.numerics.vectors import (
     store_vector,
     sum_lanes,
 )
+from stagewise.verification.linear_algebra import fold_columns
 
 _VECTOR, _MATRIX = "f4[::1]", "f4[:, ::1]"
 
@@ -81,25 +82,11 @@ def _sum_lines(
         row_sums[row, 2] = sum_lanes(noise_sum)
 
 
-@compile_kernel(f"void({_MATRIX}, {_MATRIX}, {_MATRIX})")
-def _project_columns(gradient: np.ndarray, multipliers: np.ndarray, output: np.ndarray) -> None:
-    """Set `output` [rows, probes]. Column `c`, times its multiplier, is in probe `c % probes`."""
-    column_count, probe_count = gradient.shape[1], output.shape[1]
-    for row in range(len(gradient)):
-        for probe in range(0, probe_count, LANE_COUNT):
-            total = broadcast_scalar(0)
-            for column in range(probe, column_count, probe_count):
-                count = min(probe_count - probe, column_count - column)
-                multiplier = load_vector(multipliers, 0, column, count)
-                total += load_vector(gradient, row, column, count) * multiplier
-            store_vector(output, row, probe, probe_count - probe, total)
-
-
 @compile_kernel(f"void({_MATRIX}, {_VECTOR}, i8, {_MATRIX})")
 def _project_rows(
     gradient: np.ndarray, multipliers: np.ndarray, first_row: int, output: np.ndarray
 ) -> None:
-    """Like `_project_columns`, for rows from `first_row` on. Add to `output` [probes, columns]."""
+    """Like `fold_columns`, for rows from `first_row` on. Add to `output` [probes, columns]."""
     for row in range(len(gradient)):
         probe, multiplier = (first_row + row) % len(output), multipliers[row]
         for column in range(0, gradient.shape[1], LANE_COUNT):
@@ -133,4 +120,4 @@ def scan_tile(
     if is_transposed:
         _project_rows(gradient, row_multipliers, first_row, projection)
     else:
-        _project_columns(gradient, column_multipliers, projection[first_row:])
+        fold_columns(gradient, column_multipliers, projection[first_row:])

@@ -10,6 +10,7 @@ from stagewise.numerics.float_matmul import (
     copy_columns,
     multiply_panel,
 )
+from stagewise.numerics.vectors import LANE_COUNT, broadcast_scalar, load_vector, store_vector
 
 Vector, Matrix, Batch = (create_input_type(types.float32, count) for count in (1, 2, 3))
 VECTOR_MATH = {"reassoc", "contract"}
@@ -58,6 +59,20 @@ def compute_triangular_product(left: np.ndarray, right: np.ndarray) -> np.ndarra
         stop = depth - column_count + column + PANEL_WIDTH
         multiply_panel(output, left, right, column, column, 0, stop, accumulates=False)
     return output
+
+
+@compile_kernel(types.void(Matrix, Matrix, types.float32[:, ::1]))
+def fold_columns(values: np.ndarray, multipliers: np.ndarray, output: np.ndarray) -> None:
+    """Set `output` [rows, width]. Column `c`, times its multiplier, is added at `c % width`."""
+    column_count, width = values.shape[1], output.shape[1]
+    for row in range(len(values)):
+        for start in range(0, width, LANE_COUNT):
+            total = broadcast_scalar(0.0)
+            for column in range(start, column_count, width):
+                count = column_count - column
+                multiplier = load_vector(multipliers, 0, column, count)
+                total += load_vector(values, row, column, count) * multiplier
+            store_vector(output, row, start, width - start, total)
 
 
 @compile_kernel(types.float32(Vector), fastmath=VECTOR_MATH)

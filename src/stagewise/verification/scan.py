@@ -13,12 +13,12 @@ from stagewise.codecs.hand_off_kernels import (
     find_block_maxima,
 )
 from stagewise.jit import compile_kernel
-from stagewise.numerics.vectors import LANE_COUNT, broadcast_scalar, load_vector, store_vector
 from stagewise.verification.linear_algebra import (
     VECTOR_MATH,
     Matrix,
     Vector,
     accumulate_product,
+    fold_columns,
     sum_squares,
 )
 
@@ -47,19 +47,6 @@ def project_tokens(hand_offs: EncodedHandOffs, projection: np.ndarray) -> np.nda
     return rows
 
 
-@compile_kernel(types.void(Matrix, Matrix, float32[:, ::1]))
-def _fold_tile(tile: np.ndarray, multipliers: np.ndarray, rows: np.ndarray) -> None:
-    hidden_size, width = tile.shape[1], rows.shape[1]
-    for token in range(len(tile)):
-        for column in range(0, width, LANE_COUNT):
-            total = broadcast_scalar(0.0)
-            for channel in range(column, hidden_size, width):
-                count = hidden_size - channel
-                values = load_vector(tile, token, channel, count)
-                total += values * load_vector(multipliers, 0, channel, count)
-            store_vector(rows, token, column, width - column, total)
-
-
 @compile_kernel(
     types.Tuple((float32[:, :, ::1], float32[:, ::1]))(Encoded, Vector, types.intp, types.intp),
     fastmath=VECTOR_MATH,
@@ -80,7 +67,7 @@ def fold_tokens(
         for start in range(0, token_count, len(buffer)):
             tile = buffer[: token_count - start]
             decode_tile(hand_offs, index, start, tile)
-            _fold_tile(tile, multipliers.reshape(1, -1), rows[index, start:])
+            fold_columns(tile, multipliers.reshape(1, -1), rows[index, start:])
             if block_size:
                 peaks = find_block_maxima(tile.reshape(-1, block_size)).reshape(len(tile), -1)
                 for token in range(len(tile)):
