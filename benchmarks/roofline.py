@@ -10,6 +10,7 @@ Prints two figures for the links that `stagewise local` draws from the seed:
 """
 
 import argparse
+import heapq
 import json
 import math
 import random
@@ -130,23 +131,26 @@ def simulate_step(
     stages: list[StageModel], microbatch_count: int, generator: random.Random
 ) -> float:
     commit_time = max(stage.prepare_seconds for stage in stages)
-    arrivals = [(commit_time, commit_time)] * microbatch_count
-
-    def run_pass(stage: StageModel, has_input: bool, has_result: bool) -> float:
-        for index in sorted(range(microbatch_count), key=arrivals.__getitem__):
-            arrivals[index] = stage.run_task(index, arrivals[index], has_input, has_result)
-        return max(last_time for _, last_time in arrivals)
-
+    path = [*stages, *reversed(stages)]
     for stage in stages:
         stage.begin_step(generator)
-        stage.capacity.lead_times.append(min(arrivals)[0])
-        run_pass(stage, stage is not stages[0], stage is not stages[-1])
-    flow_end_times = {
-        stage: run_pass(stage, stage is not stages[-1], stage is not stages[0])
-        for stage in reversed(stages)
-    }
+    # Both passes share the links, so tasks run in the order of their arrival.
+    events = [((commit_time, commit_time), 0, index) for index in range(microbatch_count)]
+    first_arrival_times: dict[StageModel, float] = {}
+    flow_end_times = dict.fromkeys(stages, 0.0)
+    while events:
+        arrival, hop_index, microbatch = heapq.heappop(events)
+        stage = path[hop_index]
+        first_arrival_times.setdefault(stage, arrival[0])
+        has_input = hop_index not in (0, len(stages))
+        has_result = hop_index not in (len(stages) - 1, len(path) - 1)
+        arrival = stage.run_task(microbatch, arrival, has_input, has_result)
+        flow_end_times[stage] = max(flow_end_times[stage], arrival[1])
+        if hop_index + 1 < len(path):
+            heapq.heappush(events, (arrival, hop_index + 1, microbatch))
     step_seconds = max(stage.compute_upload_end_time(end) for stage, end in flow_end_times.items())
     for stage, end_time in flow_end_times.items():
+        stage.capacity.lead_times.append(first_arrival_times[stage])
         stage.capacity.spare_times.append(flow_end_times[stages[0]] - end_time)
     return step_seconds
 
