@@ -11,7 +11,7 @@ from stagewise.config import ModelConfig, RunConfig
 from stagewise.data.sampler import Sampler
 from stagewise.testing.shares import Pipeline, transmit_gradient
 from stagewise.verification.checksum_gradients import create_reader
-from stagewise.verification.detector import StageDetector
+from stagewise.verification.detector import FORMAT_VERSION, StageDetector
 from stagewise.verification.opinions import Opinion
 
 MICROBATCH_COUNT = 32
@@ -80,6 +80,7 @@ class Stage:
     ):
         """Return the flagged microbatches. Worker 1 computes in bfloat16."""
         rows = torch.randperm(POOL_SIZE, generator=self.generator)[:MICROBATCH_COUNT]
+        self.sample_ids = rows.tolist()
         _, inputs, labels, gradients = self.get_results(torch.float32).operands.select_rows(rows)
         outputs = self._select_results("outputs", rows, forward, inputs, attackers)
         input_gradients = self._select_results(
@@ -179,10 +180,14 @@ def test_attackers_that_fill_a_stage_and_agree_pass_nothing(corrupt):
 @pytest.mark.parametrize(("stage_index", "expected_ids"), [(LAST, []), (MIDDLE, [0])])
 def test_confirmed_results_withdraw_outliers_but_not_violations(stage_index, expected_ids):
     stage = Stage(stage_index).run_honest_attempts()
-    for attempt_index in range(5):
+    confirmed_ids, passed_ids = set(), set()
+    for _ in range(5):
         flagged = stage.run_attempt(CORRUPTIONS["doubled"], opinion=Opinion(0.0, ""))
         assert flagged <= stage.get_share(0)
-        assert flagged == stage.get_share(0) or (attempt_index and stage_index == LAST)
+        passed_ids |= {stage.sample_ids[index] for index in stage.get_share(0) - flagged}
+        assert passed_ids <= confirmed_ids
+        confirmed_ids |= {stage.sample_ids[index] for index in flagged}
+    assert bool(passed_ids) == (stage_index == LAST)
     assert stage.get_convicted_ids() == expected_ids
 
 
@@ -281,7 +286,12 @@ def test_flagged_results_do_not_enter_the_baseline():
 
 
 @pytest.mark.parametrize(
-    ("state", "message"), [(b"\xc1", "malformed"), (b"\x81\xaeformat_version\x03", "version 3")]
+    ("state", "message"),
+    [
+        (b"\xc1", "malformed"),
+        (b"\x81\xaeformat_version\x00", "version 0"),
+        (b"\x81\xaeformat_version%c" % (FORMAT_VERSION + 1), f"version {FORMAT_VERSION + 1}"),
+    ],
 )
 def test_unreadable_state_is_refused(state, message):
     with pytest.raises(ValueError, match=message):

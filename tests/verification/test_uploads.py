@@ -256,10 +256,21 @@ def test_second_round_must_leave_out_the_dropped_microbatch(stage, is_replayed):
     assert (upload.staleness_score > 4.5) == is_replayed
 
 
-def test_fresh_noise_outside_the_rotation_identity_is_convicted_at_one_bit(stage):
+@pytest.mark.parametrize(
+    ("codec_name", "noise_fraction", "max_attempt_count", "max_accepted_count", "check"),
+    [
+        ("int1", 1.0, 4, 0, "weight gradient residual"),
+        ("int1", 0.5, 6, 6, "weight gradient MLP residual"),
+        ("int0.5", 1.0, 40, 40, "weight gradient residual drift"),
+    ],
+)
+def test_fresh_noise_outside_the_rotation_identity_is_convicted(
+    stage, codec_name, noise_fraction, max_attempt_count, max_accepted_count, check
+):
     share, generator = stage.shares[0], torch.Generator().manual_seed(0)
     weights = stage.layout.split(stage.pipeline.states[1].replica)
-    while not stage.judge.get_convictions() and stage.attempt_count < 20:
+    verdicts = []
+    while not stage.judge.get_convictions() and stage.attempt_count < max_attempt_count:
         gradient = share.gradient.clone()
         for name, tensor in stage.layout.split(gradient).items():
             if ".mlp." in name:
@@ -267,10 +278,11 @@ def test_fresh_noise_outside_the_rotation_identity_is_convicted_at_one_bit(stage
                 matrix, weight = (tensor.T, weights[name].T) if is_down else (tensor, weights[name])
                 basis = torch.linalg.qr(weight).Q
                 noise = matrix.std() * torch.randn(matrix.shape, generator=generator) - matrix
-                matrix += noise - basis @ basis.T @ noise
-        stage.run_attempt([share._replace(gradient=gradient)], "int1")
+                matrix += noise_fraction * (noise - basis @ basis.T @ noise)
+        verdicts += stage.run_attempt([share._replace(gradient=gradient)], codec_name)
     (conviction,) = stage.judge.get_convictions()
-    assert conviction.evidence.check in ("weight gradient MLP residual", "weight gradient residual")
+    assert conviction.evidence.check == check
+    assert sum(verdict.is_accepted for verdict in verdicts) <= max_accepted_count
 
 
 @pytest.mark.parametrize("excess", [4, 8])
