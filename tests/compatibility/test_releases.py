@@ -1,6 +1,8 @@
 """The stored run of every release opens with this code. `create_run.py` adds a release."""
 
+import contextlib
 import json
+import re
 import shutil
 from importlib.metadata import version
 
@@ -11,10 +13,12 @@ from stagewise.codecs.replica import hash_weights
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.deployment.volunteer import KEY_FILE_NAME, read_invitation
+from stagewise.launcher.resources import reserve_addresses
 from stagewise.model.huggingface import load_checkpoint_weights
 from stagewise.model.layout import create_layout
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.invitation import open_ticket
+from stagewise.transport.peers import get_node_addresses
 from tests.cluster import run_command
 from tests.compatibility.create_run import RELEASES_DIRECTORY
 
@@ -23,7 +27,15 @@ RELEASES = sorted(directory.name for directory in RELEASES_DIRECTORY.iterdir())
 
 @pytest.fixture(params=RELEASES)
 def run_directory(request, tmp_path):
-    return RunDirectory(shutil.copytree(RELEASES_DIRECTORY / request.param, tmp_path / "run"))
+    """A copy with ports of its own. Concurrent copies would accept each other's credentials."""
+    copy = RunDirectory(shutil.copytree(RELEASES_DIRECTORY / request.param, tmp_path / "run"))
+    stored_addresses = get_node_addresses(copy.read_config().cluster).values()
+    with contextlib.ExitStack() as stack:
+        addresses = iter(reserve_addresses((), len(stored_addresses), stack))
+        pattern = "|".join(map(re.escape, stored_addresses))
+        run_file = copy.path / "run.toml"
+        run_file.write_text(re.sub(pattern, lambda _: next(addresses), run_file.read_text()))
+        yield copy
 
 
 def read_json(path):
