@@ -24,7 +24,12 @@ Only the last was built.
 | **Replace the index with one checksummed file for each signature and CPU** | Chosen. The checksum is keyed by the sources of all modules that import numba or `jit`. |
 
 It costs a recompilation of all kernels after a change to any of them. It also sets two private
-attributes of numba, `_cache` and `_cache_file`. The tests pass on numba 0.61.0 and 0.68.1.
+attributes of numba, `_cache` and `_cache_file`, and reads `_impl`. The tests pass on numba 0.61.0 and 0.68.1.
+
+We looked again for a public interface. `NUMBA_CACHE_LOCATOR_CLASSES` lets a class supply the source stamp,
+which fixes the first fault only, and applies to every library in the process. Without a cache, a worker
+starts in 38 s instead of 5. So `pyproject.toml` allows only numba 0.61 to 0.68, and a test fails if the
+attributes stop selecting our store.
 
 ## Other faults
 

@@ -55,6 +55,13 @@ def test_change_to_a_callee_in_another_file_invalidates_the_cache(package):
     assert run_caller(package) == "30 20.5 0"
 
 
+def test_private_attributes_of_numba_still_select_the_store(package):
+    """`jit.py` sets `Dispatcher._cache` and `Cache._cache_file`, and reads `Cache._impl`."""
+    run_caller(package)
+    # numba's own store would add an index, and no store would leave the directory empty.
+    assert [path.suffix for path in (package / "__pycache__").iterdir()] == [".nbc"] * 3
+
+
 def test_truncated_cache_files_are_replaced(package):
     run_caller(package)
     for path in (package / "__pycache__").iterdir():
