@@ -20,7 +20,7 @@ from stagewise.dashboard.monitor import EVENT_LOG_FILE_NAME
 from stagewise.deployment.run_file import load_config
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.launcher.cluster import LocalCluster
-from stagewise.protocol.records import Commit
+from stagewise.protocol.records import Commit, Record, Refusal
 from stagewise.protocol.status import RunStatus
 from stagewise.storage.files import read_records
 
@@ -109,8 +109,26 @@ class Experiment:
             time.sleep(CHURN_POLL_SECONDS)
 
 
-def print_report(experiment: Experiment, commit_times: list[float]) -> None:
-    steps = list(itertools.pairwise(commit_times))
+def describe_recovery(start_time: float, commit: Commit, records: list[Record]) -> str:
+    """Split the time from `start_time` to `commit` at the first refusal and the last attempt."""
+    step_seconds = sum(commit.phase_seconds.values())
+    refusal_times = [
+        record.unix_time
+        for record in records
+        if isinstance(record, Refusal) and start_time < record.unix_time < commit.unix_time
+    ]
+    if not refusal_times:
+        return f"step {step_seconds:.2f}"
+    takeover_seconds = commit.unix_time - step_seconds - refusal_times[0]
+    return (
+        f"detection {refusal_times[0] - start_time:.2f} + takeover {takeover_seconds:.2f} + "
+        f"step {step_seconds:.2f}"
+    )
+
+
+def print_report(experiment: Experiment, records: list[Record]) -> None:
+    commits = [record for record in records if isinstance(record, Commit)]
+    steps = list(itertools.pairwise(commit.unix_time for commit in commits))
     durations = [end - start for start, end in steps]
 
     def find_step_indices(interval: Interval) -> list[int]:
@@ -131,11 +149,11 @@ def print_report(experiment: Experiment, commit_times: list[float]) -> None:
     print(f"no faults: median step {statistics.median(baseline):.3f} s; load {load:.0f}")
     for label, repeats in intervals.items():
         indices = [max(find_step_indices(item), key=durations.__getitem__) for item in repeats]
-        results = (
-            f"{durations[i]:.2f} s ({durations[i] / compute_local_median(i):.2f} x)"
-            for i in indices
-        )
-        print(f"{label}: {', '.join(results)}; load {experiment.loads[label]:.0f}")
+        print(f"{label}; load {experiment.loads[label]:.0f}")
+        for index in indices:
+            ratio = durations[index] / compute_local_median(index)
+            parts = describe_recovery(steps[index][0], commits[index + 1], records)
+            print(f"  {durations[index]:.2f} s ({ratio:.2f} x): {parts}")
     p99 = statistics.quantiles(churn, n=100, method="inclusive")[-1]
     print(
         f"churn: {experiment.departure_count} departures in {len(churn)} steps; median "
@@ -178,8 +196,7 @@ def main() -> None:
             experiment.run_churn(arguments.churn_steps)
             experiment.wait_for_more_steps(1)
         node_directory, state = read_longest_ledger(cluster.run_directory)
-        records = read_records(node_directory)
-        print_report(experiment, [item.unix_time for item in records if isinstance(item, Commit)])
+        print_report(experiment, list(read_records(node_directory)))
     print(f"evictions: {list(state.evictions.values())}")
 
 
