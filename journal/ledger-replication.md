@@ -93,3 +93,18 @@ Rejected: asking the standbys for their logs. It needs a protocol between coordi
 if all of them are up and none shares a host with B, which the usual layout does not meet. Also
 rejected: not counting the mirror on the leader's host. Three machines could then not lose any of the
 other two.
+
+A second attempt, on paper only, also left the stall in place:
+
+| Option | Why not |
+|---|---|
+| While C is down, append a record that shrinks the quorum to "A and B". A then knows that it has every confirmed record, and can vouch for B. | It exchanges one stall for another. If A fails before C has rejoined, B and C can no longer continue, which they can today. It does nothing when all machines lose power and one stays down. |
+| Keep the log's head in `/run`, so that a restarted process can prove that its disk is not old | It covers a process restart but no reboot, and adds a write to every record. |
+| Trust the mirrors' stickiness: A heard the leader throughout, so B cannot have promised to another | B alone can have been cut off from the leader. |
+| Let workers testify to the last step | They are untrusted, and could block or roll back the run. |
+
+The real fault was the report. The leader said `verifier-1: catching up` for a mirror that would never
+catch up, after the stages' own causes, and an election said that 2 of 3 mirrors had replied and 2 held
+the ledger, which reads like a success. Both now name the restarted verifier and the repair, first.
+Writing the simulator test also showed that "commits continue without 7 of 16 verifiers" holds only if
+they fail one at a time: two that fail together can hold both copies of a stage.

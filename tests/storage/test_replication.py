@@ -451,6 +451,8 @@ async def test_old_disk_of_a_machine_with_the_coordinator_and_a_verifier(verifie
     cluster.logs |= old_disks
     cluster.start(*old_disks, *minority)
     await cluster.assert_stalled(100)
+    repair = {3: "start verifier-1, with an empty", 5: "start one of verifier-1, verifier-2 with"}
+    assert f"old copy of a disk: {repair[verifier_count]}" in get_stall_cause(cluster)
     cluster.start()
     await cluster.check_convergence()
 

@@ -71,7 +71,8 @@ class Leader:
             return []
         stalls = self._find_unready_stages()
         if self._ledger.stall_cause is not None:
-            stalls.append(Stall(None, self._ledger.stall_cause))
+            # It comes first, because no stage can move or be served without the ledger.
+            stalls.insert(0, Stall(None, self._ledger.stall_cause))
         stall = (self._attempt.find_stall() if self._attempt else None) or self._refusal
         return stalls or ([stall] if stall else [])
 

@@ -118,10 +118,11 @@ class Election:
         missing = "; ".join(
             f"{name}: {errors[name]}" for name in self._quorum.names if name in errors
         )
-        raise ElectionBlockedError(
+        cause = self._quorum.describe_uncertainty(statuses) or (
             f"waiting for ledger mirrors: {len(statuses)} of {len(self._quorum.names)} replied, "
-            f"and {voter_count} of these hold the ledger ({missing})"
+            f"and {voter_count} of these hold the ledger"
         )
+        raise ElectionBlockedError(f"{cause} ({missing})")
 
     async def _poll_mirrors(
         self, request: Message

@@ -1,7 +1,7 @@
 """Which sets of mirrors suffice to confirm a record, and to know every confirmed record."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import Protocol
 
 from stagewise.config import ClusterConfig
@@ -65,4 +65,20 @@ class Quorum:
             len(replies) == len(self.names)
             or sum(reply.is_current for reply in replies) >= self.read_count
             or sum(reply.is_voter for reply in replies) > self.read_count
+        )
+
+    def describe_uncertainty(self, replies: Mapping[str, MirrorReply]) -> str | None:
+        """Return the cause and the repair, if `replies` by name are sufficient but not certain."""
+        if self.is_certain(replies.values()) or not self.is_sufficient(replies.values()):
+            return None
+        restarted = ", ".join(name for name, reply in replies.items() if not reply.is_current)
+        missing_names = [name for name in self.names if name not in replies]
+        repair = (
+            f"start {missing_names[0]}, with an empty directory if its disk is lost"
+            if len(missing_names) == 1
+            else f"start one of {', '.join(missing_names)} with its disk, or all of them"
+        )
+        return (
+            f"{restarted} restarted, and only {len(replies)} of {len(self.names)} verifiers reply, "
+            f"too few to rule out an old copy of a disk: {repair}"
         )

@@ -140,17 +140,18 @@ class Replicator:
         ready_count = len(self._followers) - len(problems)
         if ready_count >= self._quorum.majority:
             return None
-        return (
-            f"the ledger needs {self._quorum.majority} mirrors and has {ready_count} "
-            f"({'; '.join(problems)})"
-        )
+        cause = f"the ledger needs {self._quorum.majority} mirrors and has {ready_count}"
+        replies = {item.name: item for item in self._followers if not self._describe_failure(item)}
+        if any(not item.is_accepted for item in replies.values()):
+            cause = self._quorum.describe_uncertainty(replies) or cause
+        return f"{cause} ({'; '.join(problems)})"
 
     def _describe_problem(self, follower: _Follower) -> str | None:
-        if follower.error is not None:
-            return follower.error
-        if self._loop.time() - follower.reply_time > self._failover_seconds:
-            return "no reply"
-        return None if follower.is_current else "catching up"
+        return self._describe_failure(follower) or (None if follower.is_current else "catching up")
+
+    def _describe_failure(self, follower: _Follower) -> str | None:
+        is_silent = self._loop.time() - follower.reply_time > self._failover_seconds
+        return follower.error or ("no reply" if is_silent else None)
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task:
         task = asyncio.create_task(coroutine)
