@@ -35,7 +35,7 @@ from stagewise.verification.checksum import Checksum, list_checkable_codecs
 from stagewise.verification.checksum_gradients import create_grid, create_reader
 from stagewise.verification.checksum_hand_offs import Probes, sum_sketches
 from stagewise.verification.uploads import UploadJudge
-from stagewise.verification.uploads_inspector import MAX_RESIDUAL_SCORE
+from stagewise.verification.uploads_observation import MAX_RESIDUAL_SCORE
 
 CODECS = ("float32", *reversed(INTEGER_CODECS[:-2]))
 DEGENERATE_KINDS = ("padded", "constant", "duplicated")

@@ -4,9 +4,7 @@ An `UploadInspector` measures the uploads of one attempt on any thread. The `Upl
 measurements into verdicts and convictions, and owns the durable state.
 """
 
-import math
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -16,7 +14,6 @@ from stagewise.model.layout import StageLayout
 from stagewise.protocol.records import Conviction
 from stagewise.verification import influence
 from stagewise.verification.checksum_gradients import MIN_ENERGY
-from stagewise.verification.checksum_scales import MLP_IDENTITIES
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.evidence import EvidenceLog, EvidenceState
 from stagewise.verification.uploads_drift import (
@@ -24,51 +21,25 @@ from stagewise.verification.uploads_drift import (
     DirectionMemory,
     find_drifting_workers,
 )
-from stagewise.verification.uploads_inspector import UploadInspector, UploadObservation
+from stagewise.verification.uploads_evidence import (
+    CHECKS,
+    DRIFT_OUTLIER,
+    MIN_SLOW_SHADOW_ATTEMPTS,
+    THRESHOLD,
+    describe_upload,
+    weigh_upload,
+)
+from stagewise.verification.uploads_inspector import UploadInspector
+from stagewise.verification.uploads_observation import UploadObservation
 
 __all__ = ["UploadInspector", "UploadJudge", "UploadObservation", "UploadVerdict"]
 
-CHECKS = (
-    "weight gradient checksum",
-    "weight gradient unconfirmed",
-    "weight gradient too large",
-    "weight gradient too small",
-    "weight gradient residual drift",
-    "weight gradient norm",
-    "weight gradient residual",
-    "weight gradient MLP residual",
-)
-"""The stored scores are in this order, so a new check goes at the end."""
-THRESHOLD = 22.3
-MAX_SCORE_EVIDENCE = 6.0
 COMMON_SCORE_DECAY = 0.9
 """For each attempt whose cohort is too small to measure its common excess of noise."""
 SUPPRESSION_SCORE = 8.0
 MAX_DRIFT_SCORE = 20.0
 SUPPRESSION_SCALE = 0.05
 """The weight of a worker's uploads while its drift score is at least `SUPPRESSION_SCORE`."""
-
-
-class _Event(NamedTuple):
-    """Something that has at most `probability` for an honest upload."""
-
-    probability: float
-    stake: float
-
-    def compute_log_e_value(self, has_occurred: bool) -> float:
-        return math.log(1 - self.stake + has_occurred * self.stake / self.probability)
-
-
-VIOLATION = _Event(probability=1e-5, stake=0.1)
-SLOW_VIOLATION = _Event(probability=1e-6, stake=0.1)
-"""Shadow shares that take `MIN_SLOW_SHADOW_ATTEMPTS` are too far apart to have a common cause, and
-too rare for three of them to arrive in 20 attempts. Two violations evict."""
-MIN_SLOW_SHADOW_ATTEMPTS = 3
-REJECTION = _Event(probability=0.02, stake=0.5)
-INCONCLUSIVE_REJECTION = _Event(probability=0.5, stake=0.5)
-"""Honest uploads can be too noisy to check for many steps, in a loss spike or at an optimum."""
-DRIFT_OUTLIER = _Event(probability=0.2, stake=0.5)
-NORM_OUTLIER = _Event(probability=0.2, stake=0.9)
 
 
 @dataclass
@@ -258,14 +229,14 @@ class UploadJudge:
         for upload in sorted(new_uploads, key=lambda item: not item.is_accepted):
             upload.is_counted = True
             previous = log_e_values.get(upload.worker_id, 0.0)
-            log_e_values[upload.worker_id] = previous + np.array(_weigh_upload(upload))
+            log_e_values[upload.worker_id] = previous + np.array(weigh_upload(upload))
             examples[upload.worker_id] = upload
         worker_ids = list(log_e_values)
         self._evidence.add_evidence(
             worker_ids,
             np.array(list(log_e_values.values())),
             self._step,
-            lambda row, column: _describe_upload(examples[worker_ids[row]])[column],
+            lambda row, column: describe_upload(examples[worker_ids[row]])[column],
         )
 
 
@@ -276,58 +247,3 @@ def _has_quorum(uploads: list[UploadObservation]) -> bool:
 def _compute_median_norms(uploads: list[UploadObservation]) -> np.ndarray:
     worker_ids = [upload.worker_id for upload in uploads]
     return influence.compute_median_norms(worker_ids, [upload.log_norms for upload in uploads])
-
-
-def _weigh_scores(*scores: float, rate: float = 2.0, offset: float = 3.0) -> float:
-    """Return a log e-value against a positive mean of any of `scores`, which may be dependent.
-
-    It is valid for normal scores with `rate * mean + (rate * deviation)**2 / 2 <= offset`.
-    """
-    terms = (rate * score - offset for score in scores)
-    limited = (min(max(term, -MAX_SCORE_EVIDENCE), 2 * MAX_SCORE_EVIDENCE) for term in terms)
-    return min(math.log(sum(map(math.exp, limited)) / len(scores)), MAX_SCORE_EVIDENCE)
-
-
-def _weigh_upload(upload: UploadObservation) -> list[float]:
-    """Return one log e-value for each of `CHECKS`."""
-    has_reference = upload.norm_ratio is not None or upload.history_ratio is not None
-    # Below 1 bit, an excess of noise can be the codec's. It rejects an upload, and the shadow
-    # shares that follow, which have more bits, supply the evidence.
-    is_conclusive = upload.is_refuted and not (
-        upload.is_subsampled and upload.has_only_excess_noise
-    )
-    rejection = INCONCLUSIVE_REJECTION if has_reference and not is_conclusive else REJECTION
-    energy_scores = upload.energy_scores * (not upload.is_subsampled)
-    norm_evidence = 0.0
-    if upload.norm_ratio is not None:
-        is_outlier = upload.norm_ratio > influence.OUTLIER_NORM_RATIO
-        norm_evidence = NORM_OUTLIER.compute_log_e_value(is_outlier)
-    return [
-        (SLOW_VIOLATION if upload.is_slow else VIOLATION).compute_log_e_value(
-            upload.violation is not None
-        ),
-        rejection.compute_log_e_value(not upload.is_accepted),
-        _weigh_scores(upload.slope.score),
-        _weigh_scores(-upload.slope.score),
-        # The identities share tensors, so their residuals are correlated.
-        _weigh_scores(upload.residual_drift / 1.5),
-        norm_evidence,
-        _weigh_scores(*energy_scores.tolist()),
-        # Noise that the rotation identity cannot see shows only here.
-        _weigh_scores(*energy_scores[MLP_IDENTITIES].tolist(), rate=1.5, offset=1.2),
-    ]
-
-
-def _describe_upload(upload: UploadObservation) -> list[str]:
-    """Return one description for each of `CHECKS`."""
-    size, mlp_score = upload.describe_size(), upload.energy_scores[MLP_IDENTITIES].max()
-    return [
-        upload.violation or size,
-        upload.find_rejection() or size,
-        size,
-        size,
-        f"the scale residual is {upload.residual_drift:.1f} along the direction of earlier ones",
-        f"the gradient's norm is {upload.norm_ratio or 0:.1f} times the cohort's",
-        f"a scale residual exceeds the noise by {upload.energy_scores.max():.1f} standard errors",
-        f"an MLP's scale residual exceeds the noise by {mlp_score:.1f} standard errors",
-    ]
