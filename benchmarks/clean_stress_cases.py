@@ -71,7 +71,8 @@ class StressCase(msgspec.Struct, frozen=True):
 def write_corpus(name: str, vocabulary_size: int, directory: Path) -> Path:
     """Write a headerless uint16 token file, and return its path."""
     path = directory / f"{name}-{vocabulary_size}.bin"
-    CORPORA[name](np.random.default_rng(0), vocabulary_size).astype("<u2").tofile(path)
+    if not path.exists():
+        CORPORA[name](np.random.default_rng(0), vocabulary_size).astype("<u2").tofile(path)
     return path
 
 
