@@ -1,5 +1,7 @@
 """Flags, convictions and state of `StageDetector`, on the hand-offs of a briefly trained model."""
 
+import collections
+import dataclasses
 import functools
 import itertools
 
@@ -69,6 +71,8 @@ class Stage:
         self.worker_ids = torch.arange(MICROBATCH_COUNT) % worker_count
         self.generator = torch.Generator().manual_seed(1)
         self.attempt_count = 0
+        self.weight_factor = 1
+        """Scales the weights that the detector sees in the stage's layers, as a spike does."""
         self.detector = self.create_detector(None)
 
     def create_detector(self, state):
@@ -80,7 +84,6 @@ class Stage:
     ):
         """Return the flagged microbatches. Worker 1 computes in bfloat16."""
         rows = torch.randperm(POOL_SIZE, generator=self.generator)[:MICROBATCH_COUNT]
-        self.sample_ids = rows.tolist()
         _, inputs, labels, gradients = self.get_results(torch.float32).operands.select_rows(rows)
         outputs = self._select_results("outputs", rows, forward, inputs, attackers)
         input_gradients = self._select_results(
@@ -93,7 +96,7 @@ class Stage:
                 operands._replace(inputs=inputs)
             )
         context = self.pipeline.create_context(self.stage_index, self.attempt_count)
-        inspector = self.detector.begin_attempt(context)
+        inspector = self.detector.begin_attempt(self._scale_layers(context))
         self.attempt_count += 1
         microbatches = range(MICROBATCH_COUNT)
         observations = inspector.observe_forward(
@@ -120,13 +123,23 @@ class Stage:
     def get_convicted_ids(self):
         return sorted(item.worker_id for item in self.detector.get_convictions())
 
+    def _scale_layers(self, context):
+        replica = context.replica.clone()
+        for layer in self.pipeline.layouts[self.stage_index].split_fused(replica).layers:
+            for tensor in layer:
+                tensor *= self.weight_factor
+        return dataclasses.replace(context, replica=replica)
+
     def _settle_disputes(self, untainted, opinion):
         """Every reviewer returns `opinion`."""
         capacities = dict.fromkeys(self.worker_ids.tolist(), 1.0)
+        self.forward_reviewer_ids = collections.defaultdict(set)
         for dispute in self.detector.open_disputes(untainted, capacities):
             while requests := dispute.create_requests():
-                for request in requests:
-                    dispute.add_opinion(*request, opinion)
+                for reviewer_id, index in requests:
+                    dispute.add_opinion(reviewer_id, index, opinion)
+                    if dispute.is_forward:
+                        self.forward_reviewer_ids[index].add(reviewer_id)
             self.detector.settle_dispute(dispute)
 
     def _select_results(self, name, rows, corrupt, references, attackers):
@@ -173,21 +186,23 @@ def test_only_worker_is_convicted_at_step_0(stage_index, name):
 @pytest.mark.parametrize("corrupt", [CORRUPTIONS["doubled"], lambda _, inputs: inputs])
 def test_attackers_that_fill_a_stage_and_agree_pass_nothing(corrupt):
     stage = Stage(MIDDLE).run_honest_attempts()
-    assert len(stage.run_attempt(corrupt, attackers=range(4))) == MICROBATCH_COUNT
-    assert stage.get_convicted_ids() == [0, 1, 2, 3]
+    for expected_ids in ([], [0, 1, 2, 3]):
+        assert len(stage.run_attempt(corrupt, attackers=range(4))) == MICROBATCH_COUNT
+        assert stage.get_convicted_ids() == expected_ids
 
 
 @pytest.mark.parametrize(("stage_index", "expected_ids"), [(LAST, []), (MIDDLE, [0])])
 def test_confirmed_results_withdraw_outliers_but_not_violations(stage_index, expected_ids):
     stage = Stage(stage_index).run_honest_attempts()
-    confirmed_ids, passed_ids = set(), set()
-    for _ in range(5):
+    passed_count = 0
+    for attempt_index in range(5):
         flagged = stage.run_attempt(CORRUPTIONS["doubled"], opinion=Opinion(0.0, ""))
         assert flagged <= stage.get_share(0)
-        passed_ids |= {stage.sample_ids[index] for index in stage.get_share(0) - flagged}
-        assert passed_ids <= confirmed_ids
-        confirmed_ids |= {stage.sample_ids[index] for index in flagged}
-    assert bool(passed_ids) == (stage_index == LAST)
+        for index in stage.get_share(0) - flagged:
+            assert attempt_index > 0
+            assert stage.forward_reviewer_ids[index] == {1, 2, 3}
+            passed_count += 1
+    assert (passed_count > 0) == (stage_index == LAST)
     assert stage.get_convicted_ids() == expected_ids
 
 
@@ -197,8 +212,20 @@ def test_confirmed_results_withdraw_violations_at_the_first_stage(excess, expect
         return torch.cat((1e6 * results[:1], results[1:]))
 
     stage = Stage(FIRST, worker_count=MICROBATCH_COUNT).run_honest_attempts()
-    for _ in range(4):
-        assert stage.run_attempt(scale_one_result, opinion=Opinion(excess, "")) == {0}
+    for attempt_index in range(4):
+        flagged = stage.run_attempt(scale_one_result, opinion=Opinion(excess, ""))
+        is_confirmed = attempt_index > 0 and excess == 0
+        assert flagged == {0} or (is_confirmed and not flagged)
+    assert stage.get_convicted_ids() == expected_ids
+
+
+@pytest.mark.parametrize(("weight_factor", "expected_ids"), [(1.1, [0]), (2, [])])
+def test_losses_of_a_lone_worker_may_jump_only_with_the_weights(weight_factor, expected_ids):
+    stage = Stage(LAST, worker_count=1).run_honest_attempts()
+    stage.weight_factor = weight_factor
+    for _ in range(3):
+        flagged = stage.run_attempt(create_noise)
+        assert flagged == (stage.get_share(0) if expected_ids else set())
     assert stage.get_convicted_ids() == expected_ids
 
 

@@ -70,7 +70,7 @@ def count_attempts_to_convict(flag_probabilities, share_size, attempt_limit, is_
             for worker_id, count in enumerate(counts)
             if worker_id not in attempt_counts
         }
-        log.add_cohort(tallies, step)
+        log.add_cohort(tallies, step, is_absolute=True)
         for conviction in log.get_convictions():
             attempt_counts[conviction.worker_id] = step + 1
             log.forget_worker(conviction.worker_id)
@@ -86,7 +86,7 @@ def test_data_that_is_an_outlier_on_every_worker_convicts_none(
     assert count_attempts_to_convict(probabilities, share_size, 1000, is_violation=False) == {}
 
 
-@pytest.mark.parametrize(("share_size", "attempt_count"), [(1, 3), (8, 1)])
+@pytest.mark.parametrize(("share_size", "attempt_count"), [(1, 3), (8, 2)])
 def test_eight_persistent_attackers_are_convicted_together(share_size, attempt_count):
     attempt_counts = count_attempts_to_convict([1] * 8 + [0] * 22, share_size, 10)
     assert attempt_counts == dict.fromkeys(range(8), attempt_count)

@@ -9,6 +9,7 @@ import torch
 
 DECAY = 0.6
 RELATIVE_RIDGE = 0.02
+WEIGHT_SAMPLE_SIZE = 1024
 
 
 class Moments(msgspec.Struct, array_like=True):
@@ -77,6 +78,16 @@ def update_moments(moments: Moments | None, rows: np.ndarray) -> Moments:
     return Moments(
         moments.means + weight * shifts, (1 - weight) * moments.covariance + weight * covariance
     )
+
+
+def sample_weights(replica: torch.Tensor) -> np.ndarray:
+    """Return evenly spaced values of the flat weights."""
+    return replica.numpy()[np.linspace(0, len(replica) - 1, WEIGHT_SAMPLE_SIZE).astype(int)]
+
+
+def has_weight_change(sample: np.ndarray, previous: np.ndarray, fraction: float) -> bool:
+    """Return whether the median weight has moved by more than `fraction` of its magnitude."""
+    return bool(np.median(np.abs(sample - previous)) > fraction * np.median(np.abs(previous)))
 
 
 def fit_predictor(

@@ -37,13 +37,14 @@ from stagewise.verification.inspector import Inspector
 from stagewise.verification.judge import DirectionJudge, JudgeState
 from stagewise.verification.losses import LossFences, find_memorized
 from stagewise.verification.observation import Observation
+from stagewise.verification.reviews import DirectionReview
 from stagewise.verification.sketch import MAX_SKETCH_SIZE, Sketcher, create_projection
 from stagewise.verification.strikes import Tally
 from stagewise.verification.suspicion import find_doubted_gradients, find_doubted_losses
 from stagewise.verification.uploads import UploadJudge, UploadObservation, UploadVerdict
 
-FORMAT_VERSION = 2
-"""Version 1 lacks the disputes and two of the uploads' checks, which then start from zero."""
+FORMAT_VERSION = 3
+"""Earlier versions lack some evidence and baselines, which then start from nothing."""
 MIN_ROUNDING_ENERGY = 1e-4
 """The squared relative error of int8 encoding plus bfloat16 arithmetic, rounded up."""
 FORWARD_TOKEN_FLOOR = 1e-9
@@ -95,14 +96,23 @@ class StageDetector:
         codec = HandOffCodec(config.compression.hand_off, 1, layout.model.hidden_size)
         self._rounding_energy = max(MIN_ROUNDING_ENERGY, 2 * codec.relative_error**2)
         self._forward, self._backward = self._create_judges(secret)
+        self._forward_review = DirectionReview(
+            self._forward, secret, find_doubted_losses if layout.is_last else None, is_forward=True
+        )
+        self._backward_review = DirectionReview(
+            self._backward,
+            secret,
+            find_doubted_gradients if layout.is_last else None,
+            is_forward=False,
+        )
         self._uploads = UploadJudge(layout, config, secret, self._state.uploads)
         self._logs: tuple[EvidenceLog | UploadJudge, ...] = (
             self._forward.strikes,
             self._backward.strikes,
             self._forward.drift,
             self._backward.drift,
-            self._forward.disputes,
-            self._backward.disputes,
+            self._forward_review.disputes,
+            self._backward_review.disputes,
             self._uploads,
         )
         self._context: AttemptContext | None = None
@@ -110,6 +120,8 @@ class StageDetector:
     def begin_attempt(self, context: AttemptContext) -> Inspector:
         """Freeze the baselines for one attempt. The previous attempt need not have ended."""
         self._context = context
+        self._forward.begin_attempt(context)
+        self._backward.begin_attempt(context)
         size = min(self._layout.model.hidden_size, MAX_SKETCH_SIZE)
         predictors = (
             fit_predictor(
@@ -145,7 +157,7 @@ class StageDetector:
         context = self._get_context()
         convicted = {conviction.worker_id for conviction in self.get_convictions()}
         capacities = {key: value for key, value in capacities.items() if key not in convicted}
-        memorized = find_memorized(self._forward.passed) if self._layout.is_last else set()
+        memorized = find_memorized(self._forward.sealed.passed) if self._layout.is_last else set()
 
         def is_convicted(item: Observation) -> bool:
             return item.worker_id in convicted
@@ -153,23 +165,25 @@ class StageDetector:
         def is_convicted_or_memorized(item: Observation) -> bool:
             return is_convicted(item) or item.microbatch in memorized
 
-        forward = self._forward.open_disputes(
-            microbatches, is_convicted, capacities, context, is_forward=True
+        forward = self._forward_review.open_disputes(
+            microbatches, is_convicted, capacities, context
         )
-        backward = self._backward.open_disputes(
-            microbatches, is_convicted_or_memorized, capacities, context, is_forward=False
+        backward = self._backward_review.open_disputes(
+            microbatches, is_convicted_or_memorized, capacities, context
         )
         return forward + backward
 
     def settle_dispute(self, dispute: Dispute) -> Ruling:
         """Add the evidence of a finished dispute, and decide on the worker's share."""
-        judge = self._forward if dispute.is_forward else self._backward
-        return judge.settle_dispute(dispute, self._get_context().step)
+        review = self._forward_review if dispute.is_forward else self._backward_review
+        return review.settle_dispute(dispute, self._get_context().step)
 
     def seal_uploads(self, uploads: list[UploadObservation]) -> list[UploadVerdict]:
         """Judge all current uploads. One that was passed before adds no more evidence."""
         # Filtered shares are dropped only now, so that the checksum still gathers its evidence.
-        filtered = self._forward.filtered_microbatches | self._backward.filtered_microbatches
+        filtered = (
+            self._forward.get_filtered_microbatches() | self._backward.get_filtered_microbatches()
+        )
         return [
             verdict
             if filtered.isdisjoint(upload.microbatches)
@@ -238,15 +252,8 @@ class StageDetector:
             loss_fences = LossFences(layout.model)
             gradient_fences = HandOffFences(END_STAGE_LIMITS, self._rounding_energy)
             return (
-                create_judge(
-                    "loss", loss_fences, state=state.forward, find_doubts=find_doubted_losses
-                ),
-                create_judge(
-                    "input gradient",
-                    gradient_fences,
-                    state=state.backward,
-                    find_doubts=find_doubted_gradients,
-                ),
+                create_judge("loss", loss_fences, state=state.forward),
+                create_judge("input gradient", gradient_fences, state=state.backward),
             )
         limits = END_STAGE_LIMITS if layout.is_first else ACTIVATION_LIMITS
         activation_fences = HandOffFences(limits, self._rounding_energy)

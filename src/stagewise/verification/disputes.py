@@ -75,8 +75,15 @@ class Dispute:
     """This many reviewers end the dispute about a result, if none contradicts it."""
     is_lost_by_default: bool
     """Whether the share is dropped if no reviewer delivers."""
+    min_confirmations: int = 2
+    """This many reviewers clear a result, or all of them if there are fewer."""
     opinions: dict[int, dict[int, Opinion | None]] = field(default_factory=dict)
     """By microbatch and reviewer. None if the reviewer did not deliver."""
+
+    def require_quorum(self, added_result_count: int) -> None:
+        """Repeat more results, and let only a quorum clear them: they are about to be committed."""
+        self.result_count += added_result_count
+        self.required_confirmations = self.min_confirmations = self.quorum
 
     def create_requests(self) -> list[tuple[int, int]]:
         """Return the next pairs of reviewer and microbatch, or none if the dispute is over."""
@@ -100,10 +107,13 @@ class Dispute:
         return sum(votes), len(votes) - sum(votes)
 
     def is_cleared(self) -> bool:
-        """Return whether reviewers confirmed every repeated result, and none objected."""
-        required_count = 2 if len(self.reviewer_ids) > 1 else 1
+        """Return whether each repeated result was confirmed: unanimously, or by a quorum."""
+        required_count = max(min(self.min_confirmations, len(self.reviewer_ids)), 1)
         counts = map(self.count_votes, self.opinions)
-        return all(against == 0 and in_favor >= required_count for against, in_favor in counts)
+        return all(
+            in_favor >= (max(self.quorum, against + 1) if against else required_count)
+            for against, in_favor in counts
+        )
 
 
 class Ruling(NamedTuple):

@@ -41,6 +41,10 @@ class Tolerances(NamedTuple):
     """In the mean prediction error, along a unit vector."""
 
 
+def update_average(average: np.ndarray | None, values: np.ndarray) -> np.ndarray:
+    return values if average is None else DECAY * average + (1 - DECAY) * values
+
+
 def compute_votes(features: np.ndarray, cohort: Cohort) -> np.ndarray:
     """Return each worker's median features [workers, features]."""
     ordered = np.sort(np.where(cohort.is_valid[..., None], features[cohort.rows], np.inf), 1)
@@ -99,6 +103,8 @@ class Fences(ABC):
 
     has_absolute_rules = False
     """Whether violations follow from the model's structure. Otherwise they are far outliers."""
+    max_weight_change: float | None = None
+    """The baseline is ignored while the stage's weights differ from its by this fraction."""
     feature_count: ClassVar[int]
     ranked_names: ClassVar[tuple[str, ...]]
     """The names of the leading features, on which workers are ranked."""
@@ -133,6 +139,6 @@ class Fences(ABC):
         if baseline is None:
             return current
         return Statistics(
-            DECAY * baseline.centers + (1 - DECAY) * current.centers,
-            DECAY * baseline.spreads + (1 - DECAY) * current.spreads,
+            update_average(baseline.centers, current.centers),
+            update_average(baseline.spreads, current.spreads),
         )

@@ -1,16 +1,21 @@
 """The verdicts, the evidence and the baseline of one direction of a stage."""
 
-import random
 from collections import defaultdict
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Container
+from dataclasses import dataclass, field
 
 import blake3
 import msgspec
 import numpy as np
 
-from stagewise.verification.baseline import Moments, update_moments
+from stagewise.verification.baseline import (
+    Moments,
+    has_weight_change,
+    sample_weights,
+    update_moments,
+)
+from stagewise.verification.confirmations import ConfirmedOutliers
 from stagewise.verification.context import AttemptContext
-from stagewise.verification.disputes import Dispute, DisputeLog, Ruling
 from stagewise.verification.drift import DriftLog, DriftState
 from stagewise.verification.evidence import EvidenceState
 from stagewise.verification.fences import (
@@ -19,22 +24,13 @@ from stagewise.verification.fences import (
     Statistics,
     compute_statistics,
     extend_violations,
+    update_average,
 )
 from stagewise.verification.observation import Observation
 from stagewise.verification.ranks import Cohort, create_cohort
 from stagewise.verification.strikes import StrikeLog, StrikeState, Tally
-from stagewise.verification.suspicion import (
-    LAST_STAGE_SUSPICION_THRESHOLD,
-    SUSPICION_THRESHOLD,
-    Doubts,
-)
 
 MAX_BASELINE_MICROBATCHES = 24
-CONFIRMED_TOLERANCES = (0.02, 0.05)
-"""Relative and absolute: how much the features of one sample differ between honest routes."""
-
-DoubtFinder = Callable[[np.ndarray, Cohort, Statistics | None], Doubts]
-"""Takes the features, the cohort and the baseline."""
 
 
 class JudgeState(msgspec.Struct, array_like=True):
@@ -45,6 +41,22 @@ class JudgeState(msgspec.Struct, array_like=True):
     strikes: StrikeState = msgspec.field(default_factory=StrikeState)
     drift: DriftState = msgspec.field(default_factory=DriftState)
     disputes: EvidenceState = msgspec.field(default_factory=EvidenceState)
+    weight_sample: np.ndarray | None = None
+    """Of the weights that `statistics` describes, if the fences limit their change."""
+
+
+@dataclass
+class SealedCohort:
+    """The verdicts on the results that passed the gate, in the cohort's secret order."""
+
+    passed: list[Observation] = field(default_factory=list)
+    flagged: list[Observation] = field(default_factory=list)
+    provisional: set[Observation] = field(default_factory=set)
+    """Outliers that passed because they resemble a confirmed one, and await their own review."""
+    distrusted: set[Observation] = field(default_factory=set)
+    """The shares that were mostly or repeatedly flagged."""
+    is_absolute: bool = False
+    """Whether violations follow from the model's structure. Otherwise they are far outliers."""
 
 
 def _select_measured(observations: list[Observation]) -> list[Observation]:
@@ -81,26 +93,21 @@ class DirectionJudge:
         state: JudgeState,
         *,
         is_randomized: bool,
-        find_doubts: DoubtFinder | None = None,
     ) -> None:
         """`is_randomized`: whether the worker is drawn after its task's inputs are fixed."""
+        self.result_name = result_name
+        self.state = state
         self.strikes = StrikeLog(result_name, is_randomized, state.strikes)
         self.drift = DriftLog(result_name, fences.ranked_names, is_randomized, state.drift)
-        self.disputes = DisputeLog(result_name, state.disputes)
-        self.filtered_microbatches: set[int] = set()
-        """What the last cohort drops without evidence: the rest of each mostly or repeatedly
-        flagged share. The seal does not flag these."""
+        self.sealed = SealedCohort()
         self._fences = fences
-        self._find_doubts = find_doubts
         self._secret = secret
-        self._state = state
-        self.passed: list[Observation] = []
-        """The measured results that the last seal did not flag."""
-        self._flagged: list[Observation] = []
-        self._confirmed: list[np.ndarray] = []
-        """The features of flagged results that reviewers reproduced in `_confirmed_step`."""
-        self._confirmed_step = 0
-        self._are_violations_relative = False
+        self._confirmed = ConfirmedOutliers(fences.feature_count)
+        self._weight_sample: np.ndarray | None = None
+
+    def begin_attempt(self, context: AttemptContext) -> None:
+        if self._fences.max_weight_change is not None:
+            self._weight_sample = sample_weights(context.replica)
 
     @np.errstate(over="ignore")
     def seal_cohort(
@@ -109,14 +116,14 @@ class DirectionJudge:
         """Return the flagged microbatches, and add the cohort's evidence."""
         measured = _select_measured(self._shuffle_observations(observations, context))
         flags = self._judge_measured(measured, context, is_untrained) if measured else {}
-        if context.step != self._confirmed_step:
-            self._confirmed, self._confirmed_step = [], context.step
-        flags = {
-            item: flag
+        is_absolute = is_untrained or self._fences.has_absolute_rules
+        provisional = {
+            item
             for item, flag in flags.items()
-            if flag.is_violation or not self._is_confirmed(item)
+            if not (flag.is_violation and is_absolute)
+            and self._confirmed.contains_similar(self.stack_scalars([item]))
         }
-        self._are_violations_relative = not (is_untrained or self._fences.has_absolute_rules)
+        flags = {item: flag for item, flag in flags.items() if item not in provisional}
         tallies = _count_results(observations, flags)
         # A repeated tensor is nearly right for the sample that it was computed on.
         distrusted = {
@@ -126,99 +133,80 @@ class DirectionJudge:
             or (tally.flagged_count and self.strikes.has_outlier_evidence(worker_id))
         }
         if tallies:
-            self.strikes.add_cohort(tallies, context.step)
-        self.filtered_microbatches = {
-            item.microbatch for item in measured if item.worker_id in distrusted
-        }
-        self.passed = [item for item in measured if item not in flags]
-        self._flagged = [item for item in measured if item in flags]
+            self.strikes.add_cohort(tallies, context.step, is_absolute=is_absolute)
+        self.sealed = SealedCohort(
+            passed=[item for item in measured if item not in flags],
+            flagged=[item for item in measured if item in flags],
+            provisional=provisional,
+            distrusted={item for item in measured if item.worker_id in distrusted},
+            is_absolute=is_absolute,
+        )
         return {item.microbatch for item in observations if item.violation or item in flags}
 
-    def open_disputes(
-        self,
-        untainted: Container[int],
-        is_excluded: Callable[[Observation], bool],
-        capacities: Mapping[int, float],
-        context: AttemptContext,
-        *,
-        is_forward: bool,
-    ) -> list[Dispute]:
-        """Return the disputes about the last cohort's flagged and `untainted` results."""
-        results = [item for item in self.passed if item.microbatch in untainted] + self._flagged
-        results = [item for item in results if not is_excluded(item)]
-        doubts, threshold = Doubts([], np.zeros(len(results)), []), SUSPICION_THRESHOLD
-        if results and self._find_doubts is not None:
-            cohort = create_cohort([item.worker_id for item in results])
-            doubts = self._find_doubts(self._stack_scalars(results), cohort, self._state.statistics)
-            threshold = LAST_STAGE_SUSPICION_THRESHOLD
-        flagged = set(self._flagged)
-        doubts.worker_ids.extend(item.worker_id for item in self._flagged)
-        priorities = np.where([item in flagged for item in results], np.inf, doubts.priorities)
-        shares = defaultdict(list)
-        # Equal priorities keep the secret order of the cohort.
-        for row in np.argsort(-priorities, kind="stable").tolist():
-            shares[results[row].worker_id].append(results[row].microbatch)
-        seed = b"reviewers %d %d " % (context.attempt_number, is_forward) + self._secret
-        return self.disputes.open_disputes(
-            shares,
-            doubts,
-            self.drift.suspicions.take_suspects(shares, threshold),
-            capacities,
-            len(context.worker_ids),
-            random.Random(seed),
-            is_forward=is_forward,
+    def confirm_results(self, worker_id: int, microbatches: Container[int]) -> None:
+        """Record that reviewers reproduced these results of the worker in the last cohort."""
+        sealed = self.sealed
+        outliers = (
+            *sealed.flagged,
+            *(item for item in sealed.passed if item in sealed.provisional),
         )
+        confirmed = [item for item in outliers if item.microbatch in microbatches]
+        if any(item not in sealed.provisional for item in confirmed):
+            self.strikes.withdraw_strikes(worker_id, includes_violations=not sealed.is_absolute)
+        for item in confirmed:
+            self._confirmed.add_features(self.stack_scalars([item]))
+        sealed.provisional.difference_update(confirmed)
 
-    def settle_dispute(self, dispute: Dispute, step: int) -> Ruling:
-        """A flagged result that other workers reproduce is unusual data, and is no strike.
-
-        A refused attempt is repeated on the same samples and weights, so that result passes then.
-        """
-        repeated = [item for item in self._flagged if item.microbatch in dispute.opinions]
-        if repeated and dispute.is_cleared():
-            self.strikes.withdraw_strikes(
-                dispute.worker_id, includes_violations=self._are_violations_relative
-            )
-            self._confirmed += list(self._stack_scalars(repeated))
-        return self.disputes.settle_dispute(dispute, step)
+    def get_filtered_microbatches(self) -> set[int]:
+        """Return what the last cohort drops without evidence, and without a flag at the seal."""
+        return {item.microbatch for item in self.sealed.distrusted | self.sealed.provisional}
 
     @np.errstate(over="ignore")
     def judge_shadow(self, observations: list[Observation], step: int) -> bool:
         """Return whether one worker's shadow results pass, and add their strikes."""
         measured = _select_measured(observations)
         flags = {}
-        if measured and self._state.statistics is not None:
-            features = self._stack_scalars(measured)
-            row_flags = self._fences.find_shadow_flags(features, self._state.statistics)
+        if measured and (baseline := self._get_baseline()) is not None:
+            features = self.stack_scalars(measured)
+            row_flags = self._fences.find_shadow_flags(features, baseline)
             flags = {measured[row]: flag for row, flag in row_flags.items()}
         self.strikes.add_tallies(_count_results(observations, flags), step)
         return not flags and all(item.passed_gate for item in observations)
 
     def end_attempt(self, clean_microbatches: set[int], attempt_number: int) -> None:
         """Move the baseline toward the clean results, with equal weight for each worker."""
-        state = self._state
+        state, sealed, self.sealed = self.state, self.sealed, SealedCohort()
+        for item in sealed.provisional:
+            self._confirmed.remove_similar(self.stack_scalars([item]))
         clean = [
             item
-            for item in self.passed
-            if item.microbatch in clean_microbatches and item.attempt_number == attempt_number
+            for item in sealed.passed
+            if item.microbatch in clean_microbatches
+            and item.attempt_number == attempt_number
+            and item not in sealed.provisional
         ]
-        self.passed, self._flagged = [], []
         if not clean:
             return
         cohort = create_cohort([item.worker_id for item in clean], MAX_BASELINE_MICROBATCHES)
-        features = self._stack_scalars(clean)
+        features = self.stack_scalars(clean)
         state.statistics = self._fences.update_baseline(state.statistics, features, cohort)
+        if self._weight_sample is not None:
+            state.weight_sample = update_average(state.weight_sample, self._weight_sample)
         indices = cohort.rows.T[cohort.is_valid.T][:MAX_BASELINE_MICROBATCHES].tolist()
         rows = [rows for index in indices if (rows := clean[index].rows) is not None]
         if rows:
             state.moments = update_moments(state.moments, np.concatenate(rows))
 
-    def _is_confirmed(self, observation: Observation) -> bool:
-        if not self._confirmed:
-            return False
-        features = self._stack_scalars([observation])
-        are_close = np.isclose(features, self._confirmed, *CONFIRMED_TOLERANCES)
-        return bool(are_close.all(1).any())
+    def stack_scalars(self, observations: list[Observation]) -> np.ndarray:
+        return np.array([item.features for item in observations])[:, : self._fences.feature_count]
+
+    def _get_baseline(self) -> Statistics | None:
+        """Return None if there is no baseline yet, or it describes very different weights."""
+        sample, previous = self._weight_sample, self.state.weight_sample
+        limit = self._fences.max_weight_change
+        if sample is None or previous is None or limit is None:
+            return self.state.statistics
+        return None if has_weight_change(sample, previous, limit) else self.state.statistics
 
     def _shuffle_observations(
         self, observations: list[Observation], context: AttemptContext
@@ -228,9 +216,6 @@ class DirectionJudge:
         keys = np.frombuffer(stream.digest(8 * len(observations)), "<u8")
         ordered = sorted(observations, key=lambda item: item.microbatch)
         return [ordered[index] for index in keys.argsort().tolist()]
-
-    def _stack_scalars(self, observations: list[Observation]) -> np.ndarray:
-        return np.array([item.features for item in observations])[:, : self._fences.feature_count]
 
     def _judge_measured(
         self, measured: list[Observation], context: AttemptContext, is_untrained: bool
@@ -257,7 +242,7 @@ class DirectionJudge:
     def _apply_fences(
         self, measured: list[Observation], scalars: np.ndarray, is_untrained: bool
     ) -> tuple[Cohort, Statistics, dict[Observation, Flag]]:
-        baseline = self._state.statistics
+        baseline = self._get_baseline()
         cohort = create_cohort([item.worker_id for item in measured])
         current = compute_statistics(scalars, cohort, self._fences.get_tie_breakers(baseline))
         flags = self._fences.find_flags(scalars, cohort, current, baseline, is_untrained)

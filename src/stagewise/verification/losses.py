@@ -187,6 +187,8 @@ def _is_continuous(centers: np.ndarray, baseline: Statistics) -> bool:
 class LossFences(Fences):
     """The rules for token losses. A worker's median is tested too, because it is less noisy."""
 
+    max_weight_change = 0.25
+    """An ordinary step gives at most 0.15. A spike changes the losses even for equal inputs."""
     feature_count = len(LossFeature)
     ranked_names = ("mean", "deviation", "correlation", "normalizer")
 

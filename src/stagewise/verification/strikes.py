@@ -24,6 +24,8 @@ PERSISTENT_STAKE = 0.9
 INTERMITTENT_STAKE = 0.1
 MAX_ATTEMPT_EVIDENCE = 7.0
 """The outliers of one attempt can have a common cause, so it takes three attempts to evict."""
+MAX_ABSOLUTE_EVIDENCE = 14.0
+"""So can its violations, such as copies of one sample. Absolute ones take two attempts."""
 RATE_DECAY = 0.9
 RATE_MARGIN = 2.0
 CHECKS = ("malformed", "violations", "outliers", "intermittent flags")
@@ -74,8 +76,11 @@ class StrikeLog(EvidenceLog):
             for check in CHECKS[1 if includes_violations else 2 :]:
                 evidence.scores[CHECKS.index(check)] = 0.0
 
-    def add_cohort(self, tallies: dict[int, Tally], step: int) -> None:
-        """Update the rate of isolated flags from a sealed cohort, and weigh its tallies."""
+    def add_cohort(self, tallies: dict[int, Tally], step: int, *, is_absolute: bool) -> None:
+        """Update the rate of isolated flags from a sealed cohort, and weigh its tallies.
+
+        Unless `is_absolute`, violations are only far outliers, and one attempt's weigh no more.
+        """
         # Workers with earlier evidence are left out while they are a minority. That choice does
         # not depend on this cohort, so the rate stays unbiased.
         suspects = tallies.keys() & self.state.workers.keys()
@@ -93,16 +98,28 @@ class StrikeLog(EvidenceLog):
         rates.result_count = RATE_DECAY * rates.result_count + result_count
         rates.isolated_flag_count = RATE_DECAY * rates.isolated_flag_count + isolated_count
         # One isolated flag is no sign of a change of data.
-        self.add_tallies(tallies, step, (isolated_count - 1) / max(result_count, 1))
+        current_rate = (isolated_count - 1) / max(result_count, 1)
+        self.add_tallies(tallies, step, current_rate, is_absolute=is_absolute)
 
-    def add_tallies(self, tallies: dict[int, Tally], step: int, current_rate: float = 0.0) -> None:
+    def add_tallies(
+        self,
+        tallies: dict[int, Tally],
+        step: int,
+        current_rate: float = 0.0,
+        *,
+        is_absolute: bool = True,
+    ) -> None:
         """Weigh `tallies`, by worker id."""
         worker_ids = [
             key for key, item in tallies.items() if item.flagged_count or key in self.state.workers
         ]
         recent_rate = self._rates.isolated_flag_count / max(self._rates.result_count, 1)
         rate = RATE_MARGIN * max(current_rate, recent_rate)
-        log_e_values = np.array([self._weigh_tally(tallies[key], rate) for key in worker_ids])
+        violation_limit = MAX_ABSOLUTE_EVIDENCE if is_absolute else MAX_ATTEMPT_EVIDENCE
+        limits = (math.inf, violation_limit, MAX_ATTEMPT_EVIDENCE, MAX_ATTEMPT_EVIDENCE)
+        log_e_values = np.array(
+            [np.minimum(self._weigh_tally(tallies[key], rate), limits) for key in worker_ids]
+        )
 
         def describe(row: int, _: int) -> str:
             tally = tallies[worker_ids[row]]
@@ -131,12 +148,4 @@ class StrikeLog(EvidenceLog):
                 intermittent_count,
             ),
         )
-        malformed, violations, outliers, intermittent = (
-            _compute_log_e_value(*bet, tally.result_count) for bet in bets
-        )
-        return [
-            malformed,
-            violations,
-            min(outliers, MAX_ATTEMPT_EVIDENCE),
-            min(intermittent, MAX_ATTEMPT_EVIDENCE),
-        ]
+        return [_compute_log_e_value(*bet, tally.result_count) for bet in bets]
