@@ -19,8 +19,18 @@ from pathlib import Path
 
 import numpy as np
 
-from stagewise.protocol.records import Commit, Eviction, Refusal
+from stagewise.protocol.records import AnyRecord, Commit, Eviction, Refusal
 from stagewise.storage.files import read_records
+
+
+def compute_join_seconds(directory: Path, records: list[AnyRecord]) -> float:
+    """Return the time from the launch to the first attempt, which waits for every worker.
+
+    If that attempt was refused, the result includes its duration.
+    """
+    first = next(record for record in records if isinstance(record, Commit | Refusal))
+    attempt_seconds = sum(first.phase_seconds.values()) if isinstance(first, Commit) else 0.0
+    return first.unix_time - attempt_seconds - (directory / "run.toml").stat().st_mtime
 
 
 def summarize_run(directory: Path, warmup_step_count: int) -> dict:
@@ -40,6 +50,7 @@ def summarize_run(directory: Path, warmup_step_count: int) -> dict:
             f"{phase}_seconds": statistics.median(c.phase_seconds[phase] for c in commits)
             for phase in commits[0].phase_seconds
         },
+        "join_seconds": compute_join_seconds(directory, records),
         "contributor_fraction": statistics.mean(contributor_counts) / len(workers),
         "refusal_count": sum(isinstance(record, Refusal) for record in records),
         "dropped_microbatch_count": summary["dropped_microbatch_count"],

@@ -7,17 +7,22 @@ Start it on every machine with the same options, apart from `--index`:
 
 Trusted node `i` runs on machine `i` modulo the machine count. A stage's workers run on its
 verifier's machine, or with `--spread-workers N` on the last N machines. Without `--new`, a machine
-rejoins the run. Machine 0 prints the JSON line of `goodput.py`.
+rejoins the run. Machine 0 prints the JSON line of `goodput.py`. `kernel_links.py` describes
+`--kernel-links`.
 """
 
 import argparse
+import contextlib
 import hashlib
 import json
 import random
 import signal
+import socket
+import sys
 import time
 from pathlib import Path
 
+import kernel_links
 import msgspec
 from goodput import summarize_run
 from msgspec.structs import replace
@@ -37,9 +42,11 @@ from stagewise.launcher.supervisor import Supervisor
 from stagewise.launcher.topology import create_node_specs, get_verifier_count
 from stagewise.storage.errors import LogDamagedError
 from stagewise.transport.identity import Credentials
+from stagewise.transport.peers import parse_address
 
 COORDINATOR_PORT_OFFSET = 100
 POLL_SECONDS = 1.0
+CONNECT_TIMEOUT_SECONDS = 10.0
 
 
 def assign_addresses(config: RunConfig, machines: list[str], first_port: int) -> RunConfig:
@@ -65,6 +72,37 @@ def get_machine_index(spec: NodeSpec, config: RunConfig, machine_count: int, spr
         return spec.stage_index % machine_count
     position = spec.stage_index * config.local.workers_per_stage + number
     return machine_count - spread + position % spread
+
+
+def select_node_specs(
+    specs: list[NodeSpec], config: RunConfig, options: argparse.Namespace
+) -> list[NodeSpec]:
+    """Return the nodes of machine `options.index`."""
+    machine_count, spread = len(options.machines), options.spread_workers
+
+    def get_index(spec: NodeSpec) -> int:
+        if options.kernel_links and spec.worker:
+            return machine_count - spread + kernel_links.get_delay_class(config, spec.name, spread)
+        return get_machine_index(spec, config, machine_count, spread)
+
+    # The baseline commit's `NodeSpec` has no `hook`.
+    changes = {"hook": options.hook} if options.hook else {}
+    return [replace(spec, **changes) for spec in specs if get_index(spec) == options.index]
+
+
+def create_kernel_links(
+    config: RunConfig,
+    specs: list[NodeSpec],
+    options: argparse.Namespace,
+    stack: contextlib.ExitStack,
+) -> None:
+    names, spread = [spec.name for spec in specs if spec.worker], options.spread_workers
+    if names:
+        class_index = options.index - len(options.machines) + spread
+        seconds = kernel_links.get_class_round_trip(config, class_index, spread)
+        print(f"{len(names)} workers need a round trip of {seconds * 1000:.1f} ms", file=sys.stderr)
+        stack.callback(kernel_links.delete_links, names)
+        kernel_links.create_links(config, names)
 
 
 def provision_machine(
@@ -101,9 +139,29 @@ def wait_for_steps(
                 supervisor.signal_node(spec.name, signal.SIGKILL)
 
 
+def is_listening(address: str) -> bool:
+    try:
+        socket.create_connection(parse_address(address), CONNECT_TIMEOUT_SECONDS).close()
+    except OSError:
+        return False
+    return True
+
+
+def wait_for_coordinator_exit(config: RunConfig) -> None:
+    """Wait until a coordinator has started and all have ended."""
+    for expected in (True, False):
+        while any(map(is_listening, config.cluster.coordinators)) != expected:
+            time.sleep(POLL_SECONDS)
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--machines", required=True, help="host names, separated by commas")
+    parser.add_argument(
+        "--machines",
+        type=lambda text: text.split(","),
+        required=True,
+        help="host names, separated by commas",
+    )
     parser.add_argument("--index", type=int, required=True, help="this machine's index")
     parser.add_argument("--secret", required=True, help="the run's keys are derived from this text")
     parser.add_argument("--new", action="store_true", help="create the run")
@@ -122,7 +180,9 @@ def parse_options() -> argparse.Namespace:
         metavar="SECONDS",
         help="kill each worker after this mean time; it restarts and downloads the weights again",
     )
-    parser.add_argument(
+    hooks = parser.add_mutually_exclusive_group()
+    hooks.add_argument("--kernel-links", action="store_true", help="requires --spread-workers")
+    hooks.add_argument(
         "--hook",
         metavar="MODULE:FUNCTION",
         help="runs first in each node process, such as step_cost:disable_checks",
@@ -133,39 +193,49 @@ def parse_options() -> argparse.Namespace:
         default=30.0,
         help="how long to serve the final weights, which machine 0 needs for the validation loss",
     )
-    return parser.parse_args()
+    parser.add_argument(
+        "--stop-with-coordinator",
+        action="store_true",
+        help="for runs without faults or churn; otherwise a machine without a verifier never stops",
+    )
+    options = parser.parse_args()
+    if options.kernel_links:
+        if not options.spread_workers:
+            parser.error("--kernel-links requires --spread-workers")
+        options.hook = kernel_links.HOOK
+        options.set.append("local.emulate_links=false")
+    return options
 
 
 def main() -> None:
     options = parse_options()
-    machines = options.machines.split(",")
     overrides = [f"training.step_count={options.steps}", *options.set]
     config = load_config(preset=options.preset, overrides=overrides)
-    config = assign_addresses(config, machines, options.port)
+    config = assign_addresses(config, options.machines, options.port)
     run_directory = RunDirectory(options.run_dir.resolve())
-    with lock_run_directory(run_directory) as lock_descriptor:
+    with contextlib.ExitStack() as stack:
+        lock_descriptor = stack.enter_context(lock_run_directory(run_directory))
         creates_ledger = options.new and options.index == 0
         credentials = provision_machine(run_directory, config, options.secret, creates_ledger)
         plan = extend_attack_plan(AttackPlan(), options.attack, config)
         write_attack_plan(run_directory, plan)
-        specs = [
-            replace(spec, hook=options.hook)
-            for spec in create_node_specs(config, credentials, plan.attacks)
-            if get_machine_index(spec, config, len(machines), options.spread_workers)
-            == options.index
-        ]
+        all_specs = create_node_specs(config, credentials, plan.attacks)
+        specs = select_node_specs(all_specs, config, options)
+        if options.kernel_links:
+            create_kernel_links(config, specs, options, stack)
         raise_open_file_limit()
         supervisor = Supervisor(run_directory, specs, lock_descriptor)
-        try:
-            wait_for_steps(run_directory, supervisor, specs, options)
-            if options.index == 0:
-                summary = create_summary(run_directory)
-                run_directory.summary_file.write_bytes(msgspec.json.encode(summary))
-                print(json.dumps(summarize_run(run_directory.path, options.warmup_steps)))
-            else:
-                time.sleep(options.linger_seconds)
-        finally:
-            supervisor.close()
+        stack.callback(supervisor.close)
+        if options.stop_with_coordinator and options.index:
+            wait_for_coordinator_exit(config)
+            return
+        wait_for_steps(run_directory, supervisor, specs, options)
+        if options.index == 0:
+            summary = create_summary(run_directory)
+            run_directory.summary_file.write_bytes(msgspec.json.encode(summary))
+            print(json.dumps(summarize_run(run_directory.path, options.warmup_steps)))
+        else:
+            time.sleep(options.linger_seconds)
 
 
 if __name__ == "__main__":
