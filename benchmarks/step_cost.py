@@ -44,7 +44,11 @@ def add_upload(
     tasks: StageTasks, _: object, encoded: EncodedGradient, total: GradientSum | None = None
 ) -> None:
     if total is not None:
-        total.add_range(tasks.create_decoder(encoded), 0, torch.empty_like(total.tensor).numpy())
+        decoder = tasks.create_decoder(encoded)
+        with total.lock_part(0) as (sums, resets_sums):
+            if resets_sums:
+                sums[:] = 0
+            decoder.decode_range(0, torch.empty_like(total.tensor).numpy(), sums)
 
 
 def disable_checks(*_: object) -> None:

@@ -239,7 +239,7 @@ def test_tiles_and_threads_do_not_change_the_result(
     expected = setup.observe(share)
     monkeypatch.setattr(checksum_gradients, "create_grid", checksum_gradients.BlockGrid)
     monkeypatch.setattr(checksum_gradients, "TILE_SIZE", 100)
-    monkeypatch.setattr(checksum_gradients, "TASK_TILE_COUNT", 3)
+    monkeypatch.setattr(checksum_gradients, "TASK_SIZE", 300)
     monkeypatch.setattr(parallel, "PARALLEL_MIN_ELEMENTS", 1)
     monkeypatch.setattr(parallel, "_task_thread_count", 3)
     actual = setup.observe(share)

@@ -7,20 +7,15 @@ is the scale 0, so a block of zeros decodes to exact zeros.
 """
 
 import math
-from typing import Protocol
 
 import numpy as np
 from torch import Tensor
 
 from stagewise.codecs.blocks import BlockPacking, select_block_size
 from stagewise.codecs.errors import check_payload_size
-from stagewise.codecs.floats import (
-    FLOAT_RELATIVE_ERRORS,
-    FLOAT_TYPES,
-    decode_floats,
-    encode_floats,
-)
-from stagewise.codecs.quantizer import Dequantizer, quantize_blocks
+from stagewise.codecs.floats import FLOAT_RELATIVE_ERRORS, FLOAT_TYPES, encode_floats
+from stagewise.codecs.gradient_decoder import GradientDecoder, create_float_decoder
+from stagewise.codecs.quantizer import create_quantized_blocks, quantize_blocks
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_floats
 from stagewise.numerics.parallel import map_index_ranges
@@ -51,29 +46,6 @@ def _decode_scales(data: memoryview, code_type: np.dtype) -> np.ndarray:
     codes = np.frombuffer(data[OFFSET_SIZE:], code_type)
     patterns = (codes + offset) << (SCALE_RANGE_BITS - 8 * code_type.itemsize)
     return (patterns * (codes != 0)).view(np.float32)
-
-
-class GradientDecoder(Protocol):
-    """One payload, which any number of threads can decode in parts that stay in their caches."""
-
-    def decode_range(self, start: int, output: np.ndarray, total: np.ndarray | None = None) -> None:
-        """Write the values from index `start` to the float32 `output`: whole blocks only.
-
-        If the flat gradient `total` is given, also add the values to its elements from `start`.
-        """
-
-
-class _FloatDecoder:
-    def __init__(self, payload: Buffer, name: str) -> None:
-        self._payload, self._name = memoryview(payload), name
-
-    @np.errstate(all="ignore")
-    def decode_range(self, start: int, output: np.ndarray, total: np.ndarray | None = None) -> None:
-        stop, item_size = start + len(output), FLOAT_TYPES[self._name].itemsize
-        part = self._payload[start * item_size : stop * item_size]
-        output[:] = decode_floats(part, self._name).numpy()
-        if total is not None:
-            total[start:stop] += output
 
 
 class GradientCodec:
@@ -116,10 +88,11 @@ class GradientCodec:
         """Accept any payload of `payload_size` bytes. The values can be non-finite."""
         check_payload_size(f"the {self.name} gradient", len(payload), self.payload_size)
         if self.name in FLOAT_TYPES:
-            return _FloatDecoder(payload, self.name)
+            return create_float_decoder(payload, FLOAT_TYPES[self.name].itemsize)
         scales = _decode_scales(memoryview(payload)[: self._scales_size], self._scale_type)
         packed = np.frombuffer(payload, np.uint8, offset=self._scales_size)
-        return Dequantizer(packed, scales, self.packing, self._block_size, seed)
+        operands = create_quantized_blocks(packed, scales, self.packing, self._block_size, seed)
+        return GradientDecoder(operands, self._parameter_count, self._block_size)
 
     def decode(self, payload: Buffer, seed: int) -> Tensor:
         """Decode a whole payload."""

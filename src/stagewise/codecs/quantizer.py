@@ -25,7 +25,7 @@ from stagewise.codecs.blocks import (
 )
 from stagewise.codecs.rotation import create_rotation, create_signs
 from stagewise.jit import compile_kernel, create_input_type
-from stagewise.numerics.integer_matmul import multiply_rows, pack_matrix
+from stagewise.numerics.integer_matmul import ROW_MULTIPLE, multiply_rows, pack_matrix
 
 GAUSSIAN_STEPS = {1: 1.0, 2: 0.9957, 4: 0.3352, 8: 0.0308}
 """The level spacing with the least mean squared error on a unit Gaussian, by bit count."""
@@ -38,6 +38,13 @@ _SUM_IN_ANY_ORDER = {"reassoc", "nsz", "contract"}
 _FLOATS = types.float32[::1]
 _SIGNS = types.int8[:, ::1]
 _ROTATION = types.int16[:, :, ::1]
+
+QuantizedBlocks = tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray, int, int]
+"""The packed codes, the scales, the signs, the rotation, the codes in a block and their bits. A
+named tuple would cost each call of a kernel several microseconds."""
+QUANTIZED_TYPE = types.Tuple(
+    (create_input_type(types.uint8), _FLOATS, _SIGNS, _ROTATION, types.int64, types.int64)
+)
 
 
 @functools.lru_cache(maxsize=8)
@@ -141,25 +148,31 @@ def quantize_blocks(
     return packed, scales
 
 
-@compile_kernel(
-    types.void(
-        create_input_type(types.uint8),
-        *(_FLOATS, _SIGNS, _ROTATION, types.int64, types.int64, types.int64, _FLOATS, _FLOATS),
-    )
-)
-def _dequantize_range(
-    packed: np.ndarray,
-    scales: np.ndarray,
-    signs: np.ndarray,
-    rotation: np.ndarray,
-    code_count: int,
-    bit_count: int,
-    start: int,
-    output: np.ndarray,
-    total: np.ndarray,
+def create_quantized_blocks(
+    packed: np.ndarray, scales: np.ndarray, packing: BlockPacking, value_count: int, seed: int
+) -> QuantizedBlocks:
+    """Prepare the results of `quantize_blocks` for decoding. A block has `value_count` values."""
+    rotation = pack_matrix(_create_projection(value_count, packing, seed))
+    signs = _create_block_signs(value_count)
+    packed.flags.writeable = False
+    return packed, scales, signs, rotation, packing.block_size, packing.bit_count
+
+
+def create_unquantized_blocks(payload: np.ndarray, bit_count: int) -> QuantizedBlocks:
+    """Give floating-point values the type `QUANTIZED_TYPE`, so that one kernel accepts both."""
+    payload.flags.writeable = False
+    signs, rotation = np.empty((0, 0), np.int8), np.empty((0, 0, 0), np.int16)
+    return payload, np.empty(0, np.float32), signs, rotation, 1, bit_count
+
+
+@compile_kernel(types.void(QUANTIZED_TYPE, types.int64, _FLOATS, _FLOATS))
+def dequantize_blocks(
+    operands: QuantizedBlocks, first_value: int, output: np.ndarray, sums: np.ndarray
 ) -> None:
+    """Write the estimates of whole blocks to `output`. Add them to `sums` unless it is empty."""
+    packed, scales, signs, rotation, code_count, bit_count = operands
     value_count = signs.shape[1]
-    stop = start + len(output) // value_count
+    start, stop = first_value // value_count, (first_value + len(output)) // value_count
     buffer = np.empty(TILE_BLOCK_COUNT * code_count + 2 * GROUP_SIZE, np.uint8)
     levels = np.empty(TILE_BLOCK_COUNT * code_count + 1, np.int16)
     rotated = np.empty((TILE_BLOCK_COUNT, rotation.shape[1]), np.int32)
@@ -168,43 +181,15 @@ def _dequantize_range(
         codes = unpack_codes(packed, first * code_count, last * code_count, bit_count, buffer)
         for index in range(len(codes)):
             levels[index] = 2 * codes[index] - ((1 << bit_count) - 1)
-        multiply_rows(levels, code_count, rotation, rotated)
+        row_count = last - first + (first - last) % ROW_MULTIPLE
+        multiply_rows(levels, code_count, rotation, rotated[:row_count])
         for block in range(first, last):
             row, row_signs = rotated[block - first], signs[block % CHUNK_BLOCK_COUNT]
             values = output[(block - start) * value_count :]
             scale = scales[block] / np.float32(ROTATION_NORM)
             for index in range(value_count):
                 values[index] = np.float32(row[index]) * np.float32(row_signs[index]) * scale
-        if len(total):
-            values, sums = (
-                output[(first - start) * value_count :],
-                total[(first - start) * value_count :],
-            )
-            for index in range((last - first) * value_count):
-                sums[index] += values[index]
-
-
-class Dequantizer:
-    """Estimates the values that `quantize_blocks` encoded. Immutable and thread-safe."""
-
-    def __init__(
-        self,
-        packed: np.ndarray,
-        scales: np.ndarray,
-        packing: BlockPacking,
-        value_count: int,
-        seed: int,
-    ) -> None:
-        """`value_count` is the number of values in a block."""
-        rotation = pack_matrix(_create_projection(value_count, packing, seed))
-        signs = _create_block_signs(value_count)
-        self._operands = (packed, scales, signs, rotation, packing.block_size, packing.bit_count)
-        self._value_count, self._block_count = value_count, packing.block_count
-
-    def decode_range(self, start: int, output: np.ndarray, total: np.ndarray | None = None) -> None:
-        """Write the values from index `start` to `output`, and add them to the same of `total`."""
-        size, stop = self._value_count, start + len(output)
-        if start % size or stop % size or not 0 <= start <= stop <= size * self._block_count:
-            raise ValueError(f"[{start}, {stop}) is not a range of blocks of {size} values")
-        sums = output[:0] if total is None else total[start:stop].reshape(output.shape)
-        _dequantize_range(*self._operands, start // size, output, sums)
+        tile = slice((first - start) * value_count, (last - start) * value_count)
+        values, tile_sums = output[tile], sums[tile]
+        for index in range(len(tile_sums)):
+            tile_sums[index] += values[index]

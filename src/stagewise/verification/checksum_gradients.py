@@ -5,6 +5,7 @@ that reads from it. On the probes, it is the product of two [features, probes] m
 projection of the weights, which is computed once per attempt, and that of the gradient.
 """
 
+import contextlib
 import functools
 import math
 import threading
@@ -16,12 +17,15 @@ import torch
 from torch import Tensor
 
 from stagewise.codecs.blocks import select_block_size
+from stagewise.codecs.floats import view_bytes
 from stagewise.codecs.gradient import MAX_BLOCK_SIZE
+from stagewise.codecs.gradient_decoder import GradientDecoder, create_float_decoder
 from stagewise.model.layout import EMBEDDING_NAME, StageLayout
+from stagewise.numerics.buffers import allocate_floats
 from stagewise.numerics.parallel import get_task_thread_count, map_tasks
 from stagewise.numerics.torch_matmul import multiply_matrices
-from stagewise.verification.checksum_hand_offs import Probes
-from stagewise.verification.checksum_kernel import scan_tile
+from stagewise.verification.checksum_hand_offs import Probes, get_probe_count
+from stagewise.verification.checksum_kernel import compute_feature_variances, scan_rows
 
 MIN_ENERGY = 1e-30
 MAX_ENERGY = 1e30
@@ -29,20 +33,28 @@ MAX_ENERGY = 1e30
 BUCKETS_PER_TENSOR = 7
 """A prime, so that each bucket gets blocks from all positions in a row."""
 OUTPUT_SUFFIXES = ("o_proj.weight", "down_proj.weight")
-TILE_SIZE = 1 << 20
-"""The values in one call of the kernel. They stay in the L3 cache. With tiles for the L2
-cache, the threads contend for the interpreter lock."""
-TASK_TILE_COUNT = 6
-"""The tiles in one task of a thread. Each task has its own partial sums."""
+TILE_SIZE = 1 << 12
+"""The values that the kernel decodes at a time, unless a row has more."""
+TASK_SIZE = 1 << 22
+"""The values in one call of the kernel, which has its own partial sums."""
+TASK_PROBE_COUNT = 16
+"""A task in a large transposed tensor takes all rows of this many probes. Their sums then stay in
+the cache, and no other task adds to them."""
 
-ValueReader = Callable[[int, int], np.ndarray]
-"""Returns the float32 values [start, stop) of a flat vector. It is called once for each value, on
-any thread, with multiples of the block size. The result is used before that thread's next call."""
+_NO_SUM = contextlib.nullcontext((np.empty(0, np.float32), False))
+
+
+class ValueReader(NamedTuple):
+    """An upload, which a scan decodes once. `lock_part` is that of a sum to which it is added."""
+
+    decoder: GradientDecoder
+    lock_part: Callable[[int], contextlib.AbstractContextManager[tuple[np.ndarray, bool]]] = (
+        lambda _: _NO_SUM
+    )
 
 
 def create_reader(flat: Tensor) -> ValueReader:
-    values = flat.numpy()
-    return lambda start, stop: values[start:stop]
+    return ValueReader(create_float_decoder(view_bytes(flat), flat.element_size()))
 
 
 class TensorGeometry(NamedTuple):
@@ -56,11 +68,18 @@ class TensorGeometry(NamedTuple):
     lines: slice
     """The rows, then the columns."""
     features: slice
+    blocks: slice
 
-    def list_feature_lines(self) -> np.ndarray:
-        """Return the lines that are not channels of the residual stream."""
-        rows, columns = np.split(np.arange(self.lines.start, self.lines.stop), self.shape[:1])
-        return columns if self.is_transposed else rows
+
+class ScanTask(NamedTuple):
+    """The tiles of one tensor that one call of the kernel scans."""
+
+    tensor_index: int
+    tensor: TensorGeometry
+    first_rows: np.ndarray
+    tile_row_count: int
+    probes: range
+    """In a transposed tensor, the probes of these rows."""
 
 
 class BlockGrid:
@@ -69,30 +88,24 @@ class BlockGrid:
     def __init__(self, layout: StageLayout) -> None:
         self.block_size = select_block_size(layout.model.hidden_size, MAX_BLOCK_SIZE)
         self.tensors: dict[str, TensorGeometry] = {}
-        starts = [0] * 3
+        starts = [0] * 4
         for name, shape in layout.shapes.items():
             row_count, column_count = math.prod(shape[:-1]), shape[-1]
             is_transposed, size = name.endswith(OUTPUT_SUFFIXES), math.prod(shape)
             feature_count = column_count if is_transposed else row_count
-            counts = (size, row_count + column_count, feature_count)
+            counts = (size, row_count + column_count, feature_count, size // self.block_size)
             stops = list(map(sum, zip(starts, counts, strict=True)))
             ranges = map(slice, starts, stops)
             self.tensors[name] = TensorGeometry((row_count, column_count), is_transposed, *ranges)
             starts = stops
-        _, self.line_count, self.feature_count = starts
-        self.block_count = layout.parameter_count // self.block_size
-        self.tensor_starts = np.array([item.values.start for item in self.tensors.values()])
-        self.tensor_starts //= self.block_size
+        _, self.line_count, self.feature_count, self.block_count = starts
+        self.tensor_starts = np.array([item.blocks.start for item in self.tensors.values()])
         self.tensor_block_counts = np.array(layout.sizes) // self.block_size
-        self.feature_lines = np.concatenate(
-            [item.list_feature_lines() for item in self.tensors.values()]
-        )
         self.tasks = [
-            (index, tensor, first_rows)
+            ScanTask(index, tensor, *task)
             for index, tensor in enumerate(self.tensors.values())
-            for first_rows in self._split_rows(*tensor.shape)
+            for task in self._split_tensor(tensor, get_probe_count(layout))
         ]
-        """Each tensor's index and geometry, and the first rows of the tiles of one task."""
 
     def view_blocks(self, flat: Tensor) -> np.ndarray:
         return flat.numpy().reshape(-1, self.block_size)
@@ -100,11 +113,25 @@ class BlockGrid:
     def sum_by_tensor(self, block_values: np.ndarray) -> np.ndarray:
         return np.add.reduceat(block_values, self.tensor_starts, dtype=np.float64)
 
-    def _split_rows(self, row_count: int, column_count: int) -> list[range]:
+    def _split_tensor(
+        self, tensor: TensorGeometry, probe_count: int
+    ) -> list[tuple[np.ndarray, int, range]]:
+        """Return the last three fields of each `ScanTask`. Tiles consist of whole blocks."""
+        (row_count, column_count), all_probes = tensor.shape, range(probe_count)
         alignment = self.block_size // math.gcd(self.block_size, column_count)
+        task_count = -(-row_count * column_count // TASK_SIZE)
+        width = math.lcm(TASK_PROBE_COUNT, alignment)
+        if tensor.is_transposed and task_count > 1 and probe_count % width == 0:
+            offsets = np.arange(0, width, alignment)[:, None] + np.arange(0, row_count, probe_count)
+            bands = {start: offsets.ravel() + start for start in all_probes[::width]}
+            return [
+                (rows[rows < row_count], alignment, range(start, start + width))
+                for start, rows in bands.items()
+            ]
         stride = max(TILE_SIZE // (column_count * alignment), 1) * alignment
-        starts = range(0, row_count, TASK_TILE_COUNT * stride)
-        return [range(start, min(start + starts.step, row_count), stride) for start in starts]
+        first_rows = np.arange(0, row_count, stride)
+        parts = np.array_split(first_rows, 1 if tensor.is_transposed else task_count)
+        return [(part, stride, all_probes) for part in parts]
 
 
 create_grid = functools.cache(BlockGrid)
@@ -118,10 +145,11 @@ class GradientSketch(NamedTuple):
     buckets: np.ndarray
     """[tensors, `BUCKETS_PER_TENSOR`, block size]: weighted sums of the blocks."""
     line_sums: np.ndarray
-    """[lines, 3]: for each row and column, the sum of `weights * gradient`, its variance, and the
-    total variance of the line's projection."""
+    """[lines, 2]: for each row and column, the sum of `weights * gradient` and its variance."""
     projection: np.ndarray
     """[features, probes]"""
+    feature_variances: np.ndarray
+    """[features]: the total variance of each row of `projection`."""
     rotation_energy: float = 0.0
     """The expected squared norm of the rotation sum of that noise."""
 
@@ -135,7 +163,6 @@ class GradientSketcher:
         self.grid = create_grid(layout)
         self._probe_count, self._block_factors = probes.count, block_factors
         self._weights = replica.numpy()
-        self._ones = np.ones(max(max(shape) for shape in layout.shapes.values()), np.float32)
         multipliers, gains = probes.vectors.sum(1).numpy(), self._list_gains(layout)
         with np.errstate(all="ignore"):
             self._multipliers = np.where(gains == 0, 0, multipliers / gains)
@@ -145,8 +172,8 @@ class GradientSketcher:
 
     def sketch_gradient(self, read_values: ValueReader) -> GradientSketch:
         sketch = self._scan_tensors(read_values, self._multipliers)
-        variances = sketch.line_sums[self.grid.feature_lines, 2]
-        return sketch._replace(rotation_energy=float(self._feature_weights @ variances))
+        energy = float(self._feature_weights @ sketch.feature_variances)
+        return sketch._replace(rotation_energy=energy)
 
     def compute_rotation_sum(self, sketch: GradientSketch) -> np.ndarray:
         """Return [probes, probes]."""
@@ -157,7 +184,7 @@ class GradientSketcher:
 
         It is far from white if a few rows dominate the gradient, as in the head and the embedding.
         """
-        variances = sketch.line_sums[self.grid.feature_lines, 2] / np.float32(self._probe_count)
+        variances = sketch.feature_variances / np.float32(self._probe_count)
         return self._multiply_factor(self._factor * variances[:, None])
 
     def _multiply_factor(self, matrix: np.ndarray) -> np.ndarray:
@@ -178,61 +205,61 @@ class GradientSketcher:
 
     def _scan_tensors(self, read_values: ValueReader, multipliers: np.ndarray) -> GradientSketch:
         grid = self.grid
+        if read_values.decoder.value_count != self._weights.size:
+            counts = f"{read_values.decoder.value_count} values, expected {self._weights.size}"
+            raise ValueError(f"the gradient has {counts}")
+        projection = allocate_floats(grid.feature_count * self._probe_count).numpy()
         sketch = GradientSketch(
             np.empty(grid.block_count, np.float32),
             np.zeros((len(grid.tensors), BUCKETS_PER_TENSOR, grid.block_size), np.float32),
-            np.zeros((grid.line_count, 3), np.float32),
-            np.zeros((grid.feature_count, self._probe_count), np.float32),
+            np.zeros((grid.line_count, 2), np.float32),
+            projection.reshape(grid.feature_count, self._probe_count),
+            np.empty(grid.feature_count, np.float32),
         )
-        scan = functools.partial(
-            self._scan_tiles, read_values, multipliers, sketch, threading.Lock()
-        )
-        map_tasks(scan, grid.tasks, get_task_thread_count(self._weights.size))
+        scan = functools.partial(self._run_task, read_values, multipliers, sketch, threading.Lock())
+        map_tasks(scan, list(enumerate(grid.tasks)), get_task_thread_count(self._weights.size))
+        for tensor, tensor_multipliers in zip(grid.tensors.values(), multipliers, strict=True):
+            energies = sketch.block_energies[tensor.blocks]
+            output = sketch.feature_variances[tensor.features]
+            compute_feature_variances(energies, tensor_multipliers, tensor.is_transposed, output)
         return sketch
 
-    def _scan_tiles(
+    def _run_task(
         self,
         read_values: ValueReader,
         multipliers: np.ndarray,
         sketch: GradientSketch,
         lock: threading.Lock,
-        index: int,
-        tensor: TensorGeometry,
-        first_rows: range,
+        task_index: int,
+        task: ScanTask,
     ) -> None:
-        (row_count, column_count), size = tensor.shape, self.grid.block_size
+        tensor, (row_count, column_count) = task.tensor, task.tensor.shape
         line_sums, projection = sketch.line_sums[tensor.lines], sketch.projection[tensor.features]
-        row_multipliers, column_multipliers = self._ones, multipliers[index, None]
         output = projection
         if tensor.is_transposed:
-            row_multipliers, column_multipliers = multipliers[index], self._ones[None]
-            output = np.zeros(projection.shape[::-1], np.float32)
+            output = np.zeros((len(task.probes), column_count), np.float32)
         buckets = np.zeros(sketch.buckets.shape[1:], np.float32)
-        column_sums = np.zeros((3, column_count), np.float32)
-        for first_row in first_rows:
-            rows = slice(first_row, min(first_row + first_rows.step, row_count))
-            start = tensor.values.start + rows.start * column_count
-            stop = tensor.values.start + rows.stop * column_count
-            tile = read_values(start, stop).reshape(-1, column_count)
-            blocks = slice(start // size, stop // size)
-            scan_tile(
-                tile,
-                self._weights[start:stop].reshape(tile.shape),
+        column_sums = np.zeros((2, column_count), np.float32)
+        with read_values.lock_part(task_index) as (sums, resets_sums):
+            scan_rows(
+                read_values.decoder.operands,
+                tensor.values.start,
+                sums,
+                resets_sums,
+                self._weights[tensor.values].reshape(tensor.shape),
+                task.first_rows,
+                task.tile_row_count,
+                multipliers[task.tensor_index, None],
+                tensor.is_transposed,
+                self._block_factors[tensor.blocks],
+                sketch.block_energies[tensor.blocks],
                 buckets,
-                line_sums[rows],
+                line_sums,
                 column_sums,
                 output,
-                column_multipliers,
-                row_multipliers[rows],
-                self._block_factors[blocks],
-                sketch.block_energies[blocks],
-                first_row,
-                tensor.is_transposed,
             )
         if tensor.is_transposed:
-            output = np.ascontiguousarray(output.T)
+            projection[:, task.probes.start : task.probes.stop] = output.T
         with lock:
-            sketch.buckets[index] += buckets
+            sketch.buckets[task.tensor_index] += buckets
             line_sums[row_count:] += column_sums.T
-            if tensor.is_transposed:
-                projection += output

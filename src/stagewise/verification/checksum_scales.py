@@ -71,7 +71,7 @@ class ScaleIdentities:
         `gain_variance` is that of a factor that is common to a whole line. It dominates if the
         gradient is aligned with the weights, so that the terms of a sum do not cancel.
         """
-        products, random_energies, _ = sketch.line_sums.T
+        products, random_energies = sketch.line_sums.T
         aligned_energies = np.maximum(products**2 - 4 * random_energies, 0)
         variances = noise_fraction * random_energies + gain_variance * aligned_energies
         consumed = np.bincount(self._channels, products[self._consumers])
@@ -87,7 +87,7 @@ class ScaleIdentities:
         self, sketch: GradientSketch, noise_fraction: float
     ) -> tuple[float, float]:
         """Return the inner product of the head with its gradient, and its standard error."""
-        product, variance = sketch.line_sums[self._get_columns(HEAD_NAME), :2].sum(0).tolist()
+        product, variance = sketch.line_sums[self._get_columns(HEAD_NAME)].sum(0).tolist()
         return product, math.sqrt(noise_fraction * variance)
 
     def _get_rows(self, name: str) -> np.ndarray:

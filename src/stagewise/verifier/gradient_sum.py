@@ -1,16 +1,20 @@
 """The sum of a stage's uploads. No upload is ever decoded whole: it is as large as the weights."""
 
+import contextlib
 import itertools
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from stagewise.codecs.gradient import GradientDecoder
+from stagewise.codecs.gradient_decoder import GradientDecoder
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_floats
 from stagewise.numerics.parallel import get_task_thread_count, map_row_ranges, map_tasks
-from stagewise.verification.checksum_gradients import TILE_SIZE, ValueReader
+from stagewise.verification.checksum_gradients import ValueReader
+
+TILE_SIZE = 1 << 18
+"""The values to which all uploads are added before the next ones."""
 
 
 class GradientSum:
@@ -21,15 +25,17 @@ class GradientSum:
         self.tensor = allocate_floats(layout.parameter_count)
         self._values = self.tensor.numpy()
         self._locks: dict[int, threading.Lock] = {}
-        self._initialized_starts: set[int] = set()
+        self._initialized_parts: set[int] = set()
 
-    def add_range(self, decoder: GradientDecoder, start: int, output: np.ndarray) -> None:
-        """Decode a range into `output` and add it. Concurrent ranges must be equal or disjoint."""
-        with self._locks.setdefault(start, threading.Lock()):
-            if start not in self._initialized_starts:
-                self._initialized_starts.add(start)
-                self._values[start : start + len(output)] = 0
-            decoder.decode_range(start, output, self._values)
+    @contextlib.contextmanager
+    def lock_part(self, part_index: int) -> Iterator[tuple[np.ndarray, bool]]:
+        """Yield the flat sum, and whether the caller must first set the part's values to 0.
+
+        All callers must use the same partition of the sum.
+        """
+        with self._locks.setdefault(part_index, threading.Lock()):
+            yield self._values, part_index not in self._initialized_parts
+            self._initialized_parts.add(part_index)
 
     def assign_uploads(self, uploads: Sequence[tuple[GradientDecoder, dict[str, float]]]) -> None:
         """Become the sum of `uploads`. Each has the factors of its clipped tensors, by name."""
@@ -62,17 +68,4 @@ class GradientSum:
 
 def create_upload_reader(decoder: GradientDecoder, total: GradientSum | None) -> ValueReader:
     """Return the values of an upload for its check. Reading them also adds them to `total`."""
-    local = threading.local()
-
-    def read_values(start: int, stop: int) -> np.ndarray:
-        # One buffer for each thread stays in that core's cache.
-        if len(getattr(local, "buffer", ())) < stop - start:
-            local.buffer = np.empty(stop - start, np.float32)
-        output = local.buffer[: stop - start]
-        if total is None:
-            decoder.decode_range(start, output)
-        else:
-            total.add_range(decoder, start, output)
-        return output
-
-    return read_values
+    return ValueReader(decoder) if total is None else ValueReader(decoder, total.lock_part)

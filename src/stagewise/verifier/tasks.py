@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import TypeVar
 
 from stagewise.codecs.errors import CodecError
-from stagewise.codecs.gradient import GradientDecoder
+from stagewise.codecs.gradient_decoder import GradientDecoder
 from stagewise.codecs.stage import StageCodecs
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import Backward, Forward, Tensors, Upload, WeightGradient
