@@ -8,7 +8,7 @@
 keeps all payloads as a verifier does. The tensors are synthetic and the verdicts are ignored. The
 stage has 36M parameters, the fewest that this width allows.
 
-`weights` runs a verifier's reduction of 30 uploads for a stage of 405M parameters, the optimizer,
+`weights` runs a verifier's reduction of 30 uploads for a stage of 440M parameters, the optimizer,
 and the durable write of the update log. All workers send copies of one true gradient, which must
 be accepted. Prints one JSON line for each step, with wall and CPU seconds by phase.
 """
@@ -47,7 +47,8 @@ from stagewise.verifier.work_items import WorkItem, describe_hops
 WORKER_COUNT = 30
 MICROBATCH_COUNT = 256
 HAND_OFF_SHAPE = (1, 512, 4096)
-REAL_STAGE = {"layer_count": 32, "intermediate_size": 11008}
+REAL_STAGE = {"layer_count": 32, "intermediate_size": 12416}
+"""440M parameters. A middle stage of Llama 2 7B has an MLP of width 11,008, and 405M."""
 SMALL_STAGE = {"layer_count": 16, "intermediate_size": 128, "key_value_head_count": 1}
 
 

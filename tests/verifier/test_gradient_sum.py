@@ -1,11 +1,14 @@
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 import torch
 
 from stagewise.codecs.gradient import GradientCodec
 from stagewise.config import ModelConfig
 from stagewise.model.layout import HEAD_NAME, create_layout
+from stagewise.verification.checksum_gradients import GradientSketcher, create_grid, create_reader
+from stagewise.verification.checksum_hand_offs import Probes
 from stagewise.verifier import gradient_sum
 from stagewise.verifier.gradient_sum import GradientSum, create_upload_reader
 
@@ -31,12 +34,15 @@ def total():
     return total
 
 
-def test_concurrent_readers_return_and_sum_their_uploads(uploads, total):
+def test_concurrent_scans_measure_and_sum_their_uploads(uploads, total):
+    weights, grid = torch.ones(LAYOUT.parameter_count), create_grid(LAYOUT)
+    factors = np.ones(grid.block_count, np.float32)
+    sketcher = GradientSketcher(LAYOUT, weights, Probes(LAYOUT, weights, seed=0), factors)
+
     def read_upload(upload):
-        read_values = create_upload_reader(upload[0], total)
-        for start in range(0, LAYOUT.parameter_count, 720):
-            expected = upload[1][start : start + 720]
-            assert (read_values(start, start + len(expected)) == expected.numpy()).all()
+        actual = sketcher.sketch_gradient(create_upload_reader(upload[0], total))
+        expected = sketcher.sketch_gradient(create_reader(upload[1]))
+        np.testing.assert_equal(actual, expected)
 
     with ThreadPoolExecutor(len(uploads)) as pool:
         list(pool.map(read_upload, uploads))

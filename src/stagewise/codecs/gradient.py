@@ -14,8 +14,12 @@ from torch import Tensor
 from stagewise.codecs.blocks import BlockPacking, select_block_size
 from stagewise.codecs.errors import check_payload_size
 from stagewise.codecs.floats import FLOAT_RELATIVE_ERRORS, FLOAT_TYPES, encode_floats
-from stagewise.codecs.gradient_decoder import GradientDecoder, create_float_decoder
-from stagewise.codecs.quantizer import create_quantized_blocks, quantize_blocks
+from stagewise.codecs.gradient_decoder import (
+    GradientDecoder,
+    create_float_decoder,
+    create_integer_decoder,
+)
+from stagewise.codecs.quantizer import quantize_blocks
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_floats
 from stagewise.numerics.parallel import map_index_ranges
@@ -90,9 +94,8 @@ class GradientCodec:
         if self.name in FLOAT_TYPES:
             return create_float_decoder(payload, FLOAT_TYPES[self.name].itemsize)
         scales = _decode_scales(memoryview(payload)[: self._scales_size], self._scale_type)
-        packed = np.frombuffer(payload, np.uint8, offset=self._scales_size)
-        operands = create_quantized_blocks(packed, scales, self.packing, self._block_size, seed)
-        return GradientDecoder(operands, self._parameter_count, self._block_size)
+        packed = memoryview(payload)[self._scales_size :]
+        return create_integer_decoder(packed, scales, self.packing, self._block_size, seed)
 
     def decode(self, payload: Buffer, seed: int) -> Tensor:
         """Decode a whole payload."""

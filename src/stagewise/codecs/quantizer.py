@@ -14,18 +14,11 @@ import functools
 import math
 
 import numpy as np
-from numba import types
 
-from stagewise.codecs.blocks import (
-    CHUNK_BLOCK_COUNT,
-    GROUP_SIZE,
-    BlockPacking,
-    pack_codes,
-    unpack_codes,
-)
+from stagewise.codecs.blocks import CHUNK_BLOCK_COUNT, BlockPacking, pack_codes
 from stagewise.codecs.rotation import create_rotation, create_signs
-from stagewise.jit import compile_kernel, create_input_type
-from stagewise.numerics.integer_matmul import ROW_MULTIPLE, multiply_rows, pack_matrix
+from stagewise.jit import compile_kernel
+from stagewise.numerics.integer_matmul import multiply_rows, pack_matrix
 
 GAUSSIAN_STEPS = {1: 1.0, 2: 0.9957, 4: 0.3352, 8: 0.0308}
 """The level spacing with the least mean squared error on a unit Gaussian, by bit count."""
@@ -35,28 +28,13 @@ ROTATION_NORM = 2.0**15 - 1
 """The norms of a block and of a row of the rotation as int16. Their product fits in int32."""
 
 _SUM_IN_ANY_ORDER = {"reassoc", "nsz", "contract"}
-_FLOATS = types.float32[::1]
-_SIGNS = types.int8[:, ::1]
-_ROTATION = types.int16[:, :, ::1]
-
-QuantizedBlocks = tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray, int, int]
-"""The packed codes, the scales, the signs, the rotation, the codes in a block and their bits. A
-named tuple would cost each call of a kernel several microseconds."""
-QUANTIZED_TYPE = types.Tuple(
-    (create_input_type(types.uint8), _FLOATS, _SIGNS, _ROTATION, types.int64, types.int64)
-)
 
 
 @functools.lru_cache(maxsize=8)
-def _create_block_signs(value_count: int) -> np.ndarray:
+def create_block_signs(value_count: int) -> np.ndarray:
     """Return fixed signs that decorrelate the errors of parallel rows of a low-rank gradient."""
     signs = create_signs("blocks", CHUNK_BLOCK_COUNT * value_count)
     return signs.numpy().astype(np.int8).reshape(-1, value_count)
-
-
-def _create_projection(value_count: int, packing: BlockPacking, seed: int) -> np.ndarray:
-    """Return the [codes, values] rows of the rotation that map a block to its kept coordinates."""
-    return np.rint(create_rotation(value_count, seed).numpy()[: packing.block_size] * ROTATION_NORM)
 
 
 @compile_kernel("f4(f4[::1])", fastmath=_SUM_IN_ANY_ORDER)
@@ -138,58 +116,12 @@ def quantize_blocks(
 ) -> tuple[np.ndarray, np.ndarray]:
     """Return the packed codes and the float32 scale of each block of the flat `values`."""
     value_count = len(values) // packing.block_count
-    rotation = pack_matrix(_create_projection(value_count, packing, seed).T)
+    projection = create_rotation(value_count, seed).numpy()[: packing.block_size]
+    rotation = pack_matrix(np.rint(projection * ROTATION_NORM).T)
     step = BLOCK_NORM * ROTATION_NORM * GAUSSIAN_STEPS[packing.bit_count] / math.sqrt(value_count)
     packed = np.empty(packing.packed_size, np.uint8)
     scales = np.empty(packing.block_count, np.float32)
-    signs, sizes = _create_block_signs(value_count), (packing.block_size, packing.bit_count)
+    signs, sizes = create_block_signs(value_count), (packing.block_size, packing.bit_count)
     operands = (values, signs, rotation, *sizes, 1 / step, packed, scales)
     packing.process_blocks(functools.partial(_quantize_range, *operands))
     return packed, scales
-
-
-def create_quantized_blocks(
-    packed: np.ndarray, scales: np.ndarray, packing: BlockPacking, value_count: int, seed: int
-) -> QuantizedBlocks:
-    """Prepare the results of `quantize_blocks` for decoding. A block has `value_count` values."""
-    rotation = pack_matrix(_create_projection(value_count, packing, seed))
-    signs = _create_block_signs(value_count)
-    packed.flags.writeable = False
-    return packed, scales, signs, rotation, packing.block_size, packing.bit_count
-
-
-def create_unquantized_blocks(payload: np.ndarray, bit_count: int) -> QuantizedBlocks:
-    """Give floating-point values the type `QUANTIZED_TYPE`, so that one kernel accepts both."""
-    payload.flags.writeable = False
-    signs, rotation = np.empty((0, 0), np.int8), np.empty((0, 0, 0), np.int16)
-    return payload, np.empty(0, np.float32), signs, rotation, 1, bit_count
-
-
-@compile_kernel(types.void(QUANTIZED_TYPE, types.int64, _FLOATS, _FLOATS))
-def dequantize_blocks(
-    operands: QuantizedBlocks, first_value: int, output: np.ndarray, sums: np.ndarray
-) -> None:
-    """Write the estimates of whole blocks to `output`. Add them to `sums` unless it is empty."""
-    packed, scales, signs, rotation, code_count, bit_count = operands
-    value_count = signs.shape[1]
-    start, stop = first_value // value_count, (first_value + len(output)) // value_count
-    buffer = np.empty(TILE_BLOCK_COUNT * code_count + 2 * GROUP_SIZE, np.uint8)
-    levels = np.empty(TILE_BLOCK_COUNT * code_count + 1, np.int16)
-    rotated = np.empty((TILE_BLOCK_COUNT, rotation.shape[1]), np.int32)
-    for first in range(start, stop, TILE_BLOCK_COUNT):
-        last = min(first + TILE_BLOCK_COUNT, stop)
-        codes = unpack_codes(packed, first * code_count, last * code_count, bit_count, buffer)
-        for index in range(len(codes)):
-            levels[index] = 2 * codes[index] - ((1 << bit_count) - 1)
-        row_count = last - first + (first - last) % ROW_MULTIPLE
-        multiply_rows(levels, code_count, rotation, rotated[:row_count])
-        for block in range(first, last):
-            row, row_signs = rotated[block - first], signs[block % CHUNK_BLOCK_COUNT]
-            values = output[(block - start) * value_count :]
-            scale = scales[block] / np.float32(ROTATION_NORM)
-            for index in range(value_count):
-                values[index] = np.float32(row[index]) * np.float32(row_signs[index]) * scale
-        tile = slice((first - start) * value_count, (last - start) * value_count)
-        values, tile_sums = output[tile], sums[tile]
-        for index in range(len(tile_sums)):
-            tile_sums[index] += values[index]

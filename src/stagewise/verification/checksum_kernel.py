@@ -10,8 +10,7 @@ import math
 import numpy as np
 from numba import types
 
-from stagewise.codecs.gradient_decoder import decode_values
-from stagewise.codecs.quantizer import QUANTIZED_TYPE, QuantizedBlocks
+from stagewise.codecs.gradient_decoder import OPERANDS_TYPE, DecoderOperands, decode_values
 from stagewise.jit import compile_kernel
 from stagewise.numerics.vectors import (
     LANE_COUNT,
@@ -96,12 +95,12 @@ def _project_rows(
 
 @compile_kernel(
     types.void(
-        *(QUANTIZED_TYPE, types.int64, _VECTOR, types.boolean, _MATRIX, types.int64[::1]),
+        *(OPERANDS_TYPE, types.int64, _VECTOR, types.boolean, _MATRIX, types.int64[::1]),
         *(types.int64, _MATRIX, types.boolean, _VECTOR, _VECTOR, *[_MATRIX] * 4),
     )
 )
 def scan_rows(
-    encoded: QuantizedBlocks,
+    encoded: DecoderOperands,
     tensor_start: int,
     sums: np.ndarray,
     resets_sums: bool,
