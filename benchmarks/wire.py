@@ -138,7 +138,9 @@ def compute_upload(stage: StageBenchmark, codec_name: str) -> bytes:
 
 async def measure_weights(options: argparse.Namespace, directory: Path) -> AsyncIterator[dict]:
     stage = StageBenchmark(REAL_STAGE, options.hand_off, directory)
+    torch.set_num_threads(count_cores())
     payload = compute_upload(stage, options.weight_gradient)
+    torch.set_num_threads(1)
     payloads = [memoryview(bytearray(payload)) for _ in stage.work_items]
 
     async def fetch_upload(last_seconds: float, work_items: list[WorkItem]) -> EncodedGradient:
