@@ -49,6 +49,14 @@ def test_noise_averages_out_over_seeds(name, is_sparse):
     assert compute_relative_error(mean, gradient) < 1.3 * codec.relative_error / seed_count**0.5
 
 
+def test_errors_of_different_seeds_share_no_direction():
+    """With one dominant column, the error of another column is a pattern of signs over the rows."""
+    codec, gradient = GradientCodec(LAYOUT, "int1"), torch.zeros(LAYOUT.parameter_count)
+    gradient.view(-1, 64)[:, 0] = 1
+    errors = [codec.decode(codec.encode(gradient, seed), seed)[1::64] for seed in range(8)]
+    assert np.abs(np.triu(np.corrcoef(errors), 1)).max() < 0.2
+
+
 def test_identical_rows_get_independent_noise():
     row = create_gradient()[:64]
     gradient = row.repeat(LAYOUT.parameter_count // 64)

@@ -141,7 +141,8 @@ def create_integer_decoder(
 ) -> GradientDecoder:
     """Decode the results of `quantize_blocks`. A block has `value_count` values."""
     data = np.frombuffer(memoryview(packed).toreadonly(), np.uint8)
-    signs, rotation = create_block_signs(value_count), _round_rotation(packing, value_count, seed)
+    signs = create_block_signs(value_count, seed)
+    rotation = _round_rotation(packing, value_count, seed)
     operands = (data, packing.bit_count, packing.block_size, scales, signs, rotation)
     return GradientDecoder(operands, packing.block_count * value_count, value_count)
 

@@ -31,10 +31,18 @@ _SUM_IN_ANY_ORDER = {"reassoc", "nsz", "contract"}
 
 
 @functools.lru_cache(maxsize=8)
-def create_block_signs(value_count: int) -> np.ndarray:
-    """Return fixed signs that decorrelate the errors of parallel rows of a low-rank gradient."""
-    signs = create_signs("blocks", CHUNK_BLOCK_COUNT * value_count)
-    return signs.numpy().astype(np.int8).reshape(-1, value_count)
+def _create_sign_table(count: int) -> np.ndarray:
+    return create_signs("blocks", count).numpy().astype(np.int8)
+
+
+def create_block_signs(value_count: int, seed: int) -> np.ndarray:
+    """Return signs that decorrelate the errors of parallel rows of a low-rank gradient.
+
+    They depend on `seed`. With fixed signs, the errors of all uploads share a direction, which the
+    optimizer accumulates in the weights, and the scale identities then exceed their noise model.
+    """
+    count = CHUNK_BLOCK_COUNT * value_count
+    return _create_sign_table(2 * count)[seed % count :][:count].reshape(-1, value_count)
 
 
 @compile_kernel("f4(f4[::1])", fastmath=_SUM_IN_ANY_ORDER)
@@ -121,7 +129,7 @@ def quantize_blocks(
     step = BLOCK_NORM * ROTATION_NORM * GAUSSIAN_STEPS[packing.bit_count] / math.sqrt(value_count)
     packed = np.empty(packing.packed_size, np.uint8)
     scales = np.empty(packing.block_count, np.float32)
-    signs, sizes = create_block_signs(value_count), (packing.block_size, packing.bit_count)
+    signs, sizes = create_block_signs(value_count, seed), (packing.block_size, packing.bit_count)
     operands = (values, signs, rotation, *sizes, 1 / step, packed, scales)
     packing.process_blocks(functools.partial(_quantize_range, *operands))
     return packed, scales
