@@ -93,6 +93,8 @@ def test_encoding_and_format_options(tmp_path):
         ("a.jsonl", b'{"text": ["x"]}', "has type list"),
         ("a.jsonl", b'{"text": "\\ud83d"}', "line 1"),
         ("a.jsonl", b"[" * 100_000, "line 1"),
+        ("a.jsonl", b'{"a":' * 100_000, "line 1"),
+        ("a.json", b'[\n  {"text": "x"}\n]', "got an array"),
         ("a.json", b'[{"text": "x"}]', "one JSON object on each line"),
         ("a.txt", "café".encode("cp1252"), "--encoding"),
         ("a.txt", "text".encode("utf-16-le"), "--encoding"),
@@ -175,6 +177,15 @@ def test_data_with_another_tokenizer_than_the_checkpoint_is_refused(tmp_path):
     check_data(create_config(tmp_path / "output", checkpoint=str(tmp_path / "first")))
     with pytest.raises(DataError, match=r"tokenizer .*second, but .*tokenizer .*first"):
         check_data(create_config(tmp_path / "output", checkpoint=str(tmp_path / "second")))
+
+
+def test_tokenizer_file_may_have_a_byte_order_mark(tmp_path):
+    tokenizer = write_tokenizer(tmp_path / "model")
+    path = tmp_path / "model" / "tokenizer.json"
+    path.write_bytes(b"\xef\xbb\xbf" + path.read_bytes())
+    corpus = write_file(tmp_path / "a.txt", b"some text")
+    tokens = prepare_tokens(tmp_path, corpus, "--tokenizer", path.parent)
+    assert list(tokens) == [*tokenizer.encode("some text").ids, 1]
 
 
 def test_token_file_without_its_index_is_refused(tmp_path):

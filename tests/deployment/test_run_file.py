@@ -59,6 +59,7 @@ def test_variant_gives_the_same_config(tmp_path, content):
         ),
         ('[cluster]\nverifiers = ["a:1", "a:1"]', ["cluster.verifiers[1]", "another port"]),
         ("[local]\nemulate_links = True", ["line 2", "emulate_links = True", "true"]),
+        ("", ["is empty"]),
         ("model = 3", ["model = 3", "a table"]),
         (CLEAN_TEXT.encode("utf-16"), ["Save it as UTF-8"]),
         ("value = " + "[" * 5000, ["too deeply"]),

@@ -153,6 +153,7 @@ def test_export_never_overwrites_and_a_failure_leaves_nothing(tmp_path, checkpoi
         ({"quantization_config": {"bits": 4}}, "quantization_config"),
         ({"sliding_window": 8}, "sliding_window = 8"),
         ({"hidden_size": "large"}, "hidden_size"),
+        ({"num_hidden_layers": "4"}, "num_hidden_layers = '4'"),
         ({"num_hidden_layers": 5}, r"lacks the tensor model\.layers\.4"),
         ({"num_hidden_layers": 3}, r"has the tensor model\.layers\.3"),
         ({"intermediate_size": 64}, r"shape \(48, 32\), expected .* \(64, 32\)"),

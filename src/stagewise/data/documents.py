@@ -163,6 +163,10 @@ def _read_json_lines(path: Path, options: ReadOptions) -> Iterator[str]:
 def _parse_json_line(line: str, field: str) -> str:
     if len(line) >= MAX_LINE_LENGTH - 1:
         raise ValueError(f"the line exceeds the limit of {MAX_LINE_LENGTH} characters")
+    if line.lstrip().startswith("["):
+        raise ValueError(
+            "expected one JSON object on each line, got an array. `jq -c '.[]'` converts it."
+        )
     try:
         record = json.loads(line)
     except json.JSONDecodeError as error:

@@ -190,7 +190,7 @@ def _open_tokenizer_file(location: str) -> Any:
     if path is None:
         raise DataError(f"{location} is not a directory or hub model with a {TOKENIZER_FILE_NAME}")
     try:
-        return tokenizers.Tokenizer.from_file(str(path))
+        return tokenizers.Tokenizer.from_str(path.read_text(encoding="utf-8-sig"))
     except Exception as error:  # The library raises the base class for every parse error.
         raise DataError(f"{path} is not a valid tokenizer: {error}") from error
 

@@ -66,6 +66,8 @@ def read_settings(path: Path) -> Settings:
             f"{path} is not valid TOML: {error}: {line.strip()!r}. Write each key once, as "
             "`key = value`, with a value such as 1000, 0.5, true, \"text\" or 'C:\\data'."
         ) from None
+    if not text.strip():
+        raise DeploymentError(f"{path} is empty. Restore it, or omit it to use the defaults.")
     version = settings.pop("format_version", RUN_FILE_FORMAT_VERSION)
     if version != RUN_FILE_FORMAT_VERSION:
         raise DeploymentError(

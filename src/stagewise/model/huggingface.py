@@ -146,7 +146,11 @@ def _read_settings(checkpoint: str) -> dict[str, Any]:
         fields = {field: settings[key] for field, key in CONFIG_KEYS.items()}
         model = msgspec.convert(fields, ModelConfig)
     except (KeyError, msgspec.ValidationError) as error:
-        raise CheckpointError(f"{checkpoint}: missing or invalid in config.json: {error}") from None
+        detail = str(error)
+        for field, key in CONFIG_KEYS.items():
+            detail = detail.replace(f"`$.{field}`", f"{key} = {settings.get(key)!r}")
+        message = f"{checkpoint}: missing or invalid in config.json: {detail}"
+        raise CheckpointError(message) from None
     if settings.get("head_dim") not in (None, model.hidden_size // model.head_count):
         raise CheckpointError(
             f"{checkpoint} has head_dim = {settings['head_dim']}, but stagewise supports only "
