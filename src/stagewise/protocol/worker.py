@@ -16,6 +16,7 @@ from stagewise.protocol.records import AttemptId, Evidence
 PROTOCOL_VERSION = 2
 MAX_NAME_LENGTH = 64
 MAX_DOWNLOAD_RATE = 2**31 - 1
+MAX_OWNER_WAIT_SECONDS = 1.0
 MAX_PAYLOAD_COUNT = 1024
 
 
@@ -45,6 +46,10 @@ class Join(Message, frozen=True):
     name: str
     download_rate: Annotated[int, msgspec.Meta(gt=0, le=MAX_DOWNLOAD_RATE)] | None = None
     """The volunteer's cap in bytes per second. Only the sender can prevent a burst above it."""
+    lost_owner: str | None = None
+    """The owner that the worker cannot reach. Another verifier delays its reply until the stage
+    has left `lost_owner`, for at most `wait_seconds`."""
+    wait_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_OWNER_WAIT_SECONDS)] = 0.0
 
 
 class Admission(Message, frozen=True):

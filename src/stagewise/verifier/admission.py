@@ -1,6 +1,7 @@
 """Authenticates a worker's connection, gets it enrolled, and hands it to its stage."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Mapping
 
 from stagewise import __version__
@@ -68,6 +69,7 @@ class Admissions:
         async def join(request: Join) -> Admission:
             nonlocal expected, identity, timer
             identity = await self._authenticate_worker(request, nonce)
+            await self._wait_for_new_owner(identity.stage_index, request)
             admission = self._describe_admission(identity)
             if admission.eviction is None and admission.owner == self._name:
                 self._replace_admitted(identity.worker_id, connection)
@@ -132,6 +134,14 @@ class Admissions:
             if self.applications.get(ticket.invitation_id) is application:
                 del self.applications[ticket.invitation_id]
         return identity
+
+    async def _wait_for_new_owner(self, stage_index: int, request: Join) -> None:
+        if request.lost_owner in (None, self._name):
+            return
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(request.wait_seconds):
+                while self._mirror.state.placements[stage_index].owner == request.lost_owner:
+                    await self._mirror.wait_for_length(self._mirror.state.length + 1)
 
     def _describe_admission(self, identity: WorkerIdentity) -> Admission:
         ledger = self._mirror.state

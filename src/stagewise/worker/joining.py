@@ -8,6 +8,7 @@ from stagewise.protocol.base import RequestError
 from stagewise.protocol.worker import (
     MAX_DOWNLOAD_RATE,
     MAX_NAME_LENGTH,
+    MAX_OWNER_WAIT_SECONDS,
     PROTOCOL_VERSION,
     Admission,
     Challenge,
@@ -25,7 +26,6 @@ logger = logging.getLogger(__name__)
 
 PERMANENT_REFUSALS = frozenset({"version_mismatch", "invalid_invitation", "invitation_used"})
 MIN_RETRY_SECONDS = 0.1
-MAX_RETRY_SECONDS = 1.0
 MIN_JOIN_TIMEOUT_SECONDS = 1.5
 MAX_JOIN_TIMEOUT_SECONDS = 30.0
 
@@ -44,17 +44,26 @@ class Joiner:
         self._download_rate = (
             math.ceil(download_rate) if download_rate < MAX_DOWNLOAD_RATE else None
         )
+        self._lost_owner: str | None = None
         self.last_error: str | None = None
 
     async def join_owner(self, first_choice: str | None) -> tuple[Connection, Admission]:
-        """Retry until the owner admits the worker. Raise `WorkerError` on a permanent refusal."""
+        """Retry until the owner admits the worker. Raise `WorkerError` on a permanent refusal.
+
+        While the owner is down, the retry delay passes at another verifier, which ends it as soon
+        as the stage moves.
+        """
         verifier = first_choice or self._draw_verifier(excluded=None)
         delay_seconds, timeout_seconds = MIN_RETRY_SECONDS, MIN_JOIN_TIMEOUT_SECONDS
-        is_redirected = False
+        is_redirected, loop = False, asyncio.get_running_loop()
         while True:
+            if not is_redirected:
+                wait_seconds = delay_seconds * self._host.random.uniform(0.5, 1.0)
+                retry_time = loop.time() + wait_seconds
             try:
-                async with asyncio.timeout(timeout_seconds):
-                    connection, admission = await self._request_admission(verifier)
+                connection, admission = await self._request_admission(
+                    verifier, timeout_seconds, wait_seconds
+                )
             except TimeoutError:
                 self.last_error = f"{verifier} did not answer in {timeout_seconds:.1f} s"
                 timeout_seconds = min(2 * timeout_seconds, MAX_JOIN_TIMEOUT_SECONDS)
@@ -62,7 +71,7 @@ class Joiner:
                 self.last_error = f"{verifier}: {error}"
             else:
                 if admission.owner == verifier:
-                    self.last_error = None
+                    self.last_error = self._lost_owner = None
                     return connection, admission
                 connection.close("redirected")
                 if not is_redirected:
@@ -70,17 +79,19 @@ class Joiner:
                     continue
                 self.last_error = f"the verifiers disagree on whether {verifier} owns the stage"
             logger.debug("join failed: %s", self.last_error)
-            is_redirected = False
+            if is_redirected:
+                self._lost_owner, is_redirected = verifier, False
             verifier = self._draw_verifier(excluded=verifier)
-            await asyncio.sleep(delay_seconds * self._host.random.uniform(0.5, 1.0))
-            delay_seconds = min(1.5 * delay_seconds, MAX_RETRY_SECONDS)
+            await asyncio.sleep(retry_time - loop.time())
+            delay_seconds = min(1.5 * delay_seconds, MAX_OWNER_WAIT_SECONDS)
 
     async def find_owner(self, silent_owner: str) -> str | None:
         """Ask one other verifier who owns the stage. Return None if it does not answer."""
-        verifier = self._draw_verifier(excluded=silent_owner)
+        verifier, self._lost_owner = self._draw_verifier(excluded=silent_owner), silent_owner
         try:
-            async with asyncio.timeout(MIN_JOIN_TIMEOUT_SECONDS):
-                connection, admission = await self._request_admission(verifier)
+            connection, admission = await self._request_admission(
+                verifier, MIN_JOIN_TIMEOUT_SECONDS, MAX_OWNER_WAIT_SECONDS
+            )
         except (TimeoutError, ConnectionError, RequestError):
             return None
         except WorkerError:
@@ -92,13 +103,27 @@ class Joiner:
         others = [name for name in self._addresses if name != excluded]
         return self._host.random.choice(others or list(self._addresses))
 
-    async def _request_admission(self, verifier: str) -> tuple[Connection, Admission]:
+    async def _request_admission(
+        self, verifier: str, timeout_seconds: float, wait_seconds: float
+    ) -> tuple[Connection, Admission]:
+        if self._lost_owner in (None, verifier):
+            wait_seconds = 0.0
+        async with asyncio.timeout(timeout_seconds + wait_seconds):
+            return await self._send_join(verifier, wait_seconds)
+
+    async def _send_join(self, verifier: str, wait_seconds: float) -> tuple[Connection, Admission]:
         connection = await self._host.network.connect(self._addresses[verifier], verifier)
         try:
             challenge = await connection.call(Hello(PROTOCOL_VERSION), Challenge)
             signature = self._key.sign(create_join_statement(verifier, challenge.nonce))
             request = Join(
-                self._key.public_key, signature, self._ticket, self._name, self._download_rate
+                self._key.public_key,
+                signature,
+                self._ticket,
+                self._name,
+                self._download_rate,
+                self._lost_owner,
+                wait_seconds,
             )
             admission = await connection.call(request, Admission)
             if admission.eviction is not None:
