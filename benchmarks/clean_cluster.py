@@ -47,6 +47,8 @@ NODE_HOOK = "clean_cluster_hooks:install_hooks"
 POLL_SECONDS = 0.2
 REPORT_SECONDS = 10.0
 PAUSE_SECONDS = 1.0
+MAX_STALL_SECONDS = 5.0
+"""Offline workers return after this long without a commit, since a stage may have no other."""
 LINGER_SECONDS = 3.0
 """Lets the other machines learn of the last commit before this machine's ledger mirrors end."""
 # A real late reply delays its step by about 0.3 s, and a verifier restart by about 3 s.
@@ -74,10 +76,11 @@ class FaultInjector:
         self._generator = random.Random(f"{config.training.seed}/{specs[0].name}")
         self._resume_times: dict[str, float] = {}
         self._online_steps: dict[str, int] = {}
+        self._commit_time = time.monotonic()
 
     def inject_faults(self, step: int) -> None:
         """Call once for each committed step."""
-        scenario = self._scenario
+        scenario, self._commit_time = self._scenario, time.monotonic()
         for spec in self._workers:
             if spec.name in self._resume_times or spec.name in self._online_steps:
                 continue
@@ -104,7 +107,7 @@ class FaultInjector:
                 del self._resume_times[name]
                 self._supervisor.signal_node(name, signal.SIGCONT)
         for name, online_step in list(self._online_steps.items()):
-            if step >= online_step:
+            if step >= online_step or time.monotonic() >= self._commit_time + MAX_STALL_SECONDS:
                 del self._online_steps[name]
                 self._supervisor.start_node(name)
         for event in self._supervisor.take_exits():
