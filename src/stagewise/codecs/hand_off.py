@@ -16,12 +16,11 @@ from stagewise.codecs import hand_off_kernels as kernels
 from stagewise.codecs.blocks import select_block_size
 from stagewise.codecs.errors import check_payload_size
 from stagewise.codecs.floats import FLOAT_RELATIVE_ERRORS, FLOAT_TYPES, view_bytes
-from stagewise.codecs.hand_off_kernels import EncodedHandOffs
+from stagewise.codecs.hand_off_kernels import MAX_BLOCK_SIZE, EncodedHandOffs
 
 HandOffs = Tensor | EncodedHandOffs
 """A batch, decoded or not. Token IDs and losses are always tensors."""
 
-MAX_BLOCK_SIZE = 64
 ELEMENTS_PER_OUTLIER = 256
 INT8_RELATIVE_ERROR = 0.74 / kernels.MAX_LEVEL
 

@@ -11,8 +11,12 @@ from numba import float32, int8, int32, types, uint16, uint32
 from numba.cpython.unsafe.numbers import trailing_zeros
 
 from stagewise.jit import compile_kernel, create_input_type
+from stagewise.numerics.vectors import LANE_COUNT, load_vector, prefetch_vector, store_vector
 
 MAX_LEVEL = 127
+MAX_BLOCK_SIZE = 64
+PREFETCH_BLOCK_COUNT = 8
+ENCODED_TILE_BLOCK_COUNT = 64
 
 _MAGNITUDE_MASK = 0x7FFFFFFF
 
@@ -74,8 +78,14 @@ def _find_outliers(codes: np.ndarray, maxima: np.ndarray, indices: np.ndarray) -
     capacity = (outlier_count + 1) * (block_size + 1)
     candidates, magnitudes = np.empty(capacity, np.int32), np.empty(capacity, np.int32)
     count = tie_count = 0
-    for block in range(len(codes)):
-        limit = np.int32(bound - (tie_count < outlier_count))
+    blocks, block_count = np.zeros(len(codes) + PREFETCH_BLOCK_COUNT, np.int32), 0
+    for block in range(len(codes)):  # Without a branch, which would be unpredictable.
+        blocks[block_count] = block
+        block_count += maxima[block] >= bound
+    for position in range(block_count):
+        for column in range(0, block_size + LANE_COUNT, LANE_COUNT):
+            prefetch_vector(codes, blocks[position + PREFETCH_BLOCK_COUNT], column)
+        block, limit = blocks[position], np.int32(bound - (tie_count < outlier_count))
         if maxima[block] <= limit:
             continue
         mask = 0  # A block has at most 64 columns.
@@ -98,20 +108,18 @@ def _find_outliers(codes: np.ndarray, maxima: np.ndarray, indices: np.ndarray) -
             outlier += 1
 
 
-@compile_kernel(types.void(create_input_type(int32, 2), create_input_type(uint32), int32[::1]))
-def _exclude_outliers(codes: np.ndarray, indices: np.ndarray, maxima: np.ndarray) -> None:
-    """Recompute the `maxima` of the blocks that have one of the ascending `indices`."""
-    block_size, outlier = codes.shape[1], 0
-    while outlier < len(indices):
-        block, mask = np.intp(indices[outlier] // np.uint32(block_size)), 0
-        while outlier < len(indices) and indices[outlier] < (block + 1) * block_size:
-            mask |= 1 << (indices[outlier] - block * block_size)
-            outlier += 1
-        maximum = np.int32(0)
-        for column in range(block_size):
-            magnitude = np.int32(codes[block, column] & _MAGNITUDE_MASK)
-            maximum = max(maximum, np.int32(0) if mask >> column & 1 else magnitude)
-        maxima[block] = maximum
+@compile_kernel(types.void(create_input_type(float32, 2), uint16[::1], int8[:, ::1]))
+def _quantize_blocks(blocks: np.ndarray, scales: np.ndarray, levels: np.ndarray) -> None:
+    maxima = find_block_maxima(blocks)
+    for block in range(len(blocks)):
+        # Rounding a scale up to bfloat16 keeps every level within [-MAX_LEVEL, MAX_LEVEL].
+        scale = np.float32(maxima[block] / np.float32(MAX_LEVEL))
+        scales[block] = (scale.view(np.uint32) + 0xFFFF) >> 16
+    for block in range(len(blocks)):
+        scale = np.uint32(max(scales[block], np.uint16(1)) << 16).view(np.float32)
+        for column in range(blocks.shape[1]):
+            level = np.rint(blocks[block, column] / scale)
+            levels[block, column] = np.int32(level if abs(level) <= MAX_LEVEL else np.float32(0))
 
 
 @compile_kernel(
@@ -125,21 +133,20 @@ def encode_int8(
     levels: np.ndarray,
 ) -> None:
     """Fill the fields of one record from `blocks` [block count, block size]."""
-    maxima = find_block_maxima(blocks)
-    _find_outliers(blocks.view(np.int32), maxima.view(np.int32), outlier_indices)
-    _exclude_outliers(blocks.view(np.int32), outlier_indices, maxima.view(np.int32))
-    for block in range(len(blocks)):
-        # Rounding a scale up to bfloat16 keeps every level within [-MAX_LEVEL, MAX_LEVEL].
-        scale = np.float32(maxima[block] / np.float32(MAX_LEVEL))
-        scales[block] = (scale.view(np.uint32) + 0xFFFF) >> 16
-    for block in range(len(blocks)):
-        scale = np.uint32(max(scales[block], np.uint16(1)) << 16).view(np.float32)
-        for column in range(blocks.shape[1]):
-            level = np.rint(blocks[block, column] / scale)
-            levels[block, column] = np.int32(level if abs(level) <= MAX_LEVEL else np.float32(0))
-    flat_values, flat_levels = blocks.reshape(-1), levels.reshape(-1)
-    for outlier, index in enumerate(outlier_indices):
-        outlier_values[outlier], flat_levels[index] = flat_values[index], 0
+    block_count, block_size = blocks.shape
+    _find_outliers(blocks.view(np.int32), find_block_maxima(blocks).view(np.int32), outlier_indices)
+    buffer = np.empty((min(ENCODED_TILE_BLOCK_COUNT, block_count), block_size), np.float32)
+    outlier = 0
+    for first in range(0, block_count, len(buffer)):
+        tile, start = buffer[: block_count - first], first * block_size
+        values, source = tile.reshape(-1), blocks[first:].reshape(-1)
+        for offset in range(len(values)):
+            values[offset] = source[offset]
+        while outlier < len(outlier_indices) and outlier_indices[outlier] < start + len(values):
+            offset = outlier_indices[outlier] - start
+            outlier_values[outlier], values[offset] = values[offset], 0
+            outlier += 1
+        _quantize_blocks(tile, scales[first:], levels[first:])
 
 
 @compile_kernel(types.boolean(Payloads, types.intp, types.intp))
@@ -154,47 +161,59 @@ def are_outliers_ordered(payloads: np.ndarray, outlier_count: int, element_count
     return is_ordered
 
 
-@compile_kernel(types.void(Payload, types.intp, types.intp, types.intp, float32[::1]))
-def _scatter_outliers(
-    payload: np.ndarray, outlier_count: int, start: int, stop: int, values: np.ndarray
-) -> None:
-    """Write the outliers with an index in [`start`, `stop`) to `values`, which begin at `start`."""
-    indices = payload[: 4 * outlier_count].view(np.uint32)
-    outlier_values = payload[4 * outlier_count : 8 * outlier_count].view(np.float32)
-    outlier, upper = 0, outlier_count
-    while outlier < upper:
-        middle = (outlier + upper) // 2
-        outlier, upper = (middle + 1, upper) if indices[middle] < start else (outlier, middle)
-    while outlier < outlier_count and indices[outlier] < stop:
-        values[indices[outlier] - start] = outlier_values[outlier]
-        outlier += 1
+@compile_kernel(types.intp(create_input_type(uint32), types.intp))
+def _count_below(ascending: np.ndarray, limit: int) -> int:
+    count, upper = 0, len(ascending)
+    while count < upper:
+        middle = (count + upper) // 2
+        count, upper = (middle + 1, upper) if ascending[middle] < limit else (count, middle)
+    return count
+
+
+@compile_kernel()
+def view_int8_tokens(
+    hand_offs: EncodedHandOffs, index: int, first_token: int, token_count: int
+) -> tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray]:
+    """Return the outlier indices and values, scales and levels of tokens of microbatch `index`.
+
+    The levels have one row for each block. The indices count from the start of the microbatch.
+    """
+    payload, block_size = hand_offs.payloads[index], hand_offs.block_size
+    start, size = first_token * hand_offs.hidden_size, token_count * hand_offs.hidden_size
+    indices = payload[: 4 * hand_offs.outlier_count].view(np.uint32)
+    values = payload[4 * len(indices) : 8 * len(indices)].view(np.float32)
+    first, last = _count_below(indices, start), _count_below(indices, start + size)
+    scales = payload[8 * len(indices) + 2 * (start // block_size) :][: 2 * (size // block_size)]
+    levels = payload[len(payload) - hand_offs.token_count * hand_offs.hidden_size + start :][:size]
+    blocks = levels.view(np.int8).reshape(size // block_size, block_size)
+    return indices[first:last], values[first:last], scales.view(np.uint16), blocks
 
 
 @compile_kernel(types.void(Encoded, types.intp, types.intp, float32[:, ::1]))
 def decode_tile(hand_offs: EncodedHandOffs, index: int, first_token: int, tile: np.ndarray) -> None:
     """Fill `tile` [tokens, hidden] with the tokens of microbatch `index` from `first_token` on."""
-    payloads, token_count, hidden_size, value_size, block_size, outlier_count = hand_offs
-    payload, values = payloads[index], tile.reshape(-1)
-    start, stop = first_token * hidden_size, first_token * hidden_size + len(values)
-    data = payload[len(payload) - value_size * token_count * hidden_size :]
-    data = data[value_size * start : value_size * stop]
-    if value_size == 4:
-        floats = data.view(np.float32)
+    values, start = tile.reshape(-1), first_token * hand_offs.hidden_size
+    if hand_offs.value_size == 4:
+        floats = hand_offs.payloads[index, 4 * start :].view(np.float32)
         for offset in range(len(values)):
             values[offset] = floats[offset]
-    elif value_size == 2:
-        codes, float_codes = data.view(np.uint16), values.view(np.uint32)
+    elif hand_offs.value_size == 2:
+        codes = hand_offs.payloads[index, 2 * start :].view(np.uint16)
+        float_codes = values.view(np.uint32)
         for offset in range(len(values)):
             float_codes[offset] = codes[offset] << 16
     else:
-        levels, blocks = data.view(np.int8).reshape(-1, block_size), values.reshape(-1, block_size)
-        scale_bytes = payload[8 * outlier_count + 2 * (start // block_size) :][: 2 * len(blocks)]
-        scales = scale_bytes.view(np.uint16)
+        indices, outliers, scales, levels = view_int8_tokens(
+            hand_offs, index, first_token, len(tile)
+        )
+        blocks, block_size = values.reshape(levels.shape), hand_offs.block_size
         for block in range(len(blocks)):
             scale = np.uint32(scales[block] << 16).view(np.float32)
-            for column in range(block_size):
-                blocks[block, column] = np.float32(levels[block, column]) * scale
-        _scatter_outliers(payload, outlier_count, start, stop, values)
+            for column in range(0, block_size, LANE_COUNT):
+                vector = load_vector(levels, block, column, block_size - column)
+                store_vector(blocks, block, column, block_size - column, vector * scale)
+        for outlier in range(len(indices)):
+            values[indices[outlier] - start] = outliers[outlier]
 
 
 @compile_kernel(types.void(Encoded, types.intp, float32[:, :, ::1]))

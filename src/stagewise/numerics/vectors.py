@@ -178,7 +178,7 @@ def _emit_mask(builder: ir.IRBuilder, count: ir.Value) -> ir.Value:
 
 
 def emit_load(builder: ir.IRBuilder, address: ir.Value, count: ir.Value) -> ir.Value:
-    """Return up to `count` float32 or bfloat16 values at `address`, padded with zeros."""
+    """Return up to `count` float32, bfloat16 or int8 values at `address`, padded with zeros."""
     stored_type = ir.VectorType(address.type.pointee, LANE_COUNT)
     pointer = builder.bitcast(address, stored_type.as_pointer())
     slot = cgutils.alloca_once(builder, stored_type)
@@ -186,14 +186,16 @@ def emit_load(builder: ir.IRBuilder, address: ir.Value, count: ir.Value) -> ir.V
     # Masked accesses are slow without AVX-512.
     with builder.if_else(is_full, likely=True) as (full, partial):
         with full:
-            builder.store(builder.load(pointer, align=2), slot)
+            builder.store(builder.load(pointer, align=1), slot)
         with partial:
             name = f"llvm.masked.load.v16{stored_type.element.intrinsic_name}.p0"
-            arguments = (pointer, cgutils.int32_t(2), _emit_mask(builder, count), stored_type(None))
+            arguments = (pointer, cgutils.int32_t(1), _emit_mask(builder, count), stored_type(None))
             builder.store(emit_call(builder, name, stored_type, *arguments), slot)
     value = builder.load(slot)
     if stored_type == FLOATS:
         return value
+    if stored_type.element.width == 8:
+        return builder.sitofp(value, FLOATS)
     return builder.bitcast(builder.shl(builder.zext(value, _INTEGERS), _INTEGERS(16)), FLOATS)
 
 

@@ -16,7 +16,8 @@ from numba import float32, float64, types
 from torch import Tensor
 
 from stagewise.codecs.blocks import select_block_size
-from stagewise.codecs.hand_off import MAX_BLOCK_SIZE, HandOffs, view_hand_offs
+from stagewise.codecs.hand_off import HandOffs, view_hand_offs
+from stagewise.codecs.hand_off_kernels import MAX_BLOCK_SIZE
 from stagewise.jit import compile_kernel
 from stagewise.model.layout import StageLayout
 from stagewise.verification.linear_algebra import (

@@ -13,38 +13,24 @@ from stagewise.codecs.hand_off_kernels import (
     find_block_maxima,
 )
 from stagewise.jit import compile_kernel
+from stagewise.numerics.float_matmul import allocate_padded
+from stagewise.numerics.vectors import LANE_COUNT
 from stagewise.verification.linear_algebra import (
     VECTOR_MATH,
     Matrix,
     Vector,
-    accumulate_product,
     fold_columns,
     sum_squares,
 )
 
-L1_TILE_SIZE = 16384
-PRODUCT_TILE_SIZE = 2**17
-"""In values. A larger tile reads the projection less often, but must fit in the L2 cache."""
+L1_TILE_SIZE = 8192
 
 
 @compile_kernel(float32[:, ::1](Encoded, types.intp))
 def _allocate_tile(hand_offs: EncodedHandOffs, size: int) -> np.ndarray:
     token_count = min(max(size // hand_offs.hidden_size, 1), hand_offs.token_count)
-    return np.empty((token_count, hand_offs.hidden_size), np.float32)
-
-
-@compile_kernel(float32[:, :, ::1](Encoded, Matrix))
-def project_tokens(hand_offs: EncodedHandOffs, projection: np.ndarray) -> np.ndarray:
-    """Return the product [batch, tokens, width] of `hand_offs` and `projection` [hidden, width]."""
-    batch_size, token_count = len(hand_offs.payloads), hand_offs.token_count
-    rows = np.zeros((batch_size, token_count, projection.shape[1]), np.float32)
-    buffer = _allocate_tile(hand_offs, PRODUCT_TILE_SIZE)
-    for index in range(batch_size):
-        for start in range(0, token_count, len(buffer)):
-            tile = buffer[: token_count - start]
-            decode_tile(hand_offs, index, start, tile)
-            accumulate_product(tile, projection, rows[index, start : start + len(tile)])
-    return rows
+    size = token_count * hand_offs.hidden_size
+    return allocate_padded(-(-size // LANE_COUNT), LANE_COUNT).reshape(-1)[:size].reshape(token_count, hand_offs.hidden_size)
 
 
 @compile_kernel(

@@ -15,28 +15,25 @@ from torch import Tensor
 from stagewise.codecs.hand_off import decode_hand_offs, view_hand_offs
 from stagewise.codecs.hand_off_kernels import EncodedHandOffs
 from stagewise.model.layout import StageLayout
-from stagewise.verification.scan import project_tokens
+from stagewise.verification.projection import Projection, orthonormalize_bytes, project_tokens
 
 MAX_SKETCH_SIZE = 64
 
 
-def create_projection(layout: StageLayout, secret: bytes) -> np.ndarray | None:
+def create_projection(layout: StageLayout, secret: bytes) -> Projection | None:
     """Return the stage's secret [hidden, MAX_SKETCH_SIZE] matrix, or None for a narrow model."""
     hidden_size = layout.model.hidden_size
     if hidden_size <= MAX_SKETCH_SIZE:
         return None
     stream = blake3.blake3(b"hand-off projection %d " % layout.stage_index + secret)
-    entries = np.frombuffer(stream.digest(hidden_size * MAX_SKETCH_SIZE), np.uint8) - 127.5
-    entries = entries.reshape(hidden_size, MAX_SKETCH_SIZE)
-    # Orthonormal columns; the Cholesky factor is unique, unlike the signs of a QR decomposition.
-    factor = np.linalg.cholesky(entries.T @ entries)
-    return np.ascontiguousarray(np.linalg.solve(factor, entries.T).T, np.float32)
+    entries = np.frombuffer(stream.digest(hidden_size * MAX_SKETCH_SIZE), np.uint8)
+    return orthonormalize_bytes(entries.reshape(hidden_size, MAX_SKETCH_SIZE))
 
 
 class Sketcher:
     """Computes the sketches of one attempt. Instances are immutable."""
 
-    def __init__(self, layout: StageLayout, replica: Tensor, projection: np.ndarray | None) -> None:
+    def __init__(self, layout: StageLayout, replica: Tensor, projection: Projection | None) -> None:
         self._model = layout.model
         self._projection = projection
         if layout.is_first or layout.is_last:
