@@ -58,14 +58,16 @@ class HandOffCodec:
 
     def encode(self, tensors: Tensor) -> list[bytes]:
         """Return one payload of `payload_size` bytes for each microbatch in `tensors`."""
-        if tensors.shape[1:] != self._shape:
+        batch_size, *shape = tensors.shape
+        if tuple(shape) != self._shape:
             raise ValueError(f"tensors have shape {tuple(tensors.shape)}, expected {self._shape}")
-        if not len(tensors):
+        if not batch_size:
             return []
         if self.name in FLOAT_TYPES:
-            data = view_bytes(tensors.to(FLOAT_TYPES[self.name]))
+            dtype = FLOAT_TYPES[self.name]
+            data = view_bytes(tensors if tensors.dtype == dtype else tensors.to(dtype))
             starts = range(0, len(data), self.payload_size)
-            return [bytes(data[start : start + self.payload_size]) for start in starts]
+            return [data[start : start + self.payload_size].tobytes() for start in starts]
         batch = tensors.detach().float().contiguous().numpy().reshape(-1, *self._block_shape)
         records = np.empty(len(batch), self.record_type)
         fields = [records[name] for name in self.record_type.names or ()]
@@ -75,8 +77,7 @@ class HandOffCodec:
 
     def view_payloads(self, payloads: Sequence[bytes]) -> EncodedHandOffs:
         """Accept any payloads of `payload_size` bytes. A single one is usually not copied."""
-        for payload in payloads:
-            check_payload_size(f"the {self.name} hand-off", len(payload), self.payload_size)
+        self._check_sizes(payloads)
         data = np.frombuffer(payloads[0] if len(payloads) == 1 else b"".join(payloads), np.uint8)
         data = data.reshape(-1, self.payload_size)
         if self.name in FLOAT_TYPES:
@@ -88,6 +89,10 @@ class HandOffCodec:
 
     def decode(self, payloads: Sequence[bytes]) -> Tensor:
         """Decode any payloads of `payload_size` bytes. The result can be non-finite."""
+        if self.name == "float32":
+            self._check_sizes(payloads)
+            shape = (len(payloads), *self._shape)
+            return torch.from_numpy(np.ndarray(shape, np.float32, bytearray().join(payloads)))
         return torch.from_numpy(decode_hand_offs(self.view_payloads(payloads)))
 
     def is_finite(self, payload: bytes) -> bool:
@@ -100,6 +105,10 @@ class HandOffCodec:
         outlier_values = data[4 * self._outlier_count : 8 * self._outlier_count]
         scales = data[8 * self._outlier_count : -self._element_count]
         return kernels.is_float32_finite(outlier_values) and kernels.is_bfloat16_finite(scales)
+
+    def _check_sizes(self, payloads: Sequence[bytes]) -> None:
+        for size in set(map(len, payloads)):
+            check_payload_size(f"the {self.name} hand-off", size, self.payload_size)
 
     def _sort_outliers(self, data: np.ndarray) -> np.ndarray:
         """Return a copy with ordered outliers. Indices wrap around, and the last duplicate wins."""
@@ -122,7 +131,13 @@ def view_hand_offs(hand_offs: HandOffs | np.ndarray) -> EncodedHandOffs:
 
 
 def decode_hand_offs(hand_offs: EncodedHandOffs, first_token: int = 0) -> np.ndarray:
-    """Return [batch, tokens, hidden], without the tokens before `first_token`."""
+    """Return [batch, tokens, hidden], without the tokens before `first_token`.
+
+    The result is a read-only view if the payloads are `float32`.
+    """
+    if hand_offs.value_size == 4:
+        shape = (len(hand_offs.payloads), hand_offs.token_count, hand_offs.hidden_size)
+        return np.ndarray(shape, np.float32, hand_offs.payloads)[:, first_token:]
     shape = (len(hand_offs.payloads), hand_offs.token_count - first_token, hand_offs.hidden_size)
     output = np.empty(shape, np.float32)
     kernels.decode_batch(hand_offs, first_token, output)

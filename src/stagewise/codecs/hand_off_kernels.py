@@ -16,6 +16,8 @@ from stagewise.numerics.vectors import LANE_COUNT, load_vector, prefetch_vector,
 MAX_LEVEL = 127
 MAX_BLOCK_SIZE = 64
 PREFETCH_BLOCK_COUNT = 8
+PREFETCH_VALUE_COUNT = 8192
+"""A pass loads its next tile from memory while it computes on the current one."""
 ENCODED_TILE_BLOCK_COUNT = 64
 
 _MAGNITUDE_MASK = 0x7FFFFFFF
@@ -189,25 +191,32 @@ def view_int8_tokens(
     return indices[first:last], values[first:last], scales.view(np.uint16), blocks
 
 
+@compile_kernel()
+def _decode_floats(source: np.ndarray, tile: np.ndarray) -> None:
+    """Fill `tile` with the first float32 or bfloat16 values of `source`."""
+    values, size = tile.reshape(1, -1), tile.size
+    source = source.reshape(1, -1)
+    for offset in range(0, size, LANE_COUNT):
+        prefetch_vector(source, 0, offset + PREFETCH_VALUE_COUNT)
+        vector = load_vector(source, 0, offset, size - offset)
+        store_vector(values, 0, offset, size - offset, vector)
+
+
 @compile_kernel(types.void(Encoded, types.intp, types.intp, float32[:, ::1]))
 def decode_tile(hand_offs: EncodedHandOffs, index: int, first_token: int, tile: np.ndarray) -> None:
     """Fill `tile` [tokens, hidden] with the tokens of microbatch `index` from `first_token` on."""
     values, start = tile.reshape(-1), first_token * hand_offs.hidden_size
     if hand_offs.value_size == 4:
-        floats = hand_offs.payloads[index, 4 * start :].view(np.float32)
-        for offset in range(len(values)):
-            values[offset] = floats[offset]
+        _decode_floats(hand_offs.payloads[index, 4 * start :].view(np.float32), tile)
     elif hand_offs.value_size == 2:
-        codes = hand_offs.payloads[index, 2 * start :].view(np.uint16)
-        float_codes = values.view(np.uint32)
-        for offset in range(len(values)):
-            float_codes[offset] = codes[offset] << 16
+        _decode_floats(hand_offs.payloads[index, 2 * start :].view(np.uint16), tile)
     else:
         indices, outliers, scales, levels = view_int8_tokens(
             hand_offs, index, first_token, len(tile)
         )
         blocks, block_size = values.reshape(levels.shape), hand_offs.block_size
         for block in range(len(blocks)):
+            prefetch_vector(levels, block, PREFETCH_VALUE_COUNT)
             scale = np.uint32(scales[block] << 16).view(np.float32)
             for column in range(0, block_size, LANE_COUNT):
                 vector = load_vector(levels, block, column, block_size - column)

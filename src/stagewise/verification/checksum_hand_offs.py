@@ -116,16 +116,24 @@ def sum_sketches(sketches: Sequence[BackwardSketch]) -> BackwardSketch:
 
 
 @compile_kernel(
-    types.UniTuple(float64, 2)(Matrix, Vector, Matrix, float32, float64[::1]), fastmath=VECTOR_MATH
+    types.UniTuple(float64, 2)(
+        Matrix, Vector, Matrix, float32, types.intp, float32[:, :, ::1], float64[:, ::1]
+    ),
+    fastmath=VECTOR_MATH,
 )
-def _sum_token_terms(
+def _add_product(
     result_rows: np.ndarray,
     peak_squares: np.ndarray,
     operand_rows: np.ndarray,
     squared_probe_norm: np.float32,
-    common_error_row: np.ndarray,
+    index: int,
+    products: np.ndarray,
+    common_error_rows: np.ndarray,
 ) -> tuple[float, float]:
-    """Return one product's `token_energy` and `rounding_energy`, and add to `common_error_row`."""
+    """Add to row `index` of both arrays. Return its `token_energy` and `rounding_energy`."""
+    left, right = (result_rows, operand_rows) if index == 0 else (operand_rows, result_rows)
+    accumulate_product(left.T, right, products[index])
+    common_error_row = common_error_rows[index]
     token_energy = rounding_energy = np.float32(0)
     for token in range(len(result_rows)):
         operand = operand_rows[token]
@@ -217,14 +225,12 @@ class Probes:
         common_rows = np.zeros((2, self.count))
         output_terms = input_terms = (0.0, 0.0)
         if output_gradient is not None and forward.outputs is not None:
-            accumulate_product(forward.outputs.rows.T, output_gradient, products[0])
-            output_terms = _sum_token_terms(
-                *forward.outputs, output_gradient, self._squared_norm, common_rows[0]
+            output_terms = _add_product(
+                *forward.outputs, output_gradient, self._squared_norm, 0, products, common_rows
             )
         if input_gradient is not None and forward.inputs is not None:
-            accumulate_product(forward.inputs.T, input_gradient.rows, products[1])
-            input_terms = _sum_token_terms(
-                *input_gradient, forward.inputs, self._squared_norm, common_rows[1]
+            input_terms = _add_product(
+                *input_gradient, forward.inputs, self._squared_norm, 1, products, common_rows
             )
         return BackwardSketch(
             products,

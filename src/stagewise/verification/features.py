@@ -90,27 +90,22 @@ def measure_hand_offs(
     features = np.zeros((batch_size, FEATURE_COUNT + width), np.float32)
     rows = np.empty((batch_size, token_count, 2 * size), np.float32)
     scales = np.empty((batch_size, token_count), np.float32)
-    _normalize_tokens(
+    _measure_batch(
         references,
         outputs,
         predictor.token_floor,
         predictor.rounding_energy,
+        predictor.error_floor,
+        predictor.error_matrix,
+        predictor.error_offset,
+        predictor.reference_whitener,
+        predictor.update_whitener,
+        predictor.residual_matrix,
         rows,
         scales,
         features,
     )
-    _measure_errors(
-        rows,
-        predictor.error_matrix,
-        predictor.error_offset,
-        predictor.reference_whitener,
-        predictor.error_floor,
-        features,
-    )
-    mean_rows = _measure_slopes(rows, predictor.update_whitener, predictor.error_floor, features)
-    if originals is None or width == size:
-        features[:, FEATURE_COUNT:] = compute_product(mean_rows, predictor.residual_matrix)
-    else:
+    if originals is not None and width != size:
         features[:, FEATURE_COUNT:] = compute_mean_updates(
             *originals, scales, math.sqrt(size / width)
         )
@@ -160,9 +155,7 @@ def _scale_token(
 
 
 @compile_kernel(
-    types.void(
-        Batch, Batch, float64, float64, float32[:, :, ::1], float32[:, ::1], float32[:, ::1]
-    ),
+    types.void(Matrix, Matrix, float64, float64, float32[:, ::1], float32[::1], float32[::1]),
     fastmath=VECTOR_MATH,
 )
 def _normalize_tokens(
@@ -175,34 +168,31 @@ def _normalize_tokens(
     features: np.ndarray,
 ) -> None:
     """Fill `rows`, the `scales` of their tokens, and the features that compare norms."""
-    batch_size, token_count, _ = outputs.shape
+    token_count = len(outputs)
     reference_energies = np.empty(token_count, np.float32)
-    for index in range(batch_size):
-        reference_sum = output_sum = log_reference_sum = log_output_sum = update_sum = 0.0
-        for token in range(token_count):
-            reference_energies[token] = sum_squares(references[index, token])
-            reference_sum += reference_energies[token]
-        floor = np.float32(token_floor * reference_sum / token_count + ENERGY_EPSILON)
-        reference_sum += floor * np.float64(token_count)
-        for token in range(token_count):
-            reference, output = references[index, token], outputs[index, token]
-            reference_energy = reference_energies[token] + floor
-            output_energy = sum_squares(output) + floor
-            scale = np.sqrt(np.float32(2) / (reference_energy + output_energy))
-            scales[index, token] = scale
-            update_sum += _scale_token(reference, output, scale, rows[index, token])
-            output_sum += output_energy
-            log_reference_sum += np.log(reference_energy)
-            log_output_sum += np.log(output_energy)
-        row = features[index]
-        row[Feature.GAIN.value] = 0.5 * (log_output_sum - log_reference_sum) / token_count
-        row[Feature.UPDATE_SIZE.value] = 0.5 * np.log(update_sum / token_count + rounding_energy)
-        row[Feature.TOTAL_GAIN.value] = 0.5 * np.log(np.float32(output_sum / reference_sum))
-        row[Feature.INPUT_SIZE.value] = 0.5 * log_reference_sum / token_count
+    reference_sum = output_sum = log_reference_sum = log_output_sum = update_sum = 0.0
+    for token in range(token_count):
+        reference_energies[token] = sum_squares(references[token])
+        reference_sum += reference_energies[token]
+    floor = np.float32(token_floor * reference_sum / token_count + ENERGY_EPSILON)
+    reference_sum += floor * np.float64(token_count)
+    for token in range(token_count):
+        reference_energy = reference_energies[token] + floor
+        output_energy = sum_squares(outputs[token]) + floor
+        scale = np.sqrt(np.float32(2) / (reference_energy + output_energy))
+        scales[token] = scale
+        update_sum += _scale_token(references[token], outputs[token], scale, rows[token])
+        output_sum += output_energy
+        log_reference_sum += np.log(reference_energy)
+        log_output_sum += np.log(output_energy)
+    features[Feature.GAIN.value] = 0.5 * (log_output_sum - log_reference_sum) / token_count
+    features[Feature.UPDATE_SIZE.value] = 0.5 * np.log(update_sum / token_count + rounding_energy)
+    features[Feature.TOTAL_GAIN.value] = 0.5 * np.log(np.float32(output_sum / reference_sum))
+    features[Feature.INPUT_SIZE.value] = 0.5 * log_reference_sum / token_count
 
 
 @compile_kernel(
-    types.void(Batch, Matrix, Vector, Matrix, float64, float32[:, ::1]), fastmath=VECTOR_MATH
+    types.void(Matrix, Matrix, Vector, Matrix, float64, float32[::1]), fastmath=VECTOR_MATH
 )
 def _measure_errors(
     rows: np.ndarray,
@@ -213,22 +203,20 @@ def _measure_errors(
     features: np.ndarray,
 ) -> None:
     """Fill `ERROR`, `WORST_ERROR` and `NOVELTY`."""
-    token_count, size = rows.shape[1], len(error_offset)
-    for index in range(len(rows)):
-        errors = compute_triangular_product(rows[index], error_matrix)
-        energy_sum = max_energy = 0.0
-        for token in range(token_count):
-            energy = np.float32(0)
-            for channel in range(size):
-                error = errors[token, channel] - error_offset[channel]
-                energy += error * error
-            energy_sum += float(energy)
-            max_energy = max(max_energy, float(energy))
-        whitened = compute_triangular_product(rows[index, :, :size], reference_whitener)
-        row = features[index]
-        row[Feature.ERROR.value] = 0.5 * np.log(energy_sum / token_count + error_floor)
-        row[Feature.WORST_ERROR.value] = 0.5 * np.log(max_energy + error_floor)
-        row[Feature.NOVELTY.value] = 0.5 * np.log1p(sum_squares(whitened.reshape(-1)))
+    token_count, size = len(rows), len(error_offset)
+    errors = compute_triangular_product(rows, error_matrix)
+    energy_sum = max_energy = 0.0
+    for token in range(token_count):
+        energy = np.float32(0)
+        for channel in range(size):
+            error = errors[token, channel] - error_offset[channel]
+            energy += error * error
+        energy_sum += float(energy)
+        max_energy = max(max_energy, float(energy))
+    whitened = compute_triangular_product(rows[:, :size], reference_whitener)
+    features[Feature.ERROR.value] = 0.5 * np.log(energy_sum / token_count + error_floor)
+    features[Feature.WORST_ERROR.value] = 0.5 * np.log(max_energy + error_floor)
+    features[Feature.NOVELTY.value] = 0.5 * np.log1p(sum_squares(whitened.reshape(-1)))
 
 
 @compile_kernel(float32[:, ::1](Matrix, float32[::1]), fastmath=VECTOR_MATH)
@@ -246,37 +234,82 @@ def _center_rows(rows: np.ndarray, means: np.ndarray) -> np.ndarray:
     return centered
 
 
-@compile_kernel(float32[:, ::1](Batch, Matrix, float64, float32[:, ::1]), fastmath=VECTOR_MATH)
-def _measure_slopes(
-    rows: np.ndarray, update_whitener: np.ndarray, error_floor: float, features: np.ndarray
-) -> np.ndarray:
-    """Fill the slope columns from `[X'X, X'Y]`, and return the means of `rows` over the tokens.
+@compile_kernel(
+    types.void(Matrix, Matrix, float64, float32[::1], float32[::1]), fastmath=VECTOR_MATH
+)
+def _measure_slope(
+    rows: np.ndarray,
+    update_whitener: np.ndarray,
+    error_floor: float,
+    means: np.ndarray,
+    features: np.ndarray,
+) -> None:
+    """Fill the slope columns from `[X'X, X'Y]`, and add the mean of `rows` to the zero `means`.
 
     X and Y are whitened by the update's covariance. That weighs the directions that the stage
     changes least, where the slope is nearest to 1. The standard error is that of the trace of
     `X'(Y - slope X)` under a random rotation, which stays valid when tokens repeat.
     """
-    batch_size, token_count, width = rows.shape
+    token_count, width = rows.shape
     size, noise_energy = width // 2, error_floor * token_count
-    means = np.zeros((batch_size, width), np.float32)
-    for index in range(batch_size):
-        centered = _center_rows(rows[index], means[index]).reshape(-1, size)
-        whitened = compute_triangular_product(centered, update_whitener).reshape(-1, width)
-        products = compute_product(whitened[:, :size].T, whitened)
-        energy = cross_energy = SLOPE_PRIOR_FRACTION * noise_energy
-        for channel in range(size):
-            energy += products[channel, channel]
-            cross_energy += products[channel, size + channel]
-        slope = np.float32(cross_energy / energy)
-        gram_energy = deviation_energy = np.float32(0)
-        for channel in range(size):
-            gram, cross = products[channel], products[channel, size:]
-            for column in range(size):
-                deviation = cross[column] - slope * gram[column]
-                deviation_energy += deviation * deviation
-                gram_energy += gram[column] * gram[column]
-        row = features[index]
-        row[Feature.SLOPE.value] = slope
-        row[Feature.SLOPE_ERROR.value] = np.sqrt(deviation_energy / size) / energy
-        row[Feature.INVERSE_RANK.value] = (gram_energy / energy + noise_energy) / energy
-    return means
+    centered = _center_rows(rows, means).reshape(-1, size)
+    whitened = compute_triangular_product(centered, update_whitener).reshape(-1, width)
+    products = compute_product(whitened[:, :size].T, whitened)
+    energy = cross_energy = SLOPE_PRIOR_FRACTION * noise_energy
+    for channel in range(size):
+        energy += products[channel, channel]
+        cross_energy += products[channel, size + channel]
+    slope = np.float32(cross_energy / energy)
+    gram_energy = deviation_energy = np.float32(0)
+    for channel in range(size):
+        gram, cross = products[channel], products[channel, size:]
+        for column in range(size):
+            deviation = cross[column] - slope * gram[column]
+            deviation_energy += deviation * deviation
+            gram_energy += gram[column] * gram[column]
+    features[Feature.SLOPE.value] = slope
+    features[Feature.SLOPE_ERROR.value] = np.sqrt(deviation_energy / size) / energy
+    features[Feature.INVERSE_RANK.value] = (gram_energy / energy + noise_energy) / energy
+
+
+@compile_kernel(
+    types.void(
+        *[Batch] * 2,
+        *[float64] * 3,
+        Matrix,
+        Vector,
+        *[Matrix] * 3,
+        float32[:, :, ::1],
+        *[float32[:, ::1]] * 2,
+    )
+)
+def _measure_batch(
+    references: np.ndarray,
+    outputs: np.ndarray,
+    token_floor: float,
+    rounding_energy: float,
+    error_floor: float,
+    error_matrix: np.ndarray,
+    error_offset: np.ndarray,
+    reference_whitener: np.ndarray,
+    update_whitener: np.ndarray,
+    residual_matrix: np.ndarray,
+    rows: np.ndarray,
+    scales: np.ndarray,
+    features: np.ndarray,
+) -> None:
+    """Finish each hand-off while its rows are in the cache."""
+    means = np.zeros((len(rows), rows.shape[2]), np.float32)
+    for index in range(len(rows)):
+        reference, output, row = references[index], outputs[index], features[index]
+        _normalize_tokens(
+            reference, output, token_floor, rounding_energy, rows[index], scales[index], row
+        )
+        _measure_errors(
+            rows[index], error_matrix, error_offset, reference_whitener, error_floor, row
+        )
+        _measure_slope(rows[index], update_whitener, error_floor, means[index], row)
+    mean_errors = compute_product(means, residual_matrix)
+    for index in range(len(rows)):
+        for channel in range(mean_errors.shape[1]):
+            features[index, FEATURE_COUNT + channel] = mean_errors[index, channel]

@@ -8,7 +8,7 @@ journal/hand-off-cost.md.
 from typing import NamedTuple
 
 import numpy as np
-from numba import float32, int16, int8, types
+from numba import float32, int8, int16, types
 
 from stagewise.codecs.blocks import select_block_size
 from stagewise.codecs.hand_off_kernels import (
@@ -18,7 +18,12 @@ from stagewise.codecs.hand_off_kernels import (
     view_int8_tokens,
 )
 from stagewise.jit import compile_kernel
-from stagewise.numerics.float_matmul import allocate_padded, copy_columns, multiply_panel, PANEL_WIDTH
+from stagewise.numerics.float_matmul import (
+    PANEL_WIDTH,
+    allocate_padded,
+    copy_columns,
+    multiply_panel,
+)
 from stagewise.numerics.integer_matmul import (
     COLUMN_MULTIPLE,
     ROW_MULTIPLE,
@@ -26,7 +31,7 @@ from stagewise.numerics.integer_matmul import (
     pack_matrix,
 )
 from stagewise.numerics.vectors import LANE_COUNT, load_vector, store_vector
-from stagewise.verification.linear_algebra import VECTOR_MATH, Matrix, accumulate_product
+from stagewise.verification.linear_algebra import VECTOR_MATH, accumulate_product
 
 WIDTH = COLUMN_MULTIPLE
 LEVEL_TILE_TOKEN_COUNT = 8 * ROW_MULTIPLE
@@ -74,7 +79,7 @@ def orthonormalize_bytes(entries: np.ndarray) -> Projection:
 def _project_floats(values: np.ndarray, panels: np.ndarray, rows: np.ndarray) -> None:
     """Add the projection of float32 or bfloat16 `values` [tokens, hidden] to `rows`."""
     token_count, hidden_size = values.shape
-    buffer = allocate_padded(FLOAT_TILE_TOKEN_COUNT, FLOAT_TILE_DEPTH + 16)
+    buffer = allocate_padded(FLOAT_TILE_TOKEN_COUNT, FLOAT_TILE_DEPTH + LANE_COUNT)
     for first_token in range(0, token_count, FLOAT_TILE_TOKEN_COUNT):
         tokens = slice(first_token, first_token + FLOAT_TILE_TOKEN_COUNT)
         output = rows[tokens]

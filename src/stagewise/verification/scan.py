@@ -30,7 +30,11 @@ L1_TILE_SIZE = 8192
 def _allocate_tile(hand_offs: EncodedHandOffs, size: int) -> np.ndarray:
     token_count = min(max(size // hand_offs.hidden_size, 1), hand_offs.token_count)
     size = token_count * hand_offs.hidden_size
-    return allocate_padded(-(-size // LANE_COUNT), LANE_COUNT).reshape(-1)[:size].reshape(token_count, hand_offs.hidden_size)
+    return (
+        allocate_padded(-(-size // LANE_COUNT), LANE_COUNT)
+        .reshape(-1)[:size]
+        .reshape(token_count, hand_offs.hidden_size)
+    )
 
 
 @compile_kernel(

@@ -3,7 +3,6 @@
 import math
 from collections.abc import Callable, Sequence
 
-import numpy as np
 from torch import Tensor
 
 from stagewise.codecs.replica import hash_weights
@@ -105,7 +104,9 @@ class Engine:
             self.codecs.decode_inputs([payload for task in tasks for payload in task.inputs]),
             self.codecs.decode_labels([payload for task in tasks for payload in task.labels]),
         )
-        payloads = self._decline_non_finite(outputs, self.codecs.encode_outputs(outputs))
+        payloads = self._decline_non_finite(
+            self.codecs.encode_outputs(outputs), self.codecs.is_output_finite
+        )
         return self._create_replies(payloads, tasks)
 
     def _run_backward(self, tasks: list[Backward]) -> list[Tensors]:
@@ -118,7 +119,7 @@ class Engine:
         if gradients is None:
             return self._create_replies([b""] * len(microbatches), tasks)
         payloads = self._decline_non_finite(
-            gradients, self.codecs.encode_input_gradients(gradients)
+            self.codecs.encode_input_gradients(gradients), self.codecs.is_input_gradient_finite
         )
         return self._create_replies(payloads, tasks)
 
@@ -176,14 +177,13 @@ class Engine:
         if attempt != self._attempt:
             raise RequestError("unknown_attempt", f"no forward pass ran in {attempt}")
 
-    def _decline_non_finite(self, results: Tensor, payloads: list[bytes]) -> list[bytes]:
+    def _decline_non_finite(
+        self, payloads: list[bytes], is_finite: Callable[[bytes], bool]
+    ) -> list[bytes]:
         """Send nothing in place of a result that would count as an attack."""
         if not self._executor.checks_results:
             return payloads
-        are_finite = np.isfinite(results.numpy()).reshape(len(payloads), -1).all(1).tolist()
-        return [
-            item if is_finite else b"" for item, is_finite in zip(payloads, are_finite, strict=True)
-        ]
+        return [payload if is_finite(payload) else b"" for payload in payloads]
 
     def _create_replies(
         self, payloads: list[bytes], tasks: Sequence[Forward | Backward]
