@@ -68,11 +68,11 @@ def write_measurements(output_directory: Path, name: str, measurements: Measurem
 
 
 def observe_calls(owner: type, method_name: str, observer: Callable[..., None]) -> None:
-    """After each call of the method, call `observer` with its result and its arguments."""
+    """After each call of the method, call `observer` with its result and positional arguments."""
     method = getattr(owner, method_name)
 
-    def call_method(*arguments: Any) -> Any:
-        result = method(*arguments)
+    def call_method(*arguments: Any, **keywords: Any) -> Any:
+        result = method(*arguments, **keywords)
         observer(result, *arguments)
         return result
 
