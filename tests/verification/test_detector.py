@@ -183,10 +183,12 @@ def test_only_worker_is_convicted_at_step_0(stage_index, name):
     assert stage.get_convicted_ids() == [0]
 
 
-@pytest.mark.parametrize("corrupt", [CORRUPTIONS["doubled"], lambda _, inputs: inputs])
-def test_attackers_that_fill_a_stage_and_agree_pass_nothing(corrupt):
+@pytest.mark.parametrize(
+    ("corrupt", "attempt_count"), [(CORRUPTIONS["doubled"], 2), (lambda _, inputs: inputs, 3)]
+)
+def test_attackers_that_fill_a_stage_and_agree_pass_nothing(corrupt, attempt_count):
     stage = Stage(MIDDLE).run_honest_attempts()
-    for expected_ids in ([], [0, 1, 2, 3]):
+    for expected_ids in [[]] * (attempt_count - 1) + [[0, 1, 2, 3]]:
         assert len(stage.run_attempt(corrupt, attackers=range(4))) == MICROBATCH_COUNT
         assert stage.get_convicted_ids() == expected_ids
 

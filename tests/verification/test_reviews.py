@@ -16,6 +16,7 @@ CONFIRMATION, CONTRADICTION = Opinion(0.0, ""), Opinion(2.0, "")
 
 
 class ThresholdFences(Fences):
+    max_weight_change = 1.0
     feature_count = 1
     ranked_names = ("value",)
 
@@ -58,6 +59,7 @@ class Direction:
         ]
         for item in observations:
             item.features = np.array([values.get(item.microbatch, 0)], np.float32)
+        self.judge.begin_attempt(np.ones(1, np.float32))
         flagged = self.judge.seal_cohort(observations, context, is_untrained=False)
         passed, capacities = set(microbatches) - flagged, dict.fromkeys(worker_ids, 1.0)
         for dispute in self.review.open_disputes(passed, lambda _: False, capacities, context):

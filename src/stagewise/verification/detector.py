@@ -23,7 +23,7 @@ from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.records import Conviction
-from stagewise.verification.baseline import fit_predictor
+from stagewise.verification.baseline import fit_predictor, sample_weights
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.disputes import Dispute, Ruling
 from stagewise.verification.evidence import EvidenceLog
@@ -120,8 +120,9 @@ class StageDetector:
     def begin_attempt(self, context: AttemptContext) -> Inspector:
         """Freeze the baselines for one attempt. The previous attempt need not have ended."""
         self._context = context
-        self._forward.begin_attempt(context)
-        self._backward.begin_attempt(context)
+        weight_sample = sample_weights(context.replica)
+        self._forward.begin_attempt(weight_sample)
+        self._backward.begin_attempt(weight_sample)
         size = min(self._layout.model.hidden_size, MAX_SKETCH_SIZE)
         predictors = (
             fit_predictor(

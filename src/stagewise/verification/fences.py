@@ -103,7 +103,7 @@ class Fences(ABC):
 
     has_absolute_rules = False
     """Whether violations follow from the model's structure. Otherwise they are far outliers."""
-    max_weight_change: float | None = None
+    max_weight_change: ClassVar[float]
     """The baseline is ignored while the stage's weights differ from its by this fraction."""
     feature_count: ClassVar[int]
     ranked_names: ClassVar[tuple[str, ...]]

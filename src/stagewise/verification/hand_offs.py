@@ -25,6 +25,8 @@ MIN_SHARE_SLOPE, MIN_SHARE_FRACTION = 0.4, 0.8
 """The narrowest slope limit for a share, and the fraction of the share that must be outside it."""
 MAX_SKIPPED_UPDATE, MIN_VISIBLE_UPDATE = 0.16, 1.2
 """Log update sizes above the rounding level. Encoding the input again gives about 0.1."""
+ORDINARY_UPDATE_SPREAD = 0.1
+"""Of the log update size. A larger spread lowers the update that is expected of one sample."""
 MIN_RADIAL_FENCE, RADIAL_FRACTION = 0.02, 0.2
 """The fence of the radial component: a constant, and a fraction of the update's size."""
 MIN_UPDATE_EXCESS = 1.0
@@ -43,15 +45,15 @@ class Limits(NamedTuple):
     is_residual: bool
     """False at the end stages, where the reference is only a table lookup."""
     outlier_slope: float
-    min_skipped_update: float
-    """A skip is a violation if the baseline's log update size is this far above rounding."""
+    trusts_update_size: bool
+    """Whether the baseline alone shows a skipped stage, even if the whole cohort skips it."""
     min_fences: tuple[float, ...]
     """For `Feature.GAIN` to `Feature.TOTAL_GAIN`, in natural logarithms."""
 
 
-ACTIVATION_LIMITS = Limits(True, 0.8, 1.2, (1.0, 2.0, 1.8, 2.6, 2.0))
-GRADIENT_LIMITS = Limits(True, 0.8, math.inf, (2.0, 2.6, 2.6, 3.2, 3.0))
-END_STAGE_LIMITS = Limits(False, 1.35, math.inf, (2.2, 2.2, 1.8, 2.6, 2.6))
+ACTIVATION_LIMITS = Limits(True, 0.8, True, (1.0, 2.0, 1.8, 2.6, 2.0))
+GRADIENT_LIMITS = Limits(True, 0.8, False, (2.0, 2.6, 2.6, 3.2, 3.0))
+END_STAGE_LIMITS = Limits(False, 1.35, False, (2.2, 2.2, 1.8, 2.6, 2.6))
 
 
 class _SlopeBand(NamedTuple):
@@ -136,6 +138,7 @@ def _find_share_flags(
 class HandOffFences(Fences):
     """The rules for activations and input gradients."""
 
+    max_weight_change = 1.0
     feature_count = len(Feature)
     ranked_names = FEATURE_NAMES
 
@@ -177,34 +180,34 @@ class HandOffFences(Fences):
         flags |= self._find_outliers(features, current, reference)
         if limits.is_residual:
             typical = min(current, reference, key=lambda item: item.centers[Feature.UPDATE_SIZE])
-            flags |= self._find_skips(features, typical, MIN_VISIBLE_UPDATE, False)
+            flags |= self._find_skips(features, typical)
         if is_untrained:
             # Random weights are uncorrelated with the identity, so the expected slope is 1.
             centers = current.centers.copy()
             centers[[Feature.SLOPE, Feature.GAIN, Feature.TOTAL_GAIN]] = 1, 0, 0
             untrained = Statistics(centers, current.spreads)
-            return flags | self._find_absolute_violations(features, untrained, 0)
+            return flags | self._find_absolute_flags(features, untrained, 0)
         if baseline is None:
             return flags
         if limits.is_residual:
             band = band._replace(current=band.baseline)
             share_limits = np.full(len(cohort.counts), ABSOLUTE_SHARE_SLOPE)
-            flags |= _find_share_flags(slopes, band, share_limits, True, cohort)
-            return flags | self._find_absolute_violations(features, baseline, spread)
+            flags |= self._find_absolute_flags(features, baseline, spread)
+            return flags | _find_share_flags(slopes, band, share_limits, True, cohort)
         return flags | _find_slope_flags(slopes, band, END_STAGE_VIOLATION_SLOPE, True)
 
     def find_shadow_flags(self, features: np.ndarray, baseline: Statistics) -> dict[int, Flag]:
         if not self._limits.is_residual:
             return {}
-        return self._find_absolute_violations(features, baseline, baseline.spreads[Feature.SLOPE])
+        return self._find_absolute_flags(features, baseline, baseline.spreads[Feature.SLOPE])
 
-    def _find_absolute_violations(
+    def _find_absolute_flags(
         self, features: np.ndarray, baseline: Statistics, spread: float
     ) -> dict[int, Flag]:
         """Apply the rules that ignore the cohort's center, and so hold if all workers agree."""
         slope, gain = baseline.centers[[Feature.SLOPE, Feature.GAIN]]
         band = _SlopeBand(slope, slope, _compute_slope_units(features, baseline, spread))
-        flags = self._find_skips(features, baseline, self._limits.min_skipped_update, True)
+        flags = self._find_skips(features, baseline) if self._limits.trusts_update_size else {}
         flags |= _find_slope_flags(features[:, Feature.SLOPE], band, ABSOLUTE_SLOPE, True)
         if self._limits.is_residual:
             # An output this large leaves too little of its input for a slope to be measured.
@@ -215,20 +218,24 @@ class HandOffFences(Fences):
                 flags[row] = Flag(True, _describe_feature(Feature.GAIN, *values))
         return flags
 
-    def _find_skips(
-        self, features: np.ndarray, typical: Statistics, min_update: float, is_violation: bool
-    ) -> dict[int, Flag]:
-        """Flag the results that equal their input, if an update of `min_update` is expected."""
+    def _find_skips(self, features: np.ndarray, typical: Statistics) -> dict[int, Flag]:
+        """Flag the results that equal their input, if a visible update is expected.
+
+        They are only outliers, because nothing in the model keeps an update from vanishing.
+        """
         is_skipped = features[:, Feature.UPDATE_SIZE] < self._rounding_size + MAX_SKIPPED_UPDATE
         if not is_skipped.any():
             return {}
         update = typical.centers[Feature.UPDATE_SIZE]
         expected_updates = update - np.maximum(_compute_input_shifts(features, typical), 0)
+        expected_updates -= SPREAD_MULTIPLE * max(
+            typical.spreads[Feature.UPDATE_SIZE] - ORDINARY_UPDATE_SPREAD, 0
+        )
         # The baseline says less about the update of a novel input.
         expected_updates -= 3 * np.maximum(_compute_novelties(features, typical) - 0.4, 0)
-        is_skipped &= expected_updates > self._rounding_size + min_update
+        is_skipped &= expected_updates > self._rounding_size + MIN_VISIBLE_UPDATE
         detail = f"the result equals its input, expected a difference of {math.exp(update):.1%}"
-        return dict.fromkeys(np.flatnonzero(is_skipped).tolist(), Flag(is_violation, detail))
+        return dict.fromkeys(np.flatnonzero(is_skipped).tolist(), Flag(False, detail))
 
     def _compute_fences(
         self, features: np.ndarray, current: Statistics, reference: Statistics

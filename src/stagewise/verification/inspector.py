@@ -162,8 +162,11 @@ class Inspector:
             inputs, input_sketches, labels
         )
         gradients *= (LOSS_RESOLUTION - np.expm1(-losses))[..., None]
-        _attach_features(observations, measure_losses(input_sketches, alignments, losses, labels))
-        is_impossible = find_impossible_losses(alignments, losses, self._sketcher.max_loss)
+        features = measure_losses(input_sketches, alignments, losses, labels)
+        _attach_features(observations, features)
+        is_impossible = find_impossible_losses(
+            alignments, losses, features, self._sketcher.max_loss
+        )
         for row, observation in enumerate(observations):
             observation.gradient_reference = gradients[row]
             if is_impossible[row]:

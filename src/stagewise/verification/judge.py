@@ -8,12 +8,7 @@ import blake3
 import msgspec
 import numpy as np
 
-from stagewise.verification.baseline import (
-    Moments,
-    has_weight_change,
-    sample_weights,
-    update_moments,
-)
+from stagewise.verification.baseline import Moments, has_weight_change, update_moments
 from stagewise.verification.confirmations import ConfirmedOutliers
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.drift import DriftLog, DriftState
@@ -42,7 +37,7 @@ class JudgeState(msgspec.Struct, array_like=True):
     drift: DriftState = msgspec.field(default_factory=DriftState)
     disputes: EvidenceState = msgspec.field(default_factory=EvidenceState)
     weight_sample: np.ndarray | None = None
-    """Of the weights that `statistics` describes, if the fences limit their change."""
+    """Of the weights that `statistics` describes."""
 
 
 @dataclass
@@ -103,11 +98,15 @@ class DirectionJudge:
         self._fences = fences
         self._secret = secret
         self._confirmed = ConfirmedOutliers(fences.feature_count)
-        self._weight_sample: np.ndarray | None = None
+        self._weight_sample = np.zeros(0, np.float32)
+        self.has_weight_jump = False
+        """Whether the baseline describes weights that differ much from this attempt's."""
 
-    def begin_attempt(self, context: AttemptContext) -> None:
-        if self._fences.max_weight_change is not None:
-            self._weight_sample = sample_weights(context.replica)
+    def begin_attempt(self, weight_sample: np.ndarray) -> None:
+        previous, self._weight_sample = self.state.weight_sample, weight_sample
+        self.has_weight_jump = previous is not None and has_weight_change(
+            weight_sample, previous, self._fences.max_weight_change
+        )
 
     @np.errstate(over="ignore")
     def seal_cohort(
@@ -190,8 +189,7 @@ class DirectionJudge:
         cohort = create_cohort([item.worker_id for item in clean], MAX_BASELINE_MICROBATCHES)
         features = self.stack_scalars(clean)
         state.statistics = self._fences.update_baseline(state.statistics, features, cohort)
-        if self._weight_sample is not None:
-            state.weight_sample = update_average(state.weight_sample, self._weight_sample)
+        state.weight_sample = update_average(state.weight_sample, self._weight_sample)
         indices = cohort.rows.T[cohort.is_valid.T][:MAX_BASELINE_MICROBATCHES].tolist()
         rows = [rows for index in indices if (rows := clean[index].rows) is not None]
         if rows:
@@ -201,12 +199,7 @@ class DirectionJudge:
         return np.array([item.features for item in observations])[:, : self._fences.feature_count]
 
     def _get_baseline(self) -> Statistics | None:
-        """Return None if there is no baseline yet, or it describes very different weights."""
-        sample, previous = self._weight_sample, self.state.weight_sample
-        limit = self._fences.max_weight_change
-        if sample is None or previous is None or limit is None:
-            return self.state.statistics
-        return None if has_weight_change(sample, previous, limit) else self.state.statistics
+        return None if self.has_weight_jump else self.state.statistics
 
     def _shuffle_observations(
         self, observations: list[Observation], context: AttemptContext

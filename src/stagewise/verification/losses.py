@@ -31,6 +31,8 @@ LOSS_OFFSET = 0.1
 MIN_RESOLVED_LOSS = 1e-3
 MIN_TYPICAL_CORRELATION = 0.6
 """Below this the alignments say too little about the losses, as on memorized data."""
+MIN_TYPICAL_LOSS = 0.8
+"""In nats. A smaller loss can multiply through an ordinary update, or on a similar sample."""
 ORDINARY_SPREAD = 0.3
 """A larger spread of the log mean loss indicates a mixture of easy and difficult data."""
 MIN_LABEL_COUNT = 7
@@ -101,13 +103,13 @@ def measure_losses(
 
 
 def find_impossible_losses(
-    alignments: np.ndarray, losses: np.ndarray, max_loss: float
+    alignments: np.ndarray, losses: np.ndarray, features: np.ndarray, max_loss: float
 ) -> np.ndarray:
-    """Return whether each row is out of range, or a positive constant although its inputs vary."""
+    """Return whether each row is out of range, or a positive constant although its labels vary."""
     minima, maxima = losses.min(1), losses.max(1)
     is_out_of_range = (minima < -LOSS_OFFSET) | (maxima > 1.1 * max_loss + LOSS_OFFSET)
     is_constant = (minima == maxima) & (minima > LOSS_OFFSET)
-    is_constant &= losses.shape[1] >= MIN_LABEL_COUNT
+    is_constant &= features[:, LossFeature.LABEL_COUNT] >= MIN_LABEL_COUNT
     return is_out_of_range | (is_constant & (np.ptp(alignments, axis=1) > 0.1))
 
 
@@ -119,6 +121,16 @@ def find_memorized(observations: list[Observation]) -> set[int]:
         for item in observations
         if item.features is not None and item.features[LossFeature.MEAN] < limit
     }
+
+
+def find_comparable_inputs(features: np.ndarray, centers: np.ndarray) -> np.ndarray:
+    """Return whether the input and the labels of each row resemble the typical ones."""
+    shifts = np.abs(features - centers)
+    return (
+        (shifts[:, LossFeature.MEAN_ALIGNMENT] < math.exp(centers[LossFeature.ALIGNMENT_DEVIATION]))
+        & (shifts[:, LossFeature.ALIGNMENT_DEVIATION] < 0.5)
+        & (shifts[:, LossFeature.INPUT_SIZE] < 0.5)
+    )
 
 
 def _compute_inflations(features: np.ndarray, centers: np.ndarray) -> np.ndarray:
@@ -140,16 +152,12 @@ def _find_row_flags(features: np.ndarray, typical: Statistics, limits: _Limits) 
     """Compare the rows whose inputs resemble the typical one with `typical`."""
     centers = typical.centers
     correlation = centers[LossFeature.CORRELATION]
-    if correlation < MIN_TYPICAL_CORRELATION:
+    typical_loss = math.exp(centers[LossFeature.MEAN]) - LOSS_OFFSET
+    if correlation < MIN_TYPICAL_CORRELATION or typical_loss < MIN_TYPICAL_LOSS:
         return {}
     shifts = features - centers
-    deviation = math.exp(centers[LossFeature.ALIGNMENT_DEVIATION])
-    is_comparable = (
-        (np.abs(shifts[:, LossFeature.MEAN_ALIGNMENT]) < deviation)
-        & (np.abs(shifts[:, LossFeature.ALIGNMENT_DEVIATION]) < 0.5)
-        & (np.abs(shifts[:, LossFeature.INPUT_SIZE]) < 0.5)
-        & (features[:, LossFeature.LABEL_COUNT] >= limits.label_count)
-    )
+    is_comparable = find_comparable_inputs(features, centers)
+    is_comparable &= features[:, LossFeature.LABEL_COUNT] >= limits.label_count
     inflations = _compute_inflations(features, centers)
     max_inflation = limits.inflation + max(typical.spreads[LossFeature.MEAN] - ORDINARY_SPREAD, 0)
     # The losses of a memorized sample are nearly zero, and correlate with nothing.

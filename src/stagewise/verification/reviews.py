@@ -54,6 +54,8 @@ class DirectionReview:
         if results and self._find_doubts is not None:
             cohort = create_cohort([item.worker_id for item in results])
             doubts = self._find_doubts(judge.stack_scalars(results), cohort, judge.state.statistics)
+            if judge.has_weight_jump:  # Nothing says what is plausible for these weights.
+                doubts.implausible_worker_ids.clear()
             threshold = LAST_STAGE_SUSPICION_THRESHOLD
         provisional = [item for item in results if item in sealed.provisional]
         doubts.worker_ids.extend(item.worker_id for item in (*sealed.flagged, *provisional))

@@ -15,7 +15,7 @@ import numpy as np
 
 from stagewise.verification.features import Feature
 from stagewise.verification.fences import Statistics, compute_votes
-from stagewise.verification.losses import LossFeature
+from stagewise.verification.losses import LossFeature, find_comparable_inputs
 from stagewise.verification.ranks import Cohort
 
 SUSPICION_THRESHOLD = 4.0
@@ -35,6 +35,8 @@ MAX_LOSS_SHIFT = 0.25
 """Of the log deviation of a share's losses, from the typical one."""
 MAX_BASELINE_SHORTFALL = 2.5
 """In standard errors of one sample."""
+ORDINARY_SPREAD = 0.15
+"""Of the correlation, on natural text."""
 FIRST_CORRELATION = 0.95
 """Stands in for the baseline. It is typical of random initial weights."""
 
@@ -104,22 +106,25 @@ def find_doubted_losses(
     shortfalls[scores >= MIN_CORRELATION_SCORE] = 0
     deviations = compute_votes(features, cohort)[:, LossFeature.DEVIATION]
     shifts = np.abs(deviations - _select_lower_median(deviations)).tolist()
-    expected = _transform_correlations(
-        np.array(
-            FIRST_CORRELATION if baseline is None else baseline.centers[LossFeature.CORRELATION]
-        )
-    )
+    baseline_shortfalls = (_predict_correlations(features, baseline) - correlations) * precisions
     doubts = Doubts([], shortfalls, [])
     for worker_id, rows, shift in zip(cohort.worker_ids, cohort.groups, shifts, strict=True):
         is_unconfirmed = np.median(scores[rows]) * math.sqrt(len(rows)) < MIN_CORRELATION_SCORE
         has_outlier = shortfalls[rows].max() > MAX_CORRELATION_SHORTFALL + math.log(len(rows)) / 2
         if is_unconfirmed or has_outlier or shift > MAX_LOSS_SHIFT:
             doubts.worker_ids.append(worker_id)
-        if is_unconfirmed and (
-            np.median((expected - correlations[rows]) * precisions[rows]) > MAX_BASELINE_SHORTFALL
-        ):
+        if is_unconfirmed and np.median(baseline_shortfalls[rows]) > MAX_BASELINE_SHORTFALL:
             doubts.implausible_worker_ids.append(worker_id)
     return doubts
+
+
+def _predict_correlations(features: np.ndarray, baseline: Statistics | None) -> np.ndarray:
+    """Return the transformed correlation that `baseline` expects of each row, or else -inf."""
+    if baseline is None:
+        return _transform_correlations(np.full(len(features), FIRST_CORRELATION))
+    excess_spread = max(baseline.spreads[LossFeature.CORRELATION] - ORDINARY_SPREAD, 0)
+    typical = _transform_correlations(baseline.centers[LossFeature.CORRELATION] - 3 * excess_spread)
+    return np.where(find_comparable_inputs(features, baseline.centers), typical, -np.inf)
 
 
 def _transform_correlations(correlations: np.ndarray) -> np.ndarray:
