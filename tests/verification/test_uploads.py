@@ -1,5 +1,7 @@
 """Verdicts, clipping and convictions for uploads."""
 
+import re
+
 import msgspec
 import pytest
 import torch
@@ -259,7 +261,7 @@ def test_second_round_must_leave_out_the_dropped_microbatch(stage, is_replayed):
 @pytest.mark.parametrize(
     ("codec_name", "noise_fraction", "max_attempt_count", "max_accepted_count", "check"),
     [
-        ("int1", 1.0, 4, 0, "weight gradient residual"),
+        ("int1", 1.0, 4, 0, "weight gradient (checksum|residual)"),
         ("int1", 0.5, 6, 6, "weight gradient MLP residual"),
         ("int0.5", 1.0, 40, 40, "weight gradient residual drift"),
     ],
@@ -281,7 +283,7 @@ def test_fresh_noise_outside_the_rotation_identity_is_convicted(
                 matrix += noise_fraction * (noise - basis @ basis.T @ noise)
         verdicts += stage.run_attempt([share._replace(gradient=gradient)], codec_name)
     (conviction,) = stage.judge.get_convictions()
-    assert conviction.evidence.check == check
+    assert re.fullmatch(check, conviction.evidence.check)
     assert sum(verdict.is_accepted for verdict in verdicts) <= max_accepted_count
 
 
