@@ -11,7 +11,7 @@ from stagewise.verification.observation import Observation
 from stagewise.verification.opinions import Opinion
 from stagewise.verification.reviews import DirectionReview
 
-WORKER_COUNT, SHARE_SIZE = 9, 4
+SHARE_SIZE = 4
 CONFIRMATION, CONTRADICTION = Opinion(0.0, ""), Opinion(2.0, "")
 
 
@@ -40,7 +40,8 @@ class ThresholdFences(Fences):
 class Direction:
     """Worker `i` gets the `SHARE_SIZE` microbatches from `i * SHARE_SIZE`."""
 
-    def __init__(self, is_violation=False, is_absolute=False):
+    def __init__(self, is_violation=False, is_absolute=False, worker_count=9):
+        self.worker_count = worker_count
         fences = ThresholdFences(is_violation, is_absolute)
         self.judge = DirectionJudge("activation", fences, b"", JudgeState(), is_randomized=True)
         self.review = DirectionReview(self.judge, b"", None, is_forward=True)
@@ -49,7 +50,7 @@ class Direction:
     def run_step(self, values, get_opinion=lambda reviewer_id: CONFIRMATION):
         """Return the flagged microbatches, and those that are dropped without a flag."""
         self.step += 1
-        microbatches, worker_ids = range(WORKER_COUNT * SHARE_SIZE), range(WORKER_COUNT)
+        microbatches, worker_ids = range(self.worker_count * SHARE_SIZE), range(self.worker_count)
         context = AttemptContext(
             self.step, self.step, microbatches, worker_ids, torch.ones(1), torch.ones(1)
         )
@@ -112,6 +113,18 @@ def test_colluders_below_the_quorum_cannot_pass_an_outlier():
             {0: 5.0}, lambda reviewer_id: CONFIRMATION if reviewer_id in (1, 2, 3) else None
         )
         assert flagged | filtered == {0}
+
+
+def test_flags_that_nobody_can_review_count_once_until_a_reviewer_joins():
+    direction = Direction(worker_count=1)
+    outliers = dict.fromkeys(range(SHARE_SIZE), 5.0)
+    for _ in range(30):
+        assert direction.run_step(outliers) == (set(outliers), set())
+    assert not direction.judge.strikes.get_convictions()
+    direction.worker_count = 2
+    for _ in range(2):
+        direction.run_step(outliers, lambda _: CONTRADICTION)
+    assert [item.worker_id for item in direction.judge.strikes.get_convictions()] == [0]
 
 
 def test_absolute_violation_never_passes():

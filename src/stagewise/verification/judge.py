@@ -23,7 +23,7 @@ from stagewise.verification.fences import (
 )
 from stagewise.verification.observation import Observation
 from stagewise.verification.ranks import Cohort, create_cohort
-from stagewise.verification.strikes import StrikeLog, StrikeState, Tally
+from stagewise.verification.strikes import MAX_ATTEMPT_EVIDENCE, StrikeLog, StrikeState, Tally
 
 MAX_BASELINE_MICROBATCHES = 24
 
@@ -50,6 +50,7 @@ class SealedCohort:
     """Outliers that passed because they resemble a confirmed one, and await their own review."""
     distrusted: set[Observation] = field(default_factory=set)
     """The shares that were mostly or repeatedly flagged."""
+    is_untrained: bool = False
     is_absolute: bool = False
     """Whether violations follow from the model's structure. Otherwise they are far outliers."""
 
@@ -138,6 +139,7 @@ class DirectionJudge:
             flagged=[item for item in measured if item in flags],
             provisional=provisional,
             distrusted={item for item in measured if item.worker_id in distrusted},
+            is_untrained=is_untrained,
             is_absolute=is_absolute,
         )
         return {item.microbatch for item in observations if item.violation or item in flags}
@@ -151,10 +153,22 @@ class DirectionJudge:
         )
         confirmed = [item for item in outliers if item.microbatch in microbatches]
         if any(item not in sealed.provisional for item in confirmed):
-            self.strikes.withdraw_strikes(worker_id, includes_violations=not sealed.is_absolute)
+            self.strikes.limit_strikes(worker_id, 0.0, includes_violations=not sealed.is_absolute)
         for item in confirmed:
             self._confirmed.add_features(self.stack_scalars([item]))
         sealed.provisional.difference_update(confirmed)
+
+    def defer_verdict(self, worker_id: int) -> None:
+        """Record that no other worker is active to review this one's results in the last cohort.
+
+        Flags on half of them refuse the attempt, and recur on the same samples and weights. They
+        count once, and the stage stalls until a reviewer joins.
+        """
+        sealed = self.sealed
+        if not sealed.is_untrained and len(sealed.flagged) >= len(sealed.passed):
+            self.strikes.limit_strikes(
+                worker_id, MAX_ATTEMPT_EVIDENCE, includes_violations=not sealed.is_absolute
+            )
 
     def get_filtered_microbatches(self) -> set[int]:
         """Return what the last cohort drops without evidence, and without a flag at the seal."""

@@ -86,4 +86,6 @@ class DirectionReview:
         """A flagged result that other workers reproduce is unusual data, and is no strike."""
         if dispute.is_cleared():
             self._judge.confirm_results(dispute.worker_id, dispute.opinions)
+        elif not dispute.reviewer_ids:
+            self._judge.defer_verdict(dispute.worker_id)
         return self.disputes.settle_dispute(dispute, step)

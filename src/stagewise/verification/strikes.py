@@ -70,11 +70,11 @@ class StrikeLog(EvidenceLog):
         evidence = self.state.workers.get(worker_id)
         return evidence is not None and evidence.scores[CHECKS.index("outliers")] > 0
 
-    def withdraw_strikes(self, worker_id: int, *, includes_violations: bool) -> None:
-        """Withdraw the evidence of outliers, and perhaps of violations, but not of the gate."""
+    def limit_strikes(self, worker_id: int, max_score: float, *, includes_violations: bool) -> None:
+        """Reduce the evidence of outliers, and perhaps of violations, but not of the gate."""
         if (evidence := self.state.workers.get(worker_id)) is not None:
-            for check in CHECKS[1 if includes_violations else 2 :]:
-                evidence.scores[CHECKS.index(check)] = 0.0
+            for index in range(1 if includes_violations else 2, len(CHECKS)):
+                evidence.scores[index] = min(evidence.scores[index], max_score)
 
     def add_cohort(self, tallies: dict[int, Tally], step: int, *, is_absolute: bool) -> None:
         """Update the rate of isolated flags from a sealed cohort, and weigh its tallies.

@@ -29,6 +29,8 @@ MIN_RANK_DEVIATION = 0.01
 MAX_SLOPE_RATIO = 1.25
 MIN_CORRELATION_SCORE = 5.5
 """In standard errors. Unrelated losses reach it with a probability below 1e-7."""
+MIN_PLAUSIBLE_SCORE = 4.0
+"""Enough if nobody can give a second opinion. Unrelated losses reach it once in 1,000 shares."""
 MAX_CORRELATION_SHORTFALL = 1.5
 """In standard errors below the cohort, for a share of one. A larger share has more outliers."""
 MAX_LOSS_SHIFT = 0.25
@@ -109,11 +111,14 @@ def find_doubted_losses(
     baseline_shortfalls = (_predict_correlations(features, baseline) - correlations) * precisions
     doubts = Doubts([], shortfalls, [])
     for worker_id, rows, shift in zip(cohort.worker_ids, cohort.groups, shifts, strict=True):
-        is_unconfirmed = np.median(scores[rows]) * math.sqrt(len(rows)) < MIN_CORRELATION_SCORE
+        score = np.median(scores[rows]) * math.sqrt(len(rows))
         has_outlier = shortfalls[rows].max() > MAX_CORRELATION_SHORTFALL + math.log(len(rows)) / 2
-        if is_unconfirmed or has_outlier or shift > MAX_LOSS_SHIFT:
+        if score < MIN_CORRELATION_SCORE or has_outlier or shift > MAX_LOSS_SHIFT:
             doubts.worker_ids.append(worker_id)
-        if is_unconfirmed and np.median(baseline_shortfalls[rows]) > MAX_BASELINE_SHORTFALL:
+        if (
+            score < MIN_PLAUSIBLE_SCORE
+            and np.median(baseline_shortfalls[rows]) > MAX_BASELINE_SHORTFALL
+        ):
             doubts.implausible_worker_ids.append(worker_id)
     return doubts
 
