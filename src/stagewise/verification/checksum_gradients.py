@@ -7,6 +7,7 @@ projection of the weights, which is computed once per attempt, and that of the g
 
 import contextlib
 import functools
+import itertools
 import math
 import threading
 from collections.abc import Callable
@@ -25,7 +26,12 @@ from stagewise.numerics.buffers import allocate_floats
 from stagewise.numerics.parallel import get_task_thread_count, map_tasks
 from stagewise.numerics.torch_matmul import multiply_matrices
 from stagewise.verification.checksum_hand_offs import Probes, get_probe_count
-from stagewise.verification.checksum_kernel import compute_feature_variances, scan_rows
+from stagewise.verification.checksum_kernel import (
+    PART_DTYPE,
+    TensorPart,
+    compute_feature_variances,
+    scan_parts,
+)
 
 MIN_ENERGY = 1e-30
 MAX_ENERGY = 1e30
@@ -36,7 +42,8 @@ OUTPUT_SUFFIXES = ("o_proj.weight", "down_proj.weight")
 TILE_SIZE = 1 << 12
 """The values that the kernel decodes at a time, unless a row has more."""
 TASK_SIZE = 1 << 22
-"""The values in one call of the kernel, which has its own partial sums."""
+"""The values in one call of the kernel, which has its own partial sums. Small tensors share a call,
+because each return to Python waits for the interpreter lock."""
 TASK_PROBE_COUNT = 16
 """A task in a large transposed tensor takes all rows of this many probes. Their sums then stay in
 the cache, and no other task adds to them."""
@@ -72,14 +79,11 @@ class TensorGeometry(NamedTuple):
 
 
 class ScanTask(NamedTuple):
-    """The tiles of one tensor that one call of the kernel scans."""
+    """One call of the kernel: a part of one tensor, or several whole tensors."""
 
-    tensor_index: int
-    tensor: TensorGeometry
-    first_rows: np.ndarray
-    tile_row_count: int
-    probes: range
-    """In a transposed tensor, the probes of these rows."""
+    parts: np.ndarray
+    tensors: slice
+    lines: slice
 
 
 class BlockGrid:
@@ -101,11 +105,13 @@ class BlockGrid:
         _, self.line_count, self.feature_count, self.block_count = starts
         self.tensor_starts = np.array([item.blocks.start for item in self.tensors.values()])
         self.tensor_block_counts = np.array(layout.sizes) // self.block_size
-        self.tasks = [
-            ScanTask(index, tensor, *task)
+        parts = [
+            self._split_tensor(index, tensor, get_probe_count(layout))
             for index, tensor in enumerate(self.tensors.values())
-            for task in self._split_tensor(tensor, get_probe_count(layout))
         ]
+        self.first_parts = np.array([tensor_parts[0] for tensor_parts in parts], PART_DTYPE)
+        """Of each tensor."""
+        self.tasks = _group_parts(list(itertools.chain(*parts)))
 
     def view_blocks(self, flat: Tensor) -> np.ndarray:
         return flat.numpy().reshape(-1, self.block_size)
@@ -114,24 +120,45 @@ class BlockGrid:
         return np.add.reduceat(block_values, self.tensor_starts, dtype=np.float64)
 
     def _split_tensor(
-        self, tensor: TensorGeometry, probe_count: int
-    ) -> list[tuple[np.ndarray, int, range]]:
-        """Return the last three fields of each `ScanTask`. Tiles consist of whole blocks."""
-        (row_count, column_count), all_probes = tensor.shape, range(probe_count)
+        self, index: int, tensor: TensorGeometry, probe_count: int
+    ) -> list[TensorPart]:
+        """Parts consist of whole tiles, and tiles of whole blocks."""
+        row_count, column_count = tensor.shape
+        starts = (tensor.values.start, tensor.lines.start, tensor.features.start)
+        create_part = functools.partial(
+            TensorPart, index, *starts, *tensor.shape, tensor.is_transposed
+        )
         alignment = self.block_size // math.gcd(self.block_size, column_count)
-        task_count = -(-row_count * column_count // TASK_SIZE)
-        width = math.lcm(TASK_PROBE_COUNT, alignment)
-        if tensor.is_transposed and task_count > 1 and probe_count % width == 0:
-            offsets = np.arange(0, width, alignment)[:, None] + np.arange(0, row_count, probe_count)
-            bands = {start: offsets.ravel() + start for start in all_probes[::width]}
-            return [
-                (rows[rows < row_count], alignment, range(start, start + width))
-                for start, rows in bands.items()
-            ]
-        stride = max(TILE_SIZE // (column_count * alignment), 1) * alignment
-        first_rows = np.arange(0, row_count, stride)
-        parts = np.array_split(first_rows, 1 if tensor.is_transposed else task_count)
-        return [(part, stride, all_probes) for part in parts]
+        stride = math.lcm(TASK_PROBE_COUNT, alignment)
+        is_large = row_count * column_count > TASK_SIZE
+        if tensor.is_transposed and is_large and probe_count % stride == 0:
+            rows = range(0, probe_count, stride)
+            return [create_part(row, row + stride, probe_count, alignment) for row in rows]
+        height = max(TILE_SIZE // (column_count * alignment), 1) * alignment
+        stride = max(TASK_SIZE // (column_count * height), 1) * height
+        rows = range(0, row_count, row_count if tensor.is_transposed else stride)
+        return [
+            create_part(row, min(row + rows.step, row_count), row_count, height) for row in rows
+        ]
+
+
+def _group_parts(parts: list[TensorPart]) -> list[ScanTask]:
+    groups: list[list[TensorPart]] = []
+    for part in parts:
+        stop = part.value_start + part.row_count * part.column_count
+        if groups and part.row_start == 0 and stop - groups[-1][0].value_start <= TASK_SIZE:
+            groups[-1].append(part)
+        else:
+            groups.append([part])
+    return [
+        ScanTask(
+            np.array(group, PART_DTYPE),
+            slice(group[0].tensor_index, last.tensor_index + 1),
+            slice(group[0].line_start, last.line_start + last.row_count + last.column_count),
+        )
+        for group in groups
+        for last in group[-1:]
+    ]
 
 
 create_grid = functools.cache(BlockGrid)
@@ -218,10 +245,10 @@ class GradientSketcher:
         )
         scan = functools.partial(self._run_task, read_values, multipliers, sketch, threading.Lock())
         map_tasks(scan, list(enumerate(grid.tasks)), get_task_thread_count(self._weights.size))
-        for tensor, tensor_multipliers in zip(grid.tensors.values(), multipliers, strict=True):
-            energies = sketch.block_energies[tensor.blocks]
-            output = sketch.feature_variances[tensor.features]
-            compute_feature_variances(energies, tensor_multipliers, tensor.is_transposed, output)
+        energies, variances = sketch.block_energies, sketch.feature_variances
+        compute_feature_variances(
+            grid.first_parts, energies, grid.block_size, multipliers, variances
+        )
         return sketch
 
     def _run_task(
@@ -233,33 +260,12 @@ class GradientSketcher:
         task_index: int,
         task: ScanTask,
     ) -> None:
-        tensor, (row_count, column_count) = task.tensor, task.tensor.shape
-        line_sums, projection = sketch.line_sums[tensor.lines], sketch.projection[tensor.features]
-        output = projection
-        if tensor.is_transposed:
-            output = np.zeros((len(task.probes), column_count), np.float32)
-        buckets = np.zeros(sketch.buckets.shape[1:], np.float32)
-        column_sums = np.zeros((2, column_count), np.float32)
-        with read_values.lock_part(task_index) as (sums, resets_sums):
-            scan_rows(
-                read_values.decoder.operands,
-                tensor.values.start,
-                sums,
-                resets_sums,
-                self._weights[tensor.values].reshape(tensor.shape),
-                task.first_rows,
-                task.tile_row_count,
-                multipliers[task.tensor_index, None],
-                tensor.is_transposed,
-                self._block_factors[tensor.blocks],
-                sketch.block_energies[tensor.blocks],
-                buckets,
-                line_sums,
-                column_sums,
-                output,
-            )
-        if tensor.is_transposed:
-            projection[:, task.probes.start : task.probes.stop] = output.T
+        buckets = np.zeros(sketch.buckets[task.tensors].shape, np.float32)
+        line_sums = np.zeros(sketch.line_sums[task.lines].shape, np.float32)
+        inputs = (self._weights, multipliers, self._block_factors)
+        outputs = (sketch.block_energies, sketch.projection, buckets, line_sums)
+        with read_values.lock_part(task_index) as sum_operands:
+            scan_parts(task.parts, read_values.decoder.operands, *sum_operands, *inputs, *outputs)
         with lock:
-            sketch.buckets[task.tensor_index] += buckets
-            line_sums[row_count:] += column_sums.T
+            sketch.buckets[task.tensors] += buckets
+            sketch.line_sums[task.lines] += line_sums

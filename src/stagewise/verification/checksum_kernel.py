@@ -6,9 +6,10 @@ with the variance that it would have under noise as large as the gradient itself
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
-from numba import types
+from numba import from_dtype, types
 
 from stagewise.codecs.gradient_decoder import OPERANDS_TYPE, DecoderOperands, decode_values
 from stagewise.jit import compile_kernel
@@ -22,6 +23,27 @@ from stagewise.numerics.vectors import (
 from stagewise.verification.linear_algebra import fold_columns
 
 _VECTOR, _MATRIX = types.float32[::1], types.float32[:, ::1]
+
+
+class TensorPart(NamedTuple):
+    """Rows of one tensor. Kernels take an array of these with the type `PART_DTYPE`."""
+
+    tensor_index: int
+    value_start: int
+    line_start: int
+    feature_start: int
+    row_count: int
+    column_count: int
+    is_transposed: bool
+    row_start: int
+    row_stop: int
+    row_period: int
+    """The part is the rows from `row_start` to `row_stop`, modulo this."""
+    tile_row_count: int
+
+
+PART_DTYPE = np.dtype([(name, np.int64) for name in TensorPart._fields])
+_PARTS = from_dtype(PART_DTYPE)[::1]
 
 
 @compile_kernel(types.void(_MATRIX, _VECTOR, _VECTOR, _MATRIX, types.int64))
@@ -93,67 +115,88 @@ def _project_rows(
             store_vector(output, probe, column, count, total)
 
 
+@compile_kernel(types.void(_MATRIX, _MATRIX, types.int64))
+def _transpose_into(source: np.ndarray, target: np.ndarray, first_column: int) -> None:
+    for column in range(source.shape[1]):
+        for row in range(len(source)):
+            target[column, first_column + row] = source[row, column]
+
+
+@compile_kernel(types.void(OPERANDS_TYPE, types.int64, _VECTOR, _VECTOR, types.boolean))
+def _decode_tile(
+    encoded: DecoderOperands, start: int, output: np.ndarray, sums: np.ndarray, resets_sums: bool
+) -> None:
+    tile_sums = sums[start : start + len(output)]
+    for index in range(len(tile_sums) if resets_sums else 0):
+        tile_sums[index] = 0
+    decode_values(encoded, start, output, tile_sums)
+
+
 @compile_kernel(
     types.void(
-        *(OPERANDS_TYPE, types.int64, _VECTOR, types.boolean, _MATRIX, types.int64[::1]),
-        *(types.int64, _MATRIX, types.boolean, _VECTOR, _VECTOR, *[_MATRIX] * 4),
+        *(_PARTS, OPERANDS_TYPE, _VECTOR, types.boolean, _VECTOR, _MATRIX, _VECTOR),
+        *(_VECTOR, _MATRIX, types.float32[:, :, ::1], _MATRIX),
     )
 )
-def scan_rows(
+def scan_parts(
+    parts: np.ndarray,
     encoded: DecoderOperands,
-    tensor_start: int,
     sums: np.ndarray,
     resets_sums: bool,
     weights: np.ndarray,
-    first_rows: np.ndarray,
-    tile_row_count: int,
     multipliers: np.ndarray,
-    is_transposed: bool,
     block_factors: np.ndarray,
     energies: np.ndarray,
-    buckets: np.ndarray,
-    row_sums: np.ndarray,
-    column_sums: np.ndarray,
     projection: np.ndarray,
+    buckets: np.ndarray,
+    line_sums: np.ndarray,
 ) -> None:
-    """Scan the tiles of one tensor that begin at `first_rows`.
+    """Scan `parts` of consecutive tensors, and add them to the flat `sums` unless it is empty.
 
-    The tensor is at index `tensor_start` of `encoded` and of the flat `sums`, to which the tiles
-    are added unless it is empty. `multipliers` is [1, channels].
+    `buckets` and `line_sums` must be 0, and begin at the first of these tensors. All other arrays
+    are those of the whole stage.
     """
-    (row_count, column_count), block_size = weights.shape, buckets.shape[1]
-    buffer = np.empty(tile_row_count * column_count, np.float32)
-    for first_row in first_rows:
-        rows = slice(first_row, min(first_row + tile_row_count, row_count))
-        start, stop = rows.start * column_count, rows.stop * column_count
-        values, tile_sums = buffer[: stop - start], sums[tensor_start + start : tensor_start + stop]
-        for index in range(len(tile_sums) if resets_sums else 0):
-            tile_sums[index] = 0
-        decode_values(encoded, tensor_start + start, values, tile_sums)
-        tile, blocks = values.reshape((-1, column_count)), values.reshape((-1, block_size))
-        first_block = start // block_size
-        tile_energies = energies[first_block : first_block + len(blocks)]
-        bucket = first_block % len(buckets)
-        _scan_blocks(blocks, block_factors[first_block:], tile_energies, buckets, bucket)
-        _sum_lines(tile, weights[first_row:], tile_energies, row_sums[first_row:], column_sums)
-        if is_transposed:
-            _project_rows(tile, multipliers[0], first_row, projection)
-        else:
-            fold_columns(tile, multipliers, projection[first_row:])
+    block_size, probe_count = buckets.shape[2], projection.shape[1]
+    for offset, part in enumerate(parts):
+        width, height = part.column_count, part.tile_row_count
+        probes = slice(part.row_start, min(part.row_stop, probe_count))
+        buffer, column_sums = np.empty(height * width, np.float32), np.zeros((2, width), np.float32)
+        probe_sums = np.zeros(
+            (part.is_transposed * (probes.stop - probes.start), width), np.float32
+        )
+        row_sums = line_sums[part.line_start - parts[0].line_start :]
+        factors, features = multipliers[part.tensor_index :], projection[part.feature_start :]
+        for first_row in range(part.row_start, part.row_stop, height):
+            for row in range(first_row, part.row_count, part.row_period):
+                start = part.value_start + row * width
+                values = buffer[: min(height, part.row_count - row) * width]
+                _decode_tile(encoded, start, values, sums, resets_sums)
+                tile, blocks = values.reshape((-1, width)), values.reshape((-1, block_size))
+                tile_energies = energies[start // block_size :][: len(blocks)]
+                tile_factors = block_factors[start // block_size :]
+                bucket = row * width // block_size % buckets.shape[1]
+                _scan_blocks(blocks, tile_factors, tile_energies, buckets[offset], bucket)
+                tile_weights = weights[start : start + tile.size].reshape(tile.shape)
+                _sum_lines(tile, tile_weights, tile_energies, row_sums[row:], column_sums)
+                if part.is_transposed:
+                    _project_rows(tile, factors[0], row, probe_sums)
+                else:
+                    fold_columns(tile, factors, features[row:])
+        _transpose_into(column_sums, row_sums[part.row_count :], 0)
+        _transpose_into(probe_sums, features, part.row_start)
 
 
 @compile_kernel(types.void(_VECTOR, _VECTOR, types.boolean, _VECTOR), fastmath={"reassoc"})
-def compute_feature_variances(
+def _sum_variances(
     block_energies: np.ndarray, multipliers: np.ndarray, is_transposed: bool, output: np.ndarray
 ) -> None:
-    """Set `output` to the total variance of each feature's projection, for one tensor.
-
-    A segment is a run of values that is within one row and within one block.
-    """
+    """A segment is a run of values that is within one row and within one block."""
     block_size = len(multipliers) * len(output) // len(block_energies)
     squares = multipliers * multipliers / np.float32(block_size)
     if not is_transposed:
-        block_weights = squares.reshape((-1, block_size)).sum(axis=1)
+        block_weights = np.zeros(len(squares) // block_size, np.float32)
+        for channel in range(len(squares)):
+            block_weights[channel // block_size] += squares[channel]
         for row in range(len(output)):
             row_energies, total = block_energies[row * len(block_weights) :], np.float32(0)
             for block in range(len(block_weights)):
@@ -171,3 +214,23 @@ def compute_feature_variances(
                 block, remaining = block + 1, block_size
     for column in range(len(output)):
         output[column] = variances[column // segment_size]
+
+
+@compile_kernel(types.void(_PARTS, _VECTOR, types.int64, _MATRIX, _VECTOR))
+def compute_feature_variances(
+    tensors: np.ndarray,
+    block_energies: np.ndarray,
+    block_size: int,
+    multipliers: np.ndarray,
+    output: np.ndarray,
+) -> None:
+    """Set `output` to the total variance of each feature's projection."""
+    for part in tensors:
+        block_count = part.row_count * part.column_count // block_size
+        feature_count = part.column_count if part.is_transposed else part.row_count
+        _sum_variances(
+            block_energies[part.value_start // block_size :][:block_count],
+            multipliers[part.tensor_index],
+            part.is_transposed != 0,
+            output[part.feature_start :][:feature_count],
+        )
