@@ -38,13 +38,15 @@ CHUNK_WINDOW = 4
 """Chunk requests in flight: 16 MiB fills 1 Gbit/s at a round trip of 130 ms."""
 MAX_INLINE_BYTES = 8 << 20
 MAX_CONCURRENT_REPAIRS = 4
+MIN_PARALLEL_HASH_BYTES = 64 << 20
 
 logger = logging.getLogger(__name__)
 
 
 def create_blob_id(expiry: int, data: Buffer) -> BlobId:
     """Return the ID of `data`, which the record that ends attempt `expiry` may still introduce."""
-    return f"{expiry}-{blake3(data).hexdigest()}"
+    thread_count = blake3.AUTO if len(data) >= MIN_PARALLEL_HASH_BYTES else 1
+    return f"{expiry}-{blake3(data, max_threads=thread_count).hexdigest()}"
 
 
 class BlobStore:
