@@ -17,6 +17,7 @@ from stagewise.protocol.framing import (
     encode_frame_parts,
 )
 from stagewise.protocol.parts import MIN_SHARED_BYTES
+from stagewise.protocol.rate import TLS_RECORD_BYTES
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.trusted import Direction, HandOff
 from stagewise.protocol.worker import LinkSample, Tensors, WeightsDelta
@@ -98,3 +99,14 @@ def test_short_frames_show_a_slower_link_before_the_next_long_frame():
     for _ in range(5):
         receive_frame(200_000, 1e6)
     assert [round(receive_frame(8000, 1e5)) for _ in range(3)] == [10**6, 10**6, 10**5]
+
+
+def test_frames_within_one_tls_record_do_not_raise_the_rate_estimate():
+    parser, bytes_per_second, now = FrameParser(max_frame_bytes=2**20), 50_000, 0.0
+    for size in [2 * TLS_RECORD_BYTES, *[5000] * 20]:
+        frame = encode_frame(FrameKind.REPLY, 1, LinkSample(bytes(size)))
+        for start in range(0, len(frame), TLS_RECORD_BYTES):
+            record = frame[start : start + TLS_RECORD_BYTES]
+            now += len(record) / bytes_per_second
+            list(parser.parse_chunk(record, now))
+        assert parser.estimate_bytes_per_second() == pytest.approx(bytes_per_second, rel=0.01)

@@ -17,7 +17,7 @@ import msgspec
 import stagewise.protocol
 from stagewise.protocol.base import Done, Failure, Message
 from stagewise.protocol.parts import MIN_SHARED_BYTES, Buffer, encode_parts
-from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES, RateEstimator
+from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES, TLS_RECORD_BYTES, RateEstimator
 from stagewise.protocol.worker import WORKER_MESSAGES
 
 HEADER = struct.Struct("<IBI")
@@ -26,7 +26,6 @@ MAX_CALL_ID = 2**32 - 1
 MAX_PREALLOCATED_BYTES = 9 * 2**20
 """Covers a float32 hand-off of the 7B model. Zeroing a larger buffer would stall the event loop."""
 
-_TLS_RECORD_BYTES = 16384
 
 _encoder = msgspec.msgpack.Encoder()
 
@@ -143,7 +142,7 @@ class FrameParser:
             else:
                 frame, self._partial, self._unfilled = self._partial, bytearray(), memoryview(b"")
                 if size >= MIN_TIMED_FRAME_BYTES:
-                    timed_bytes = len(frame) - min(self._first_chunk_bytes, _TLS_RECORD_BYTES)
+                    timed_bytes = len(frame) - min(self._first_chunk_bytes, TLS_RECORD_BYTES)
                     self._rate_estimator.add_sample(timed_bytes, now - self._first_chunk_time)
                 yield kind, call_id, memoryview(frame)[HEADER.size :]
         while view:

@@ -4,6 +4,8 @@ from collections import deque
 
 # Smaller frames arrive in too few packets to show a rate.
 MIN_TIMED_FRAME_BYTES = 4096
+TLS_RECORD_BYTES = 16384
+"""TLS releases a record only when it is complete, so on a real link its bytes arrive at once."""
 MAX_BYTES_PER_SECOND = 1e10
 _RATE_SAMPLE_COUNT = 16
 _LONG_SAMPLE_COUNT = 5
@@ -17,6 +19,8 @@ class RateEstimator:
 
     def __init__(self) -> None:
         self._rate_samples: deque[tuple[int, float]] = deque(maxlen=_RATE_SAMPLE_COUNT)
+        self._record_samples: deque[tuple[int, float]] = deque(maxlen=_RATE_SAMPLE_COUNT)
+        """The samples that cover at least one whole TLS record."""
         self._long_samples: deque[tuple[int, float]] = deque(maxlen=_LONG_SAMPLE_COUNT)
         self._bytes_per_second: float | None = None
         """The estimate from the current samples, if it has been computed."""
@@ -24,6 +28,8 @@ class RateEstimator:
     def add_sample(self, byte_count: int, seconds: float) -> None:
         self._bytes_per_second = None
         self._rate_samples.append((byte_count, seconds))
+        if byte_count >= TLS_RECORD_BYTES:
+            self._record_samples.append((byte_count, seconds))
         if byte_count >= _LONG_FRAME_BYTES:
             self._long_samples.append((byte_count, seconds))
 
@@ -32,12 +38,14 @@ class RateEstimator:
 
         A busy receiver shortens some samples, down to zero, and lengthens others by as much. A
         ratio of sums cancels these errors, and trimming both tails removes process pauses.
-        A burst of short frames can also arrive in one read, so long frames take precedence.
+        A frame within one TLS record takes no time at any rate, and a burst of short frames can
+        arrive in one read, so longer frames take precedence.
         """
         if self._bytes_per_second is not None or not self._rate_samples:
             return self._bytes_per_second
         samples = sorted(
-            self._long_samples or self._rate_samples, key=lambda sample: sample[1] / sample[0]
+            self._long_samples or self._record_samples or self._rate_samples,
+            key=lambda sample: sample[1] / sample[0],
         )
         trimmed_count = (len(samples) + 5) // 8
         samples = samples[trimmed_count : len(samples) - trimmed_count]
