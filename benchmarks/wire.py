@@ -28,6 +28,7 @@ from unittest import mock
 
 import torch
 
+from stagewise.codecs.chunks import ChunkCodecs
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig, ModelConfig, RunConfig
 from stagewise.model.executor import StageExecutor
@@ -89,7 +90,8 @@ class StageBenchmark:
         with self.time_phase("begin_attempt"):
             inspector = self.detector.begin_attempt(context)
         attempt = AttemptId(1, number, 0)
-        return StageTasks(self.host, attempt, "", self.codecs, self.detector, inspector)
+        chunks = ChunkCodecs(self.layout, self.config.compression)
+        return StageTasks(self.host, attempt, "", self.codecs, self.detector, inspector, chunks)
 
     async def check_hand_offs(self, tasks: StageTasks) -> None:
         for inspect, seal in (
