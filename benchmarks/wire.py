@@ -28,7 +28,6 @@ from unittest import mock
 
 import torch
 
-from stagewise.codecs.chunks import ChunkCodecs
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig, ModelConfig, RunConfig
 from stagewise.model.executor import StageExecutor
@@ -90,8 +89,7 @@ class StageBenchmark:
         with self.time_phase("begin_attempt"):
             inspector = self.detector.begin_attempt(context)
         attempt = AttemptId(1, number, 0)
-        chunks = ChunkCodecs(self.layout, self.config.compression)
-        return StageTasks(self.host, attempt, "", self.codecs, self.detector, inspector, chunks)
+        return StageTasks(self.host, attempt, "", self.codecs, self.detector, inspector)
 
     async def check_hand_offs(self, tasks: StageTasks) -> None:
         for inspect, seal in (

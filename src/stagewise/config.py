@@ -79,8 +79,6 @@ class CompressionConfig(Section, frozen=True, kw_only=True):
     """`auto` selects, for each worker, the most precise integer code that fits its uplink."""
     weights: Literal["float32", "int2", "int1"] = "int1"
     """The encoding of the delta by which a worker's replica follows the master weights."""
-    chunk_count: PositiveInt = 1
-    """A hand-off streams in this many token chunks. 1 is store-and-forward."""
 
 
 class DataSource(Section, frozen=True, kw_only=True):

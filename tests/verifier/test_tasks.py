@@ -6,7 +6,6 @@ from unittest import mock
 
 import torch
 
-from stagewise.codecs.chunks import ChunkCodecs
 from stagewise.codecs.replica import hash_weights
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
@@ -41,13 +40,7 @@ def run_both_passes(
 
     link = mock.Mock(uplink=uplink, send_request=send_request)
     tasks = StageTasks(
-        mock.Mock(),
-        AttemptId(0, 0, 0),
-        replica_hash,
-        CODECS,
-        mock.Mock(),
-        mock.Mock(),
-        ChunkCodecs(LAYOUT, CONFIG.compression),
+        mock.Mock(), AttemptId(0, 0, 0), replica_hash, CODECS, mock.Mock(), mock.Mock()
     )
     shape = (4, CONFIG.model.sequence_length, CONFIG.model.hidden_size)
     payloads = CODECS.encode_outputs(torch.randn(shape, generator=torch.Generator().manual_seed(0)))

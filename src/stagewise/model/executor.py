@@ -11,12 +11,11 @@ residual stream, the norms and the softmax of the loss are float32.
 """
 
 from collections.abc import Iterator, Sequence
-from typing import NamedTuple, cast
+from typing import NamedTuple
 
 import torch
 from torch import Tensor
 
-from stagewise.model.chunk_operations import ChunkOperations
 from stagewise.model.cpu_operations import CpuOperations, is_model_small
 from stagewise.model.layout import LayerTensors, StageLayout
 from stagewise.model.operations import Operations, TorchOperations
@@ -81,7 +80,6 @@ class StageExecutor:
         self.attempt_number = 0
         self._weights: _StageArrays | None = None
         self._operations = select_operations(layout, self.device, dtype)
-        self._chunk_operations: ChunkOperations | None = None
         # Both passes append to their lists in execution order. Forward lists are stored reversed,
         # so that every reader iterates from the stage's output to its input.
         self._activations = TensorStore("forward", self._operations.concatenate_rows)
@@ -92,14 +90,6 @@ class StageExecutor:
         self._unsummed_keys: list[int] = []
         """The keys that `advance_weight_gradient` can still add, in the order of their passes."""
         self._partial_sum: _PartialSum | None = None
-
-    def enable_chunks(self, sequence_layout: StageLayout) -> None:
-        """Treat each key as a token chunk of a sequence of `sequence_layout`."""
-        chunk_count = sequence_layout.model.sequence_length // self.layout.model.sequence_length
-        if chunk_count > 1:
-            sequence = select_operations(sequence_layout, self.device, self.dtype)
-            self._chunk_operations = ChunkOperations(sequence, self._operations, chunk_count)
-            self._operations = cast(Operations[Array], self._chunk_operations)
 
     def load_weights(self, flat: Tensor) -> None:
         """Use `flat` for later passes. A float32 CPU executor does not copy it."""
@@ -119,8 +109,6 @@ class StageExecutor:
 
     def clear(self) -> None:
         """Release the saved tensors of all keys."""
-        if self._chunk_operations is not None:
-            self._chunk_operations.clear()
         self._activations.clear()
         self._matrix_inputs.clear()
         self._gradients.clear()
@@ -132,8 +120,6 @@ class StageExecutor:
         `inputs` are activations, or token ids [batch, tokens] at the first stage.
         """
         operations, weights = self._operations, self._get_weights()
-        if self._chunk_operations is not None:
-            self._chunk_operations.begin_pass(keys, 0)
         batch_shape = (len(keys), self.layout.model.sequence_length)
         activations: list[Array] = []
         matrix_inputs: list[Array] = []
@@ -166,8 +152,6 @@ class StageExecutor:
         The last stage takes no `output_gradients`: it differentiates each microbatch's mean loss.
         """
         weights = self._get_weights()
-        if self._chunk_operations is not None:
-            self._chunk_operations.begin_pass(keys, len(weights.layers) - 1)
         hidden_shape = self._get_hidden_shape(keys)
         activations = self._activations.gather_tensors(keys)
         gradients: list[Array] = []

@@ -87,7 +87,7 @@ class Flow:
         if self._layout.is_first:
             microbatches = list(range(len(plan.tokens)))
             address = (plan.attempt, plan.stage_index, Direction.FORWARD)
-            self._inbox.put(Direction.FORWARD, self._create_first_hand_off())
+            self._inbox.put(Direction.FORWARD, HandOff(*address, microbatches, plan.tokens))
             self._inbox.put(Direction.FORWARD, Seal(*address, microbatches))
         self._upload_requests.begin_flow(len(plan.sample_ids))
         async with self._group:
@@ -110,10 +110,6 @@ class Flow:
             if seconds > max(MIN_NEIGHBOUR_STALL_SECONDS, self._shares.pool.flow_seconds):
                 return f"the verifier of stage {stage_index} has not answered for {seconds:.0f} s"
         return None
-
-    def _create_first_hand_off(self) -> HandOff:
-        plan, microbatches = self._plan, list(range(len(self._plan.tokens)))
-        return HandOff(plan.attempt, plan.stage_index, Direction.FORWARD, microbatches, plan.tokens)
 
     async def _run_forward_pass(self) -> None:
         passed = await self._run_pass(Direction.FORWARD)
@@ -145,9 +141,8 @@ class Flow:
             for event in await self._inbox.take_all(direction):
                 match event:
                     case HandOff():
-                        if self.first_arrival_time is None:
-                            self.first_arrival_time = asyncio.get_running_loop().time()
-                        pending.update(self._accept_hand_off(event))
+                        pending.update(event.microbatches)
+                        self._accept_hand_off(event)
                     case Seal():
                         untainted = event.passed
                     case _TaskResult():
@@ -168,10 +163,11 @@ class Flow:
             )
         return untainted, [result for inspection in inspections for result in await inspection]
 
-    def _accept_hand_off(self, hand_off: HandOff) -> list[int]:
-        """Dispatch the tasks of `hand_off`, and return the microbatches that it starts."""
+    def _accept_hand_off(self, hand_off: HandOff) -> None:
         arrivals = zip(hand_off.microbatches, hand_off.payloads, strict=True)
         work_items = self._shares.work_items
+        if self.first_arrival_time is None:
+            self.first_arrival_time = asyncio.get_running_loop().time()
         if hand_off.direction is Direction.FORWARD:
             for index, payload in arrivals:
                 labels = self._plan.labels[index] if self._layout.is_last else b""
@@ -185,7 +181,6 @@ class Flow:
             self._dispatch_tasks(
                 self._run_backward, [work_items[index] for index in hand_off.microbatches]
             )
-        return hand_off.microbatches
 
     def _dispatch_tasks(
         self,

@@ -3,7 +3,6 @@
 import asyncio
 from dataclasses import dataclass
 
-from stagewise.codecs.chunks import ChunkCodecs
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
@@ -30,7 +29,6 @@ from stagewise.verifier.flow import Flow, Inbox, Sender
 from stagewise.verifier.reduction import Reduction
 from stagewise.verifier.second_opinions import start_disputes
 from stagewise.verifier.shares import Shares
-from stagewise.verifier.streaming import StreamingFlow
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.upload_requests import MIN_EARLY_UPLOAD_FRACTION
 from stagewise.verifier.workers import StageWorkers
@@ -73,7 +71,6 @@ class Stage:
         self._layout = layout
         self._storage = storage
         self._codecs = StageCodecs(layout, config.compression)
-        self._chunks = ChunkCodecs(layout, config.compression)
         self._detector = detector
         # The stored detector states that the one in memory is equal to or ahead of.
         self._confirmed_detector = self._stored_detector = detector_blob
@@ -200,21 +197,14 @@ class Stage:
         inspector = self._detector.begin_attempt(context)
         replica_hash = self.state.replica_hash
         tasks = StageTasks(
-            self._host,
-            plan.attempt,
-            replica_hash,
-            self._codecs,
-            self._detector,
-            inspector,
-            self._chunks,
+            self._host, plan.attempt, replica_hash, self._codecs, self._detector, inspector
         )
         self._refresh_selection()
         self.workers.pool.begin_attempt(plan.attempt.number, replica_hash)
         self.workers.maintenance.begin_attempt(tasks)
         shares = Shares(self.workers.pool, tasks)
         reduction = Reduction(self._layout, shares)
-        flow_type = Flow if self._chunks.count == 1 else StreamingFlow
-        flow = flow_type(self._layout, plan, shares, reduction.upload_requests, inbox, send)
+        flow = Flow(self._layout, plan, shares, reduction.upload_requests, inbox, send)
         return _OpenAttempt(plan.attempt, shares, flow, reduction)
 
     def _create_report(self, stall_cause: str | None) -> StageReport:

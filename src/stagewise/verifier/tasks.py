@@ -8,11 +8,9 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
-from stagewise.codecs.chunks import ChunkCodecs
 from stagewise.codecs.errors import CodecError
 from stagewise.codecs.gradient_decoder import GradientDecoder
 from stagewise.codecs.stage import StageCodecs
-from stagewise.model.chunk_operations import list_chunk_keys
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import Backward, Forward, Tensors, Upload, WeightGradient
 from stagewise.transport.host import Host
@@ -67,13 +65,11 @@ class StageTasks:
         codecs: StageCodecs,
         detector: StageDetector,
         inspector: Inspector,
-        chunks: ChunkCodecs,
     ) -> None:
         self.host = host
         self.attempt = attempt
         self.replica_hash = replica_hash
         self.codecs = codecs
-        self.chunks = chunks
         self.detector = detector
         self._inspector = inspector
         self._compressed_size = self._decompressed_size = 0
@@ -99,12 +95,12 @@ class StageTasks:
         request = Forward(
             self.attempt,
             self.replica_hash,
-            self._list_keys(work_items),
-            self._split_payloads([work.input for work in work_items]),
-            self._split_payloads([work.labels for work in work_items]),
+            [work.microbatch for work in work_items],
+            [work.input for work in work_items],
+            [work.labels for work in work_items],
             self._should_compress(work_items[0].link),
         )
-        payloads = await self._request_sequences(work_items[0].link, request)
+        payloads = await self._request_tensors(work_items, request, self.codecs.output_size)
         if payloads is None:
             return None
         for work, payload in zip(work_items, payloads, strict=True):
@@ -115,32 +111,17 @@ class StageTasks:
         """Like `request_forward`, for work items whose forward pass this worker has run."""
         request = Backward(
             self.attempt,
-            self._list_keys(work_items),
-            self._split_payloads([work.output_gradient for work in work_items]),
+            [work.microbatch for work in work_items],
+            [work.output_gradient for work in work_items],
             self._should_compress(work_items[0].link),
         )
         size = self.codecs.input_gradient_size
-        payloads = await self._request_sequences(work_items[0].link, request)
+        payloads = await self._request_tensors(work_items, request, size)
         if payloads is None:
             return None
         for work, payload in zip(work_items, payloads, strict=True):
             work.input_gradient = payload
         return [work for work in work_items if len(work.input_gradient) == size]
-
-    async def request_chunk(
-        self, work: WorkItem, is_forward: bool, chunk: int, payload: bytes
-    ) -> bytes | None:
-        """Return the result of one chunk: empty if declined, and None if not delivered."""
-        keys = [work.microbatch * self.chunks.count + chunk]
-        compresses = self._should_compress(work.link)
-        request: Forward | Backward
-        if is_forward:
-            labels = [work.labels and self.chunks.split_payload(work.labels)[chunk]]
-            request = Forward(self.attempt, self.replica_hash, keys, [payload], labels, compresses)
-        else:
-            request = Backward(self.attempt, keys, [payload], compresses)
-        results = await self._request_tensors(work.link, request)
-        return None if results is None else results[0]
 
     async def request_all(self, request: TensorRequest, work_items: list[WorkItem]) -> bool:
         """Send `work_items` of one worker in batches. Return whether every result came back."""
@@ -153,7 +134,7 @@ class StageTasks:
         link = work_items[0].link
         size = self.codecs.get_gradient_codec(codec).payload_size
         seed = self.host.random.getrandbits(31)
-        request = Upload(self.attempt, self._list_keys(work_items), codec, seed)
+        request = Upload(self.attempt, [work.microbatch for work in work_items], codec, seed)
         reply = await link.send_request(
             request, WeightGradient, RequestKind.UPLOAD, size, len(work_items)
         )
@@ -236,44 +217,25 @@ class StageTasks:
             return [True] * len(originals)
         return do_results_agree(first, second).tolist()
 
-    def _list_keys(self, work_items: Sequence[WorkItem]) -> list[int]:
-        return list_chunk_keys([work.microbatch for work in work_items], self.chunks.count)
-
-    def _split_payloads(self, payloads: list[bytes]) -> list[bytes]:
-        if self.chunks.count == 1:
-            return payloads
-        return [chunk for payload in payloads for chunk in self.chunks.split_payload(payload)]
-
-    async def _request_sequences(
-        self, link: WorkerLink, request: Forward | Backward
-    ) -> list[bytes] | None:
-        chunks, count = await self._request_tensors(link, request), self.chunks.count
-        if chunks is None or count == 1:
-            return chunks
-        groups = [chunks[start : start + count] for start in range(0, len(chunks), count)]
-        return [self.chunks.join_chunks(group) if all(group) else b"" for group in groups]
-
     async def _request_tensors(
-        self, link: WorkerLink, request: Forward | Backward
+        self, work_items: Sequence[WorkItem], request: Forward | Backward, payload_size: int
     ) -> list[bytes] | None:
-        codecs, key_count = self.chunks.codecs, len(request.microbatches)
-        is_forward = isinstance(request, Forward)
-        payload_size = codecs.output_size if is_forward else codecs.input_gradient_size
-        transfer_size = key_count * codecs.hand_off_size
+        link = work_items[0].link
+        transfer_size = len(work_items) * self.codecs.hand_off_size
         loop = asyncio.get_running_loop()
         was_idle, start_time = not link.pending, loop.time()
         reply = await link.send_request(
-            request, Tensors, RequestKind.HAND_OFF, transfer_size, key_count
+            request, Tensors, RequestKind.HAND_OFF, transfer_size, len(work_items)
         )
         if reply is None:
             return None
         if was_idle:
-            link.record_latency(loop.time() - start_time, reply.get_payload_size(), key_count)
+            link.record_latency(loop.time() - start_time, reply.get_payload_size(), len(work_items))
         payloads = reply.payloads
-        if request.compress_results and codecs.residual is not None:
+        if request.compress_results and self.codecs.residual is not None:
             try:
                 payloads = await self._hand_off_host.run_blocking(
-                    codecs.residual.decompress, payloads, request.get_hand_offs()
+                    self.codecs.residual.decompress, payloads, request.get_hand_offs()
                 )
             except CodecError as error:
                 self._reject_malformed_reply(link, str(error))
@@ -281,7 +243,9 @@ class StageTasks:
             self._compressed_size += reply.get_payload_size()
             self._decompressed_size += sum(map(len, payloads))
         sizes = [len(payload) or payload_size for payload in payloads]
-        return payloads if self._check_sizes(link, sizes, [payload_size] * key_count) else None
+        return (
+            payloads if self._check_sizes(link, sizes, [payload_size] * len(work_items)) else None
+        )
 
     def _should_compress(self, link: WorkerLink) -> bool:
         is_slow = link.uplink < MAX_COMPRESSING_UPLINK_BYTES_PER_SECOND

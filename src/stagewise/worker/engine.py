@@ -5,8 +5,8 @@ from collections.abc import Callable, Sequence
 
 from torch import Tensor
 
-from stagewise.codecs.chunks import ChunkCodecs
 from stagewise.codecs.replica import hash_weights
+from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
@@ -50,9 +50,7 @@ class Engine:
     def __init__(
         self, layout: StageLayout, compression: CompressionConfig, executor: StageExecutor
     ) -> None:
-        self._layout, self._chunks = layout, ChunkCodecs(layout, compression)
-        self.codecs = self._chunks.codecs
-        executor.enable_chunks(layout)
+        self.codecs = StageCodecs(layout, compression)
         self.max_batch_size = min(
             MAX_BATCH_SIZE, MAX_BATCH_TOKEN_COUNT // layout.model.sequence_length
         )
@@ -127,19 +125,17 @@ class Engine:
 
     def _repeat_task(self, request: Repeat) -> Repetition:
         codecs, is_forward = self.codecs, request.is_forward
-        split, count = self._chunks.split_payload, self._chunks.count
         results = repeat_task(
             self._executor,
             self._select_replica(request.replica_hash),
-            codecs.decode_inputs(split(request.input)),
-            codecs.decode_labels(split(request.labels)),
-            None if is_forward else codecs.decode_output_gradients(split(request.output_gradient)),
+            codecs.decode_inputs([request.input]),
+            codecs.decode_labels([request.labels]),
+            None if is_forward else codecs.decode_output_gradients([request.output_gradient]),
             is_forward,
-            self._layout,
         )
         encode = codecs.encode_outputs if is_forward else codecs.encode_input_gradients
-        chunks, join = encode(results), self._chunks.join_chunks
-        return Repetition((join(chunks[:count]), join(chunks[count:])))
+        precise, rounded = encode(results)
+        return Repetition((precise, rounded))
 
     def _compute_upload(self, request: Upload) -> WeightGradient:
         self._check_attempt(request.attempt)

@@ -4,7 +4,6 @@ import asyncio
 import math
 from collections.abc import Callable
 
-from stagewise.model.chunk_operations import create_chunk_layout
 from stagewise.model.layout import create_layout
 from stagewise.protocol.worker import Admission
 from stagewise.transport.connection import Connection
@@ -55,8 +54,7 @@ async def run_worker(
             if engine is None:
                 progress.activity = "testing the device"
                 layout = create_layout(admission.model, admission.stage_index)
-                chunk_layout = create_chunk_layout(layout, admission.compression.chunk_count)
-                executor = await host.run_blocking(create_executor, chunk_layout)
+                executor = await host.run_blocking(create_executor, layout)
                 token_count = layout.model.sequence_length
                 host = select_compute_host(host, layout.parameter_count * token_count)
                 engine = Engine(layout, admission.compression, executor)
