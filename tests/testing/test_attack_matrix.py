@@ -66,6 +66,11 @@ def test_p4_gross_attack_is_evicted_in_time(name, target):
         assert not any(record.corrupted_microbatch_count for record in result.attackers)
 
 
+def test_p4_holds_with_far_fewer_microbatches_than_workers():
+    overrides = ("training.microbatch_count=2", "scenario.capacity_sigma=0")
+    assert_all_evicted(run_attacks(create_gross_mixture(12), overrides=overrides), 20)
+
+
 @pytest.mark.parametrize(
     ("attacks", "overrides"),
     [

@@ -90,7 +90,7 @@ class WorkerPool:
             if link.is_measured and not link.is_draining and link.worker_id not in excluded
         ]
         # An unreliable worker is better than none: its results are checked like any other.
-        candidates = [link for link in available if not link.reliability.needs_shadow] or available
+        candidates = [link for link in available if link.reliability.is_selectable] or available
         self.selected = {}
         if not candidates:
             return

@@ -12,6 +12,8 @@ MAX_BACKOFF_ATTEMPTS = 256
 FAILURE_DECAY_ATTEMPTS = 16
 # A worker that is too slow for admitted work is still checked this often.
 SHADOW_INTERVAL_ATTEMPTS = 3
+# With few microbatches, an active worker may draw none. After this many attempts it is checked too.
+MAX_IDLE_ATTEMPTS = 5
 
 
 @dataclass
@@ -22,7 +24,16 @@ class Reliability:
     next_shadow_attempt: int = 0
     failure_count: int = 0
     delivered_streak: int = 0
+    idle_attempt_count: int = 0
     unreported_accepted_count: int = 0
+
+    @property
+    def is_selectable(self) -> bool:
+        """Whether the worker may get admitted work without a shadow share first."""
+        return not self.needs_shadow and self.idle_attempt_count <= MAX_IDLE_ATTEMPTS
+
+    def record_task(self) -> None:
+        self.idle_attempt_count = 0
 
     def record_failure(self, attempt_number: int) -> None:
         """The worker's share was late or undelivered. Repeated failures back off exponentially."""
@@ -37,11 +48,14 @@ class Reliability:
         self.needs_shadow, self.next_shadow_attempt = True, 0
 
     def record_delivery(self) -> None:
+        """An attempt ended in which the worker was active, with or without a task."""
+        self.idle_attempt_count += 1
         self.delivered_streak += 1
         if self.delivered_streak % FAILURE_DECAY_ATTEMPTS == 0:
             self.failure_count = max(0, self.failure_count - 1)
 
     def record_shadow(self, attempt_number: int, has_passed: bool) -> None:
         """The worker returned the shadow share that it got in `attempt_number`."""
+        self.record_task()
         self.needs_shadow = not has_passed
         self.next_shadow_attempt = attempt_number + (SHADOW_INTERVAL_ATTEMPTS if has_passed else 1)

@@ -26,6 +26,7 @@ class Shares:
     def draw_link(self) -> WorkerLink:
         while (worker_id := self._router.draw_worker()) is not None:
             if (link := self.pool.active.get(worker_id)) is not None:
+                link.reliability.record_task()
                 return link
             self._router.remove_worker(worker_id)
         raise RequestError("stalled", NO_WORKER_CAUSE)

@@ -121,7 +121,10 @@ class WorkerPool:
     def draw_workers(self, count: int) -> list[SimulatedWorker]:
         """Return the next workers of the attempt's secret route. `active` must not be empty."""
         worker_ids = (self._router.draw_worker() for _ in range(count))
-        return [self.enrolled[worker_id] for worker_id in worker_ids if worker_id is not None]
+        workers = [self.enrolled[worker_id] for worker_id in worker_ids if worker_id is not None]
+        for worker in workers:
+            worker.reliability.record_task()
+        return workers
 
     def record_miss(self, worker: SimulatedWorker) -> None:
         """Give up on a worker that did not deliver."""
@@ -168,7 +171,7 @@ class WorkerPool:
 
     def _select_active(self, online: list[SimulatedWorker]) -> None:
         """Select workers and codecs as a verifier does. Equal capacities stand for loopback."""
-        reliable = [worker for worker in online if not worker.reliability.needs_shadow] or online
+        reliable = [worker for worker in online if worker.reliability.is_selectable] or online
         self.active = []
         if not reliable:
             return
