@@ -55,3 +55,51 @@ too much for `int8` uploads, and 4-bit products can overflow int16, so both keep
 | Several uploads for each tile of the weights and the sum | It would remove most of the memory traffic, but only for uploads that arrive together. |
 | Prefetching the weights and the sum during the rotation | On one loaded core, a value takes 2.0 ns from memory and 1.1 ns from the cache. This is the next option. |
 
+## `home`
+
+Four stages of 30 workers ran on four 8-core Zen 5 machines with seed 102, with timestamps around each
+upload, dispute and check. Means of 31 steps at the first stage, in milliseconds from the start of
+Reduce, for 0.2.0:
+
+| | Last upload arrives | Disputes end | Report | Megabytes uploaded | Rounds |
+|---|--:|--:|--:|--:|--:|
+| Checks off | 474 | | 483 | 3.63 | 1 |
+| Checks on | 475 | 32 | 596 | 3.63 | 1 |
+
+The checks cost next to no link time. At the other stages the last upload moved by -27 to +25 ms, the
+disputes ended before it on average, and no upload was clipped, which would repeat the sum. Shadow
+uploads run with the checks off too, so this comparison does not include their bytes.
+
+The tables were already computed during the flow, and each upload was already checked on arrival. The
+120 ms came from the interpreter lock. A check took 12 ms alone, 25 to 60 ms beside one or two others,
+and 100 ms beside three, so concurrent checks had a lower throughput than one. A check released the
+lock an estimated 250 times, half of them in the loop over the 18 tensors. Every upload is sized to
+end at the same deadline, so about ten arrive in the last 100 ms, and in half of the steps a queue
+formed.
+
+One kernel call now scans all tensors up to 4M values, and another computes their variances. The sum's
+lock then admits one scan at a time, while other checks compute their statistics. One run of 80 steps
+drew the number of concurrent checks for each step. Milliseconds from the last upload to the report,
+as means of 16 to 21 steps:
+
+| Checks | Stage 0 | Stage 1 | Stage 2 | Last stage |
+|---|--:|--:|--:|--:|
+| 0.2.0, three threads (31 steps) | 121 | 117 | 49 | 69 |
+| On the event loop | 21 | 21 | 18 | 58 |
+| One thread | 43 | 78 | 33 | 81 |
+| Two threads | 25 | 42 | 20 | 47 |
+| **Three threads** | 34 | 49 | 23 | 45 |
+| Checks off | 9 | 10 | 6 | 9 |
+
+The rows after the first also have the fused kernel and the int8 rotation. Checks on the event loop
+delay the reception of the last upload by up to 40 ms, which cancels their gain. Two threads are
+within the noise of three, which a real stage needs. The verdicts take 6 ms of what remains, and 18 ms
+at the last stage.
+
+## Block signs
+
+The signs that the codec applies to each block were the same for every upload. When a few inner
+channels dominate a gradient, the error of a quiet column is then one fixed pattern over the rows. Adam
+accumulates that pattern in the weights, and the scale residual of every honest worker grows beyond
+its noise model. `benchmarks/clean_stress.py usual/32` evicted an honest worker at step 41 for this
+reason. The seed now selects a window of a table of twice the length, which costs no copy.
