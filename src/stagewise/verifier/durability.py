@@ -25,6 +25,7 @@ from stagewise.training.state import (
     replay_update,
 )
 from stagewise.transport.host import Host
+from stagewise.transport.peers import get_verifier_addresses
 
 logger = logging.getLogger(__name__)
 
@@ -116,12 +117,11 @@ class StageStorage:
         )
 
     def is_snapshot_due(self, ledger: LedgerState) -> bool:
-        """The stages take turns, so that their snapshots do not compete for one link or disk."""
         stored = ledger.stages[self._layout.stage_index]
         if stored is None or self._get_usable_snapshot(stored, ledger.attempt_count):
             return False
         interval = self._config.storage.snapshot_interval_steps
-        offset = self._layout.stage_index * interval // self._layout.model.stage_count
+        offset = self._compute_snapshot_offset(ledger)
         return (stored.version + offset) // interval > (
             stored.snapshot_version + offset
         ) // interval
@@ -148,6 +148,18 @@ class StageStorage:
                 except BlobUnavailableError as error:
                     logger.debug("stage %d cannot repair a blob: %s", stage_index, error)
                 await asyncio.sleep(0)
+
+    def _compute_snapshot_offset(self, ledger: LedgerState) -> int:
+        """Stagger the snapshots of the stages that share a machine, and align all others.
+
+        A step waits for its slowest stage, so simultaneous snapshots delay the fewest steps.
+        """
+        addresses = get_verifier_addresses(self._config.cluster)
+        machines = [addresses.get(item.owner, "").rpartition(":")[0] for item in ledger.placements]
+        stage_index = self._layout.stage_index
+        rank = machines[:stage_index].count(machines[stage_index])
+        interval = self._config.storage.snapshot_interval_steps
+        return rank * interval // machines.count(machines[stage_index])
 
     def _get_usable_snapshot(self, stored: StoredStage, attempt_number: int) -> _Snapshot | None:
         snapshot = self._new_snapshot
