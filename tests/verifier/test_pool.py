@@ -22,7 +22,9 @@ def create_pool(worker_count: int, model: ModelConfig | None = None) -> WorkerPo
     config = RunConfig(model=model or ModelConfig())
     pool = WorkerPool(config, StageCodecs(create_layout(config.model, 1), config.compression))
     for worker_id in range(worker_count):
-        connection = mock.Mock(receive_bytes_per_second=UPLINK_BYTES_PER_SECOND)
+        connection = mock.Mock(
+            receive_bytes_per_second=UPLINK_BYTES_PER_SECOND, received_byte_count=0
+        )
         link = WorkerLink(worker_id, connection, Ready([], None, 0), pool.reliabilities[worker_id])
         link.is_measured, link.replica_hash = True, "replica"
         link.peak_seconds[RequestKind.UPLOAD] = 1.0
@@ -115,3 +117,30 @@ def count_active_after_backlog(busy_count: int) -> int:
 def test_long_queue_makes_a_worker_late_only_while_its_peers_are_idle():
     assert count_active_after_backlog(busy_count=1) == 7
     assert count_active_after_backlog(busy_count=8) == 8
+
+
+def measure_upload_wait(bytes_per_second: float, compute_seconds: float = 0.0) -> float | None:
+    """Return when an upload of 1 MB with a deadline of 2.5 s is abandoned, or None if never."""
+
+    async def receive_upload() -> float | None:
+        pool, loop = create_pool(worker_count=4), asyncio.get_running_loop()
+        link, start_time, size = pool.active[0], loop.time(), int(UPLINK_BYTES_PER_SECOND)
+        upload = link.send_request(Done(), Done, RequestKind.UPLOAD, size)
+        timer = asyncio.create_task(pool.enforce_deadlines())
+        await asyncio.sleep(compute_seconds)
+        while link.connection.received_byte_count < size and not upload.done():
+            await asyncio.sleep(0.01)
+            link.connection.received_byte_count += int(0.01 * bytes_per_second)
+        timer.cancel()
+        return loop.time() - start_time if upload.done() else None
+
+    return run_in_virtual_time(receive_upload())
+
+
+def test_upload_that_cannot_meet_its_deadline_is_abandoned_early():
+    assert measure_upload_wait(UPLINK_BYTES_PER_SECOND / 4) < 1
+
+
+def test_upload_that_can_meet_its_deadline_is_not_abandoned():
+    assert measure_upload_wait(UPLINK_BYTES_PER_SECOND / 2) is None
+    assert measure_upload_wait(UPLINK_BYTES_PER_SECOND, compute_seconds=1.3) is None

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from stagewise.protocol.base import Message, RequestError
+from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
 from stagewise.protocol.worker import Ready, WeightsDelta
 from stagewise.transport.connection import Connection, Reply
 from stagewise.verifier.reliability import Reliability
@@ -74,12 +75,15 @@ class WorkerLink:
         """How long the oldest pending request has been the oldest. The pool's timer advances it."""
         self.hand_off_seconds = 0.0
         """The total time for which a hand-off task was the oldest request, by the same timer."""
+        self.upload_seconds = 0.0
+        """The part of `waited_seconds` since the first bytes of an upload arrived."""
         self.peak_seconds: dict[RequestKind, float] = {}
         """By kind, the longest recent wait for one reply."""
         self.overhead_seconds = 0.0
         """The smoothed time of a hand-off task that its transfer does not explain."""
         self._sampled_kinds: set[RequestKind] = set()
         self._head_start_time = 0.0
+        self._head_start_byte_count = 0
         self._latencies: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
         self._delta_durations: deque[float] = deque(maxlen=DELTA_SAMPLE_COUNT)
 
@@ -106,6 +110,17 @@ class WorkerLink:
         """The time to download and apply one weight delta. It measures the downlink."""
         return min(self._delta_durations, default=None)
 
+    @property
+    def reply_byte_count(self) -> int:
+        """The bytes that have arrived since the oldest pending request became the oldest."""
+        return self.connection.received_byte_count - self._head_start_byte_count
+
+    @property
+    def is_uploading(self) -> bool:
+        """The oldest request is an upload, and more bytes have arrived than keepalives explain."""
+        is_upload = bool(self.pending) and self.pending[0].kind is RequestKind.UPLOAD
+        return is_upload and self.reply_byte_count >= MIN_TIMED_FRAME_BYTES
+
     def record_latency(self, seconds: float, reply_size: int, microbatch_count: int) -> None:
         """Record the duration of a task that was sent while no other request was pending."""
         self._latencies.append((seconds - reply_size / self.uplink) / microbatch_count)
@@ -120,7 +135,7 @@ class WorkerLink:
     ) -> asyncio.Future[Reply | None]:
         loop = asyncio.get_running_loop()
         if not self.pending:
-            self._head_start_time, self.waited_seconds = loop.time(), 0.0
+            self._restart_timers()
         pending = PendingRequest(
             kind,
             transfer_size,
@@ -146,13 +161,18 @@ class WorkerLink:
             if not pending.result.done():
                 pending.result.set_result(None)
 
+    def _restart_timers(self) -> None:
+        self._head_start_time = asyncio.get_running_loop().time()
+        self._head_start_byte_count = self.connection.received_byte_count
+        self.waited_seconds = self.upload_seconds = 0.0
+
     def _finish_request(self, pending: PendingRequest, call: asyncio.Future[Any]) -> None:
         if pending is not self.pending[0]:
             # Each reply restarts the deadline, which would then never expire for the oldest.
             self.connection.close("a reply is out of order")
         self.pending.remove(pending)
-        now = asyncio.get_running_loop().time()
-        seconds, self._head_start_time, self.waited_seconds = now - self._head_start_time, now, 0.0
+        seconds = asyncio.get_running_loop().time() - self._head_start_time
+        self._restart_timers()
         error = call.exception()
         if error is None:
             self._record_duration(pending, seconds)

@@ -36,11 +36,20 @@ MIN_BACKLOG_SECONDS = 0.75
 BACKLOG_FLOW_FRACTION = 0.5
 # A worker controls its measured uplink, so slow replies extend its deadlines by at most this ratio.
 MAX_UPLINK_DECLINE_RATIO = 2
+# An upload's rate predicts its end once it has been arriving for this fraction of its deadline.
+RATE_OBSERVATION_FRACTION = 0.25
 
 
 def _list_upload_codecs(config: RunConfig, layout: StageLayout) -> tuple[str, ...]:
     configured = config.compression.weight_gradient
     return list_checkable_codecs(layout) if configured == "auto" else (configured,)
+
+
+def _predict_remaining_seconds(link: WorkerLink, deadline: float) -> float:
+    """Return the time that the rest of an upload takes at its rate so far, or 0 if unknown."""
+    if link.upload_seconds <= RATE_OBSERVATION_FRACTION * deadline:
+        return 0.0
+    return link.upload_seconds * max(0.0, link.pending[0].transfer_size / link.reply_byte_count - 1)
 
 
 class WorkerPool:
@@ -172,6 +181,8 @@ class WorkerPool:
                     if link.pending[0].kind is RequestKind.HAND_OFF:
                         link.hand_off_seconds += TIMER_SECONDS
                         self._check_backlog(link)
+                    if link.is_uploading:
+                        link.upload_seconds += TIMER_SECONDS
                     if link.waited_seconds > MIN_GRACE_SECONDS:
                         self._check_deadline(link)
 
@@ -197,7 +208,7 @@ class WorkerPool:
         if link.waited_seconds > limit + self._get_max_compute_seconds(link):
             link.connection.close(f"no reply to a task for {link.waited_seconds:.0f} s")
         elif (
-            link.waited_seconds > deadline
+            link.waited_seconds + _predict_remaining_seconds(link, deadline) > deadline
             and self.is_active(link)
             and link.pending[-1].kind is not RequestKind.WEIGHTS  # No task waits for it.
             and len(self.active) > min_active_count
