@@ -9,6 +9,7 @@ from stagewise.deployment.run_file import load_config
 from stagewise.model.layout import create_layout
 from stagewise.verifier.capacity import CapacityModel
 from stagewise.verifier.pool import WorkerPool
+from stagewise.verifier.routing import limit_capacities
 
 
 def create_links(**last_link: float) -> dict[int, SimpleNamespace]:
@@ -61,3 +62,17 @@ def test_spare_time_buys_bits_and_a_slow_peer_does_not():
     model.spare_times.append(1.0)
     assert model.choose_gradient_codec(links[0], is_early=True) == "int2"
     assert model.choose_gradient_codec(links[0], is_early=False) == "int0.5"
+
+
+def test_few_fibre_links_do_not_make_every_other_delta_late():
+    def create_link(uplink: float, delta_seconds: float) -> SimpleNamespace:
+        return SimpleNamespace(
+            uplink=uplink, delta_seconds=delta_seconds, latency_seconds=0.02, overhead_seconds=0.0
+        )
+
+    fibre, dsl = [create_link(1.5e6, 0.14)] * 3, [create_link(1e5, 0.65)] * 11
+    links = dict(enumerate([*fibre, *dsl, create_link(1e5, 0.3)]))
+    model = create_model(links)
+    model.lead_times.append(0.3)
+    shares = limit_capacities(model.compute_capacities(links))
+    assert shares[14] < shares[0] * 0.75

@@ -17,6 +17,7 @@ from stagewise.verifier.routing import (
     compute_capacity,
     compute_delay_factor,
     compute_upload_budget,
+    limit_capacities,
 )
 
 TIME_SAMPLE_COUNT = 4
@@ -87,14 +88,26 @@ class CapacityModel:
             + max(0.0, link.overhead_seconds - max_overhead)
             for worker_id, link in links.items()
         }
-        pass_seconds = self._microbatch_count / sum(1 / seconds for seconds in busy_times.values())
+        capacities = {
+            worker_id: compute_capacity(busy_times[worker_id], link.latency_seconds)
+            for worker_id, link in links.items()
+        }
+        pass_seconds = self._estimate_pass_seconds(capacities, busy_times)
         lead_seconds = max(min(self.lead_times, default=math.inf), min_delta_seconds)
         return {
-            worker_id: compute_capacity(busy_times[worker_id], link.latency_seconds)
+            worker_id: capacities[worker_id]
             * compute_delay_factor((link.delta_seconds or 0.0) - lead_seconds, pass_seconds)
             * compute_delay_factor(self.compute_upload_delay(link), self._upload_budget_seconds)
             for worker_id, link in links.items()
         }
+
+    def _estimate_pass_seconds(
+        self, capacities: Mapping[int, float], busy_times: Mapping[int, float]
+    ) -> float:
+        """Return for how long the median worker is busy with its share of one pass."""
+        shares = limit_capacities(capacities)
+        seconds = statistics.median(shares[key] * busy_times[key] for key in shares)
+        return self._microbatch_count * seconds / sum(shares.values())
 
     def _compute_transfer_seconds(self, link: WorkerLink, min_delta_seconds: float) -> float:
         """Return how long one microbatch occupies the slower direction of the worker's link."""

@@ -31,11 +31,7 @@ class Router:
     """
 
     def __init__(self, capacities: Mapping[int, float], generator: random.Random) -> None:
-        median = statistics.median_low(capacities.values())
-        self._capacities = {
-            worker_id: min(max(capacity / median, MIN_SHARE_RATIO), MAX_SHARE_RATIO)
-            for worker_id, capacity in capacities.items()
-        }
+        self._capacities = limit_capacities(capacities)
         self._generator = generator
         self._schedule: list[tuple[float, int, int]] = []
         for worker_id in self._capacities:
@@ -61,6 +57,15 @@ class Router:
     def _schedule_task(self, worker_id: int, task_index: int) -> None:
         virtual_time = (task_index + self._generator.random()) / self._capacities[worker_id]
         heapq.heappush(self._schedule, (virtual_time, worker_id, task_index))
+
+
+def limit_capacities(capacities: Mapping[int, float]) -> dict[int, float]:
+    """Return each capacity relative to the median, and within the limits of a share."""
+    median = statistics.median_low(capacities.values())
+    return {
+        worker_id: min(max(capacity / median, MIN_SHARE_RATIO), MAX_SHARE_RATIO)
+        for worker_id, capacity in capacities.items()
+    }
 
 
 def compute_capacity(busy_seconds: float, latency_seconds: float) -> float:
