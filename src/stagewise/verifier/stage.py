@@ -96,6 +96,7 @@ class Stage:
         attempt.reduction.set_disputes(start_disputes(attempt.shares, report.hops))
         if len(report.hops) >= MIN_EARLY_UPLOAD_FRACTION * len(plan.sample_ids):
             attempt.reduction.collect_early(list(report.hops))
+        self.workers.update_reserve_workers()
         return report
 
     async def reduce_gradients(self, request: Reduce) -> ReduceReport:

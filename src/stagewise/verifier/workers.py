@@ -98,6 +98,17 @@ class StageWorkers:
                 self.feed.push_last_delta(link)
         self.maintenance.wake_idle_workers()
 
+    def update_reserve_workers(self) -> None:
+        """Send the last delta to the reliable workers that are not selected.
+
+        Call it when the flow ends, because the verifier sends little from then to Prepare. Their
+        shadow shares would otherwise need several deltas at once, which delays Prepare.
+        """
+        for worker_id, link in self.pool.links.items():
+            is_idle = not (link.is_busy or link.pending or worker_id in self.pool.selected)
+            if is_idle and not link.reliability.needs_shadow:
+                self.feed.push_last_delta(link)
+
     def allow_settling(self) -> None:
         """Give the workers a moment to reconnect, or to finish the tasks of a refused attempt."""
         self._settle_time = asyncio.get_running_loop().time() + SETTLE_SECONDS
