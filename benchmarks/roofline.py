@@ -17,6 +17,8 @@ import random
 import statistics
 from dataclasses import dataclass
 
+from mixed_links import draw_mixed_link
+
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.deployment.run_file import load_config
@@ -54,6 +56,7 @@ class StageModel:
         self.upload_sizes, self.capacity = pool.upload_sizes, pool.capacity
         self.capacity.compression_ratio = options.compression_ratio if codecs.residual else 1.0
         self.result_size = self.capacity.compression_ratio * self.input_size
+        self._draw_link = draw_mixed_link if options.mixed_links else draw_worker_link
         slots = range(round(config.local.workers_per_stage * (1 - options.evicted_fraction)))
         workers = [self._draw_worker(config, format_worker_name(stage_index, s)) for s in slots]
         workers.sort(key=lambda worker: -worker.uplink)
@@ -103,7 +106,7 @@ class StageModel:
         return max(*end_times, flow_end_time + total_size / self.verifier_rate)
 
     def _draw_worker(self, config: RunConfig, name: str) -> Worker:
-        link = draw_worker_link(config.local, random.Random(f"{config.training.seed}/{name}"))
+        link = self._draw_link(config.local, random.Random(f"{config.training.seed}/{name}"))
         uplink, downlink = link.uplink_bits_per_second / 8, link.downlink_bits_per_second / 8
         latency_seconds = link.round_trip_seconds + self.input_size / downlink
         return Worker(
@@ -166,6 +169,7 @@ def main() -> None:
     parser.add_argument(
         "--chunks", type=int, default=1, help="model hand-offs that stream in this many chunks"
     )
+    parser.add_argument("--mixed-links", action="store_true", help="see mixed_links.py")
     options = parser.parse_args()
     config = load_config(preset=options.preset, overrides=options.set)
     stages = [StageModel(config, index, options) for index in range(config.model.stage_count)]
