@@ -261,3 +261,23 @@ def test_gradient_aligned_with_the_weights_has_ordinary_scale_residuals(codec_na
         direction = weights[name] / weights[name].square().sum(dimension, keepdim=True)
         tensors[name] += share.gradient.norm() * direction
     assert setup.observe(share._replace(gradient=gradient), codec_name).energy_scores[1] < 2
+
+
+@pytest.mark.parametrize("codec_name", ["int2", "int8"])
+def test_p5_gradient_that_underflows_in_the_codec_is_not_refuted(codec_name):
+    setup = Setup(CONFIG, 0)
+    operands = setup.operands[1].select_rows(ORDINARY)
+    for factor in (1e-12, 1e-15, 1e-18):
+        faint = operands._replace(output_gradients=factor * operands.output_gradients)
+        assert not setup.observe(setup.pipeline.compute_share(faint), codec_name).is_refuted
+
+
+@pytest.mark.parametrize("codec_name", ["int2", "int8"])
+def test_p5_layer_below_the_range_of_the_scale_codes_is_not_refuted(codec_name):
+    setup = Setup(CONFIG, 0)
+    layout, replica = setup.pipeline.layouts[1], setup.pipeline.states[1].replica
+    operands = setup.operands[1].select_rows(ORDINARY)
+    operands = operands._replace(output_gradients=1e6 * operands.output_gradients)
+    name = next(name for name in layout.shapes if "down_proj" in name)
+    layout.split(replica)[name].mul_(1e-12)
+    assert not setup.observe(setup.pipeline.compute_share(operands), codec_name).is_refuted

@@ -21,6 +21,8 @@ if TYPE_CHECKING:
 EMBEDDING_NAME = "model.embed_tokens.weight"
 FINAL_NORM_NAME = "model.norm.weight"
 HEAD_NAME = "lm_head.weight"
+OUTPUT_SUFFIXES = ("o_proj.weight", "down_proj.weight")
+"""Of the matrices whose rows are the channels of the residual stream."""
 
 
 class LayerTensors(NamedTuple):

@@ -13,11 +13,12 @@ from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import AttemptId, Evidence
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 MAX_NAME_LENGTH = 64
 MAX_DOWNLOAD_RATE = 2**31 - 1
 MAX_OWNER_WAIT_SECONDS = 1.0
 MAX_PAYLOAD_COUNT = 1024
+PRODUCT_FLOAT_TYPE = "bfloat16"
 
 
 def create_join_statement(verifier: str, nonce: bytes) -> bytes:
@@ -206,8 +207,18 @@ class Upload(Message, frozen=True):
     seed: int
 
 
+class ProjectGradient(Message, frozen=True):
+    """Compute the weight gradient of exactly `microbatches`, and reply with its rotation sum."""
+
+    attempt: AttemptId
+    microbatches: list[int]
+    multipliers: bytes
+    """The float32 weight of each channel in its probe."""
+    probe_count: int
+
+
 class WeightGradient(Message, frozen=True):
-    """The reply to `Upload`."""
+    """The reply to `Upload`, and to `ProjectGradient` as `PRODUCT_FLOAT_TYPE` values."""
 
     payload: memoryview
 

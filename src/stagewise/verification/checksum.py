@@ -6,8 +6,9 @@ three honest sources of error: the gradient codec, the hand-off codec and bfloat
 docs/weight-gradient-checks.md derives the identities.
 """
 
+import functools
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -30,7 +31,7 @@ from stagewise.verification.checksum_hand_offs import (
     Probes,
     get_probe_count,
 )
-from stagewise.verification.checksum_rotation import RotationResidual, Slope
+from stagewise.verification.checksum_rotation import CodecNoise, RotationResidual, Slope
 from stagewise.verification.checksum_scales import ScaleResiduals, create_scale_identities
 
 ARITHMETIC_ERROR = 0.02
@@ -51,6 +52,8 @@ MIN_HAND_OFF_ERROR = 0.005
 MAX_STANDARD_SCORE = 7.0
 MAX_ENERGY_RATIO = 8.0
 """The residual's squared norm over its expectation. Safe even if one block dominates the noise."""
+GROSS_SLOPE_DEVIATION, GROSS_RELATIVE_ERROR, GROSS_ENERGY_RATIO = 0.35, 0.5, 16.0
+"""Honest uploads have exceeded the ordinary limits on degenerate data and in diverged runs."""
 MAX_WHITENED_EXCESS = 1.2
 """Of the whitened residual's mean square over 1. It is higher below `PROBE_COUNT` probes."""
 SCALE_ENERGY_TOLERANCE, ROTATION_ENERGY_TOLERANCE = 1.1, 1.4
@@ -64,6 +67,7 @@ LAST_STAGE_NOISE_FACTOR = 4.0
 """The terms of the head and of the layers cancel in the rotation sum, but their noise adds."""
 LOSS_TOLERANCE = 0.25
 """In nats per microbatch."""
+SIZE_DESCRIPTION = "the relative difference in size between the gradient and the hand-offs"
 
 
 def list_checkable_codecs(layout: StageLayout) -> tuple[str, ...]:
@@ -79,6 +83,14 @@ class Comparison(NamedTuple):
     description: str
     value: float
     limit: float
+
+
+def find_violation(comparisons: Iterable[Comparison]) -> str | None:
+    """Describe the first value that exceeds its limit or is NaN."""
+    for description, value, limit in comparisons:
+        if not value <= limit:
+            return f"{description} is {value:.3g}, above the limit of {limit:.3g}"
+    return None
 
 
 class ChecksumResult(NamedTuple):
@@ -98,13 +110,11 @@ class ChecksumResult(NamedTuple):
     energy_scores: np.ndarray = np.zeros(4)
     """For each scale identity: whether the residual exceeds the predicted noise."""
     rotation_energy_score: float = 0.0
+    has_gross_error: bool = True
+    """Whether a comparison fails that no error of the noise model explains."""
 
     def find_violation(self) -> str | None:
-        """Describe the first value that exceeds its limit or is NaN."""
-        for description, value, limit in self.comparisons:
-            if not value <= limit:
-                return f"{description} is {value:.3g}, above the limit of {limit:.3g}"
-        return None
+        return find_violation(self.comparisons)
 
 
 class Checksum:
@@ -121,9 +131,7 @@ class Checksum:
         self._layout = layout
         self._sketcher = GradientSketcher(layout, replica, probes, block_factors)
         self._grid = self._sketcher.grid
-        model = layout.model
-        codec = HandOffCodec(hand_off_codec, model.sequence_length, model.hidden_size)
-        self._hand_off_variance = max(codec.relative_error, MIN_HAND_OFF_ERROR) ** 2
+        self._hand_off_variance = compute_hand_off_variance(layout, hand_off_codec)
         self._scale_identities = create_scale_identities(layout)
         self._max_head_input_norm = 0.0
         if layout.is_last:
@@ -148,18 +156,22 @@ class Checksum:
             description = "the squared norm of the gradient and the hand-offs"
             overflow = Comparison(description, energy, MAX_ENERGY)
             return ChecksumResult([overflow], sketch, squared_norms)
-        cancellation = _compute_cancellation(share, microbatch_count)
+        cancellation = compute_cancellation(share, microbatch_count)
         variances = (cancellation * self._hand_off_variance, cancellation * ARITHMETIC_ERROR**2)
-        rotation = RotationResidual(self._sketcher, sketch, share, codec_error**2, *variances)
+        covariance = functools.partial(self._sketcher.compute_noise_covariance, sketch)
+        codec = CodecNoise(codec_error**2, self._grid.block_size, covariance)
+        rotation_sum = self._sketcher.compute_rotation_sum(sketch)
+        rotation = RotationResidual(rotation_sum, sketch.rotation_energy, share, *variances, codec)
         slope = rotation.fit_scale()
         noise_variance = codec_error**2 + cancellation * INNER_PRODUCT_ERROR**2
         noise_fraction = noise_variance / (1 + codec_error**2)
         gain_variance = self._compute_gain_variance(codec_error)
         scales = self._scale_identities.compute_residuals(sketch, noise_fraction, gain_variance)
-        comparisons = [
-            *_compare_residuals(rotation, slope, scales),
-            *self._compare_operands(share, sketch, noise_fraction, squared_norms),
-        ]
+        operands = list(self._compare_operands(share, sketch, noise_fraction, squared_norms))
+        comparisons = [*_compare_residuals(rotation, slope, scales), *operands]
+        if sketch.rotation_energy == 0:  # No gross error: a stage can saturate.
+            description = "with a weight gradient of zero, the hand-offs' squared norm"
+            comparisons.append(Comparison(description, share.token_energy, math.sqrt(MIN_ENERGY)))
         noise_scale = codec_error / RELATIVE_ERRORS["int1"] * PROBE_COUNT / len(rotation.expected)
         energy_scores = _standardize_mean_square(
             scales.mean_squares / SCALE_ENERGY_TOLERANCE, scales.channel_counts
@@ -177,6 +189,7 @@ class Checksum:
             scale_scores=scales.scores,
             energy_scores=energy_scores,
             rotation_energy_score=float(rotation_energy_score),
+            has_gross_error=bool(find_violation(operands) or find_gross_error(rotation, slope)),
         )
 
     def _compute_gain_variance(self, codec_error: float) -> float:
@@ -190,9 +203,6 @@ class Checksum:
         noise_fraction: float,
         squared_norms: np.ndarray,
     ) -> Iterator[Comparison]:
-        if sketch.rotation_energy == 0:
-            description = "with a weight gradient of zero, the hand-offs' squared norm"
-            yield Comparison(description, share.token_energy, math.sqrt(MIN_ENERGY))
         if share.token_ids is not None:
             yield self._compare_embedding_rows(share.token_ids, squared_norms)
         if share.loss_bounds is not None:
@@ -223,7 +233,22 @@ class Checksum:
         )
 
 
-def _compute_cancellation(share: BackwardSketch, microbatch_count: int) -> float:
+def find_gross_error(rotation: RotationResidual, slope: Slope) -> str | None:
+    """Describe a residual that is too large for an error of the noise model."""
+    limit = max(GROSS_SLOPE_DEVIATION, MAX_STANDARD_SCORE * slope.standard_error)
+    comparisons = [Comparison(SIZE_DESCRIPTION, abs(slope.deviation), limit)]
+    if rotation.energy_ratio > GROSS_ENERGY_RATIO:
+        description = "the relative error of the rotation identity"
+        comparisons.append(Comparison(description, rotation.relative_error, GROSS_RELATIVE_ERROR))
+    return find_violation(comparisons)
+
+
+def compute_hand_off_variance(layout: StageLayout, codec_name: str) -> float:
+    codec = HandOffCodec(codec_name, layout.model.sequence_length, layout.model.hidden_size)
+    return max(codec.relative_error, MIN_HAND_OFF_ERROR) ** 2
+
+
+def compute_cancellation(share: BackwardSketch, microbatch_count: int) -> float:
     """Return the factor of the variances that are due to rounding in the worker."""
     min_energy = MIN_COHERENCE * min(microbatch_count, MAX_DUPLICATE_COUNT) * share.token_energy
     return max(min_energy / (share.get_squared_norm() + MIN_ENERGY), 1.0)
@@ -232,8 +257,9 @@ def _compute_cancellation(share: BackwardSketch, microbatch_count: int) -> float
 def _compare_residuals(
     rotation: RotationResidual, slope: Slope, scales: ScaleResiduals
 ) -> Iterator[Comparison]:
-    description = "the relative difference in size between the gradient and the hand-offs"
-    yield Comparison(description, abs(slope.deviation), MAX_STANDARD_SCORE * slope.standard_error)
+    yield Comparison(
+        SIZE_DESCRIPTION, abs(slope.deviation), MAX_STANDARD_SCORE * slope.standard_error
+    )
     yield Comparison("the rotation residual", rotation.energy_ratio, MAX_ENERGY_RATIO)
     limit = 1 + MAX_WHITENED_EXCESS * max(PROBE_COUNT / len(rotation.expected), 1)
     yield Comparison("the whitened rotation residual", rotation.whitened_ratio, limit)

@@ -21,7 +21,7 @@ from stagewise.codecs.blocks import select_block_size
 from stagewise.codecs.floats import view_bytes
 from stagewise.codecs.gradient import MAX_BLOCK_SIZE
 from stagewise.codecs.gradient_decoder import GradientDecoder, create_float_decoder
-from stagewise.model.layout import EMBEDDING_NAME, StageLayout
+from stagewise.model.layout import EMBEDDING_NAME, OUTPUT_SUFFIXES, StageLayout
 from stagewise.numerics.buffers import allocate_floats
 from stagewise.numerics.parallel import get_task_thread_count, map_tasks
 from stagewise.numerics.torch_matmul import multiply_matrices
@@ -36,9 +36,10 @@ from stagewise.verification.checksum_kernel import (
 MIN_ENERGY = 1e-30
 MAX_ENERGY = 1e30
 """The range in which sums of squares neither underflow nor overflow in float32."""
+NEGLIGIBLE_ENERGY = 1e-20
+"""Allowed in every residual. The codec and the checks lose smaller gradients to underflow."""
 BUCKETS_PER_TENSOR = 7
 """A prime, so that each bucket gets blocks from all positions in a row."""
-OUTPUT_SUFFIXES = ("o_proj.weight", "down_proj.weight")
 TILE_SIZE = 1 << 12
 """The values that the kernel decodes at a time, unless a row has more."""
 TASK_SIZE = 1 << 22

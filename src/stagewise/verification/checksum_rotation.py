@@ -5,12 +5,13 @@ along any direction that was fixed before. Each direction tests one way of being
 """
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 import torch
 
-from stagewise.verification.checksum_gradients import MIN_ENERGY, GradientSketch, GradientSketcher
+from stagewise.verification.checksum_gradients import MIN_ENERGY, NEGLIGIBLE_ENERGY
 from stagewise.verification.checksum_hand_offs import BackwardSketch
 
 ERASED_UPDATE_FACTOR = 3.0
@@ -36,38 +37,50 @@ class Slope(NamedTuple):
         return self.deviation / self.standard_error
 
 
+class CodecNoise(NamedTuple):
+    """The gradient codec's error in a rotation sum."""
+
+    variance: float
+    """Relative to the gradient's energy."""
+    block_size: int
+    compute_covariance: Callable[[], np.ndarray]
+    """Of a column of the rotation sum, for noise as large as the upload."""
+
+
 class RotationResidual:
     """The upload's side of the identity minus the hand-offs' side, which is `expected`."""
 
     def __init__(
         self,
-        sketcher: GradientSketcher,
-        sketch: GradientSketch,
+        rotation_sum: np.ndarray,
+        rotation_energy: float,
         share: BackwardSketch,
-        codec_variance: float,
         hand_off_variance: float,
         arithmetic_variance: float,
+        codec: CodecNoise | None = None,
     ) -> None:
         self.expected = _antisymmetrize(share.products[0] - share.products[1])
-        residual = _antisymmetrize(sketcher.compute_rotation_sum(sketch)) - self.expected
+        residual = _antisymmetrize(rotation_sum) - self.expected
         signal = _multiply_entries(self.expected, self.expected) + MIN_ENERGY
-        codec_fraction = codec_variance / (1 + codec_variance)
-        codec_noise = 2 * codec_fraction * sketch.rotation_energy
-        arithmetic_noise = 2 * arithmetic_variance * (1 - codec_fraction) * sketch.rotation_energy
-        hand_off_noise = 2 * hand_off_variance * share.compute_rounding_noise() + MIN_ENERGY
+        codec_fraction = codec.variance / (1 + codec.variance) if codec else 0.0
+        codec_noise = 2 * codec_fraction * rotation_energy
+        arithmetic_noise = 2 * arithmetic_variance * (1 - codec_fraction) * rotation_energy
+        hand_off_noise = 2 * hand_off_variance * share.compute_rounding_noise() + NEGLIGIBLE_ENERGY
         noise = codec_noise + arithmetic_noise + ERASED_UPDATE_FACTOR * hand_off_noise
-        self.energy_ratio = _multiply_entries(residual, residual) / noise
+        residual_energy = _multiply_entries(residual, residual)
+        self.relative_error = math.sqrt(residual_energy / signal)
+        self.energy_ratio = residual_energy / noise
         """The residual's squared norm over its expectation."""
         self._hand_off_noise_fraction = hand_off_noise / signal
-        excess = SUBSAMPLING_VARIANCE / sketcher.grid.block_size if codec_variance > 1 else 0.0
+        excess = SUBSAMPLING_VARIANCE / codec.block_size if codec and codec.variance > 1 else 0.0
         self._variance = 2 * (1 + excess)
 
         # Noise of rank 1 occupies one row and one column, which bounds the variance of any entry.
         row_and_column_size = 2 * (len(residual) - 1)
         self._basis: np.ndarray | None = None
         variances: np.ndarray | float = codec_noise / row_and_column_size
-        if WHITENING_NOISE_FRACTION * signal < codec_noise:
-            covariance = codec_fraction * sketcher.compute_noise_covariance(sketch).astype(float)
+        if codec and WHITENING_NOISE_FRACTION * signal < codec_noise:
+            covariance = codec_fraction * codec.compute_covariance().astype(float)
             self._basis, variances = _diagonalize_noise(covariance)
         self._weights = (
             variances + (arithmetic_noise + hand_off_noise) / row_and_column_size

@@ -13,10 +13,12 @@ from typing import NamedTuple
 import numpy as np
 
 from stagewise.model.layout import FINAL_NORM_NAME, HEAD_NAME, StageLayout
-from stagewise.verification.checksum_gradients import MIN_ENERGY, GradientSketch, create_grid
+from stagewise.verification.checksum_gradients import NEGLIGIBLE_ENERGY, GradientSketch, create_grid
 
 MAX_SCORE = 3.0
 """Limits the effect of one channel, whose noise can have heavy tails."""
+MIN_VARIANCE_FRACTION = 1e-4
+"""Of the stage's mean. The codec rounds blocks that are far below the largest one to zero."""
 MLP_IDENTITIES = slice(3, None, 4)
 """Those between the up and the down matrix, among all identities of a stage."""
 
@@ -78,7 +80,8 @@ class ScaleIdentities:
         totals = variances[self._producers] + np.bincount(
             self._channels, variances[self._consumers]
         )
-        scores = (products[self._producers] - consumed) / np.sqrt(totals + MIN_ENERGY)
+        min_variance = MIN_VARIANCE_FRACTION * totals.mean() + NEGLIGIBLE_ENERGY
+        scores = (products[self._producers] - consumed) / np.sqrt(totals + min_variance)
         scores = scores.clip(-MAX_SCORE, MAX_SCORE)
         mean_squares = np.add.reduceat(scores**2, self._score_starts) / self._channel_counts
         return ScaleResiduals(scores, mean_squares, self._channel_counts)

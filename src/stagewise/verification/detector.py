@@ -13,7 +13,7 @@ the method.
 """
 
 import functools
-from collections.abc import Container, Mapping
+from collections.abc import Container, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -42,6 +42,7 @@ from stagewise.verification.sketch import MAX_SKETCH_SIZE, Sketcher, create_proj
 from stagewise.verification.strikes import Tally
 from stagewise.verification.suspicion import find_doubted_gradients, find_doubted_losses
 from stagewise.verification.uploads import UploadJudge, UploadObservation, UploadVerdict
+from stagewise.verification.uploads_products import ProductCheck
 
 FORMAT_VERSION = 3
 """Earlier versions lack some evidence and baselines, which then start from nothing."""
@@ -90,7 +91,7 @@ class StageDetector:
         self, layout: StageLayout, config: RunConfig, secret: bytes, state: bytes | None
     ) -> None:
         """Start from `state`, a result of `encode_state`, or from nothing if it is None."""
-        self._layout = layout
+        self._layout, self._config = layout, config
         self._projection = create_projection(layout, secret)
         self._state = _DetectorState(FORMAT_VERSION) if state is None else _decode_state(state)
         codec = HandOffCodec(config.compression.hand_off, 1, layout.model.hidden_size)
@@ -179,6 +180,14 @@ class StageDetector:
         review = self._forward_review if dispute.is_forward else self._backward_review
         return review.settle_dispute(dispute, self._get_context().step)
 
+    def get_upload_seed(self, worker_id: int) -> int:
+        """Return the codec seed of the worker's next upload of admitted microbatches."""
+        return self._uploads.repeats.get_seed(worker_id)
+
+    def get_rejection_count(self, worker_id: int) -> int:
+        """Return how many of the worker's uploads were rejected in this step."""
+        return self._uploads.repeats.get_rejection_count(worker_id)
+
     def seal_uploads(self, uploads: list[UploadObservation]) -> list[UploadVerdict]:
         """Judge all current uploads. One that was passed before adds no more evidence."""
         # Filtered shares are dropped only now, so that the checksum still gathers its evidence.
@@ -193,7 +202,10 @@ class StageDetector:
         ]
 
     def judge_shadow(
-        self, forward: list[Observation], backward: list[Observation], upload: UploadObservation
+        self,
+        forward: list[Observation],
+        backward: list[Observation],
+        upload: UploadObservation | None,
     ) -> bool:
         """Return whether one worker's shadow share passes, and add its evidence."""
         context = self._get_context()
@@ -201,9 +213,17 @@ class StageDetector:
         verdicts = (
             self._forward.judge_shadow(forward, step),
             self._backward.judge_shadow(backward, step),
-            self._uploads.judge_shadow(upload, age),
+            upload is None or self._uploads.judge_shadow(upload, age),
         )
         return all(verdicts)
+
+    def create_product_check(self, seed: int) -> ProductCheck:
+        """Return a check of gradient products on the current attempt's weights."""
+        return ProductCheck(self._layout, self._config, self._get_context().replica, seed)
+
+    def judge_products(self, worker_id: int, violations: Sequence[str | None]) -> bool:
+        """Return whether the gradient products of one share pass, and add their evidence."""
+        return self._uploads.judge_products(worker_id, violations)
 
     def add_malformed_strike(self, worker_id: int, detail: str) -> None:
         """Give a strike for a reply that could not be decoded. Three in a row convict."""

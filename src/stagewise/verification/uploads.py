@@ -4,6 +4,9 @@ An `UploadInspector` measures the uploads of one attempt on any thread. The `Upl
 measurements into verdicts and convictions, and owns the durable state.
 """
 
+import functools
+import statistics
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -27,15 +30,20 @@ from stagewise.verification.uploads_evidence import (
     MIN_SLOW_SHADOW_ATTEMPTS,
     THRESHOLD,
     describe_upload,
+    weigh_products,
     weigh_upload,
 )
-from stagewise.verification.uploads_inspector import UploadInspector
+from stagewise.verification.uploads_inspector import UploadInspector, derive_seed
 from stagewise.verification.uploads_observation import UploadObservation
+from stagewise.verification.uploads_repeats import RepeatMemory, RepeatState
 
 __all__ = ["UploadInspector", "UploadJudge", "UploadObservation", "UploadVerdict"]
 
 COMMON_SCORE_DECAY = 0.9
 """For each attempt whose cohort is too small to measure its common excess of noise."""
+MAX_PEER_SHARE_RATIO = 2
+MIN_STALE_DEVIATION = 0.4
+"""It is 1 for a stale gradient. Coherent rounding of the hand-offs has caused up to 0.33."""
 SUPPRESSION_SCORE = 8.0
 MAX_DRIFT_SCORE = 20.0
 SUPPRESSION_SCALE = 0.05
@@ -59,6 +67,7 @@ class _UploadState(msgspec.Struct):
     gradient_sums: dict[int, bytes] = {}
     drift_scores: dict[int, float] = {}
     clip_debts: dict[int, float] = {}
+    repeats: RepeatState = msgspec.field(default_factory=RepeatState)
 
 
 class UploadJudge:
@@ -76,6 +85,7 @@ class UploadJudge:
         self._evidence = EvidenceLog(CHECKS, THRESHOLD, self._state.evidence)
         self._residual_memory = DirectionMemory(self._state.residual_sums)
         self._gradient_memory = DirectionMemory(self._state.gradient_sums)
+        self.repeats = RepeatMemory(self._state.repeats, functools.partial(derive_seed, secret))
         self._step = 0
         self._cohort: list[UploadObservation] = []
         self._common_energy_score = 0.0
@@ -83,8 +93,9 @@ class UploadJudge:
         """By worker, the hand-offs' side of the rotation identity for its last sealed upload."""
 
     def begin_attempt(self, context: AttemptContext) -> UploadInspector:
-        """Draw the attempt's probes, which no worker can predict without the secret."""
+        """Draw the step's probes, which no worker can predict without the secret."""
         self._step, self._cohort = context.step, []
+        self.repeats.begin_attempt(context.step)
         self._common_energy_score *= COMMON_SCORE_DECAY
         self._residual_memory.retain_workers(context.worker_ids)
         self._gradient_memory.retain_workers(context.worker_ids)
@@ -95,8 +106,10 @@ class UploadJudge:
 
     def seal_uploads(self, uploads: list[UploadObservation]) -> list[UploadVerdict]:
         """Judge a round's uploads. One that was passed before adds no more evidence."""
+        new_uploads = [upload for upload in uploads if not upload.is_counted]
+        self._measure_repeats(new_uploads)
         self._measure_staleness(uploads)
-        self._discount_common_residuals(uploads)
+        self._discount_common_residuals(new_uploads)
         self._cohort = [upload for upload in uploads if not upload.is_refuted]
         reference = self._compute_reference(self._cohort)
         scales = np.ones((len(uploads), len(self._layout.shapes)))
@@ -112,17 +125,28 @@ class UploadJudge:
         for upload, tensor_scales in zip(uploads, scales, strict=True):
             if not upload.is_counted and upload.is_accepted and not upload.has_weak_slope:
                 upload.clip_allowance = self._add_clip_debt(upload.worker_id, tensor_scales.min())
-        self._add_evidence(uploads)
+        for upload in new_uploads:
+            upload.is_norm_outlier = _is_norm_outlier(upload, self._cohort)
+        self._record_fingerprints(new_uploads)
+        self._add_evidence(new_uploads)
         return list(map(self._create_verdict, uploads, scales.tolist()))
 
     def judge_shadow(self, upload: UploadObservation, age_attempts: int = 0) -> bool:
         """Apply the checksum alone: a shadow share has older weights than the cohort."""
+        upload.is_retry = self.repeats.record_upload(upload.worker_id)
         upload.is_slow = age_attempts >= MIN_SLOW_SHADOW_ATTEMPTS
         if (reference := self._compute_reference([])) is not None:
             upload.history_ratio = float(influence.compute_norm_ratios(upload.log_norms, reference))
         upload.energy_scores = upload.energy_scores - self._common_energy_score
         self._add_evidence([upload])
         return upload.is_accepted
+
+    def judge_products(self, worker_id: int, violations: Sequence[str | None]) -> bool:
+        """Add the evidence of one share's gradient products. Return whether all passed."""
+        detail = next(filter(None, violations), "")
+        log_e_values = np.array([weigh_products(violations)])
+        self._evidence.add_evidence([worker_id], log_e_values, self._step, lambda *_: detail)
+        return not detail
 
     def end_attempt(self, clean_microbatches: set[int]) -> None:
         """Update the reference norms from the uploads that contain only `clean_microbatches`."""
@@ -174,15 +198,31 @@ class UploadJudge:
             self._state.clip_debts[worker_id] = debt
         return allowance
 
-    def _discount_common_residuals(self, uploads: list[UploadObservation]) -> None:
+    def _discount_common_residuals(self, new_uploads: list[UploadObservation]) -> None:
         """An excess of noise that a third of the cohort shares is an error of the noise model."""
-        new_uploads = [upload for upload in uploads if not upload.is_counted]
         by_worker = {item.worker_id: item.energy_scores for item in new_uploads if item.rotation}
         if len(by_worker) >= influence.QUORUM:
             scores = np.quantile(list(by_worker.values()), 2 / 3, axis=0, method="lower")
             self._common_energy_score = max(float(scores.max()), 0.0)
         for upload in new_uploads:
             upload.energy_scores = upload.energy_scores - self._common_energy_score
+
+    def _measure_repeats(self, new_uploads: list[UploadObservation]) -> None:
+        for upload in new_uploads:
+            upload.is_retry = self.repeats.record_upload(upload.worker_id)
+            if (fingerprint := upload.fingerprint) is not None:
+                stored = self.repeats.get_fingerprint(upload.worker_id)
+                earlier = filter(None, (stored, upload.preceding_fingerprint))
+                upload.repeat_change = max(map(fingerprint.measure_repeat, earlier), default=0.0)
+            if upload.is_repeat_violation:
+                upload.violation = upload.violation or upload.describe_repeat()
+
+    def _record_fingerprints(self, new_uploads: list[UploadObservation]) -> None:
+        for upload in new_uploads:
+            if upload.is_accepted:
+                self.repeats.record_acceptance(upload.worker_id, upload.fingerprint)
+            elif not upload.is_repeat_violation:  # Under the same seed, it would be found again.
+                self.repeats.record_rejection(upload.worker_id)
 
     def _measure_staleness(self, uploads: list[UploadObservation]) -> None:
         """Test each new upload against the other workers' shares, and against its earlier one."""
@@ -198,7 +238,8 @@ class UploadJudge:
             slopes = [rotation.fit_own_part(total - direction)]
             if upload.worker_id in self._earlier_expected:
                 slopes.append(rotation.fit_change(self._earlier_expected[upload.worker_id]))
-            upload.staleness_score = -min(slope.score for slope in slopes)
+            scores = (-item.score for item in slopes if item.deviation < -MIN_STALE_DEVIATION)
+            upload.staleness_score = max(scores, default=0.0)
             self._earlier_expected[upload.worker_id] = rotation.expected
 
     def _measure_drift(self, uploads: list[UploadObservation]) -> None:
@@ -221,9 +262,9 @@ class UploadJudge:
             score = scores.get(worker_id, 0.0) + DRIFT_OUTLIER.compute_log_e_value(is_outlier)
             scores[worker_id] = min(max(score, 0.0), MAX_DRIFT_SCORE)
 
-    def _add_evidence(self, uploads: list[UploadObservation]) -> None:
-        new_uploads = [upload for upload in uploads if not upload.is_counted]
-        self._measure_drift([upload for upload in new_uploads if upload.is_accepted])
+    def _add_evidence(self, new_uploads: list[UploadObservation]) -> None:
+        accepted = [upload for upload in new_uploads if upload.is_accepted]
+        self._measure_drift([upload for upload in accepted if not upload.is_retry])
         log_e_values: dict[int, np.ndarray] = {}
         examples: dict[int, UploadObservation] = {}
         for upload in sorted(new_uploads, key=lambda item: not item.is_accepted):
@@ -242,6 +283,20 @@ class UploadJudge:
 
 def _has_quorum(uploads: list[UploadObservation]) -> bool:
     return len({upload.worker_id for upload in uploads}) >= influence.QUORUM
+
+
+def _is_norm_outlier(upload: UploadObservation, cohort: list[UploadObservation]) -> bool:
+    """Compare with small shares too: on memorized data, they have larger norms than the cohort."""
+    ratio = (upload.norm_ratio or 0.0) / influence.OUTLIER_NORM_RATIO
+    if ratio <= 1:
+        return False
+    peer_ratios = [
+        peer.norm_ratio or 0.0
+        for peer in cohort
+        if peer.worker_id != upload.worker_id
+        and len(peer.microbatches) <= MAX_PEER_SHARE_RATIO * len(upload.microbatches)
+    ]
+    return bool(peer_ratios) and ratio > statistics.median_high(peer_ratios)
 
 
 def _compute_median_norms(uploads: list[UploadObservation]) -> np.ndarray:

@@ -1,9 +1,9 @@
 """Turns the measurements of one upload into a log e-value for each sequential test."""
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
-from stagewise.verification import influence
 from stagewise.verification.checksum_scales import MLP_IDENTITIES
 from stagewise.verification.uploads_observation import UploadObservation
 
@@ -37,9 +37,12 @@ SLOW_VIOLATION = _Event(probability=1e-6, stake=0.1)
 """Shadow shares that take `MIN_SLOW_SHADOW_ATTEMPTS` are too far apart to have a common cause, and
 too rare for three of them to arrive in 20 attempts. Two violations evict."""
 MIN_SLOW_SHADOW_ATTEMPTS = 3
-REJECTION = _Event(probability=0.02, stake=0.5)
-INCONCLUSIVE_REJECTION = _Event(probability=0.5, stake=0.5)
-"""Honest uploads can be too noisy to check for many steps, in a loss spike or at an optimum."""
+PRODUCT_VIOLATION = _Event(probability=1e-6, stake=0.1)
+"""A gradient product has no codec noise, and only a gross error counts. Two violations evict."""
+REJECTION = _Event(probability=0.5, stake=0.5)
+"""Honest uploads can miss the limits for many steps, in a loss spike or on degenerate data."""
+EARLY_REJECTION = _Event(probability=0.02, stake=0.5)
+"""Before the stage has had an upload that was precise enough to give a reference norm."""
 DRIFT_OUTLIER = _Event(probability=0.2, stake=0.5)
 NORM_OUTLIER = _Event(probability=0.2, stake=0.9)
 
@@ -56,23 +59,21 @@ def _weigh_scores(*scores: float, rate: float = 2.0, offset: float = 3.0) -> flo
 
 def weigh_upload(upload: UploadObservation) -> list[float]:
     """Return one log e-value for each of `CHECKS`."""
+    if upload.is_retry and not upload.is_gross_violation:
+        return [0.0] * len(CHECKS)
     has_reference = upload.norm_ratio is not None or upload.history_ratio is not None
-    # Below 1 bit, an excess of noise can be the codec's. It rejects an upload, and the shadow
-    # shares that follow, which have more bits, supply the evidence.
-    is_conclusive = upload.is_refuted and not (
-        upload.is_subsampled and upload.has_only_excess_noise
-    )
-    rejection = INCONCLUSIVE_REJECTION if has_reference and not is_conclusive else REJECTION
+    # Below 1 bit, an excess of noise can be the codec's.
     energy_scores = upload.energy_scores * (not upload.is_subsampled)
     norm_evidence = 0.0
     if upload.norm_ratio is not None:
-        is_outlier = upload.norm_ratio > influence.OUTLIER_NORM_RATIO
-        norm_evidence = NORM_OUTLIER.compute_log_e_value(is_outlier)
+        norm_evidence = NORM_OUTLIER.compute_log_e_value(upload.is_norm_outlier)
     return [
         (SLOW_VIOLATION if upload.is_slow else VIOLATION).compute_log_e_value(
-            upload.violation is not None
+            upload.is_gross_violation
         ),
-        rejection.compute_log_e_value(not upload.is_accepted),
+        (REJECTION if has_reference else EARLY_REJECTION).compute_log_e_value(
+            not upload.is_accepted
+        ),
         _weigh_scores(upload.slope.score),
         _weigh_scores(-upload.slope.score),
         # The identities share tensors, so their residuals are correlated.
@@ -82,6 +83,12 @@ def weigh_upload(upload: UploadObservation) -> list[float]:
         # Noise that the rotation identity cannot see shows only here.
         _weigh_scores(*energy_scores[MLP_IDENTITIES].tolist(), rate=1.5, offset=1.2),
     ]
+
+
+def weigh_products(violations: Sequence[str | None]) -> list[float]:
+    """Return one log e-value for each of `CHECKS`, for the gradient products of one share."""
+    evidence = sum(PRODUCT_VIOLATION.compute_log_e_value(item is not None) for item in violations)
+    return [evidence] + [0.0] * (len(CHECKS) - 1)
 
 
 def describe_upload(upload: UploadObservation) -> list[str]:

@@ -24,6 +24,7 @@ from stagewise.verification.context import AttemptContext
 from stagewise.verification.influence import Preconditioner
 from stagewise.verification.uploads_drift import CountSketcher, fold_scores
 from stagewise.verification.uploads_observation import UploadObservation
+from stagewise.verification.uploads_repeats import Fingerprint, create_fingerprint
 
 
 class _Tables(NamedTuple):
@@ -34,24 +35,26 @@ class _Tables(NamedTuple):
     count_sketcher: CountSketcher
 
 
-def _derive_seed(secret: bytes, purpose: str) -> int:
+def derive_seed(secret: bytes, purpose: str) -> int:
     return int.from_bytes(blake3.blake3(f"{purpose}/".encode() + secret).digest())
 
 
 class UploadInspector:
-    """Immutable and thread-safe. One instance must see all three passes of a share."""
+    """Thread-safe. One instance must see all three passes of a share."""
 
     def __init__(
         self, layout: StageLayout, config: RunConfig, context: AttemptContext, secret: bytes
     ) -> None:
-        seed = _derive_seed(secret, f"checksum/{layout.stage_index}/{context.attempt_number}")
+        # The attempts of a step have the same probes, so that their shares can be compared.
+        seed = derive_seed(secret, f"checksum/{layout.stage_index}/{context.step}")
         self._probes = Probes(layout, context.replica, seed)
         self._layout, self._hand_off_codec = layout, config.compression.hand_off
-        self._drift_seed = _derive_seed(secret, "drift")
+        self._drift_seed = derive_seed(secret, "drift")
         self._has_hand_offs = layout.model.stage_count > 1
         self._tables: _Tables | AttemptContext = context
         """The tables replace the context, which would retain the optimizer state."""
         self._tables_lock = threading.Lock()
+        self._fingerprints: dict[int, Fingerprint] = {}
 
     def prepare_tables(self) -> _Tables:
         """Compute the tables once. That takes several passes over the stage's parameters."""
@@ -105,6 +108,11 @@ class UploadInspector:
         checksum, preconditioner, count_sketcher = self.prepare_tables()
         result = checksum.check_upload(share, len(sketches), read_values, codec_name)
         energy = share.get_squared_norm() if self._has_hand_offs else len(sketches) ** 2
+        count_sketch = count_sketcher.fold_buckets(result.sketch.buckets)
+        fingerprint, preceding = None, self._fingerprints.get(worker_id)
+        if result.rotation is not None:
+            fingerprint = create_fingerprint(count_sketch, result.rotation.expected)
+            self._fingerprints[worker_id] = fingerprint
         return UploadObservation(
             worker_id,
             microbatches,
@@ -117,6 +125,9 @@ class UploadInspector:
             preconditioner.compute_log_norms(result.squared_norms, energy),
             float(np.square(result.scale_scores).mean()),
             fold_scores(result.scale_scores),
-            count_sketcher.fold_buckets(result.sketch.buckets),
+            count_sketch,
             is_subsampled=RELATIVE_ERRORS.get(codec_name, 0) > 1,
+            has_gross_error=result.has_gross_error,
+            fingerprint=fingerprint,
+            preceding_fingerprint=preceding,
         )

@@ -8,6 +8,7 @@ import numpy as np
 
 from stagewise.verification.checksum_rotation import RotationResidual, Slope
 from stagewise.verification.influence import OUTLIER_NORM_RATIO
+from stagewise.verification.uploads_repeats import Fingerprint
 
 MAX_SLOPE_SCORE = 4.5
 MAX_RESIDUAL_SCORE = 5.0
@@ -18,6 +19,10 @@ MIN_CONFIRMATION_SCORE = 3.5
 """A slope that is fewer standard errors above 0 does not show that the upload is a gradient."""
 MAX_UNCONFIRMED_MEAN_SQUARE = 1.15
 """Of the scale identities' scores: at most 1 for a gradient, and at least 1.46 for noise."""
+MIN_NOISE_MEAN_SQUARE = 1.8
+"""Noise exceeds it from 1 bit on."""
+MIN_VIOLATING_CHANGE = 0.05
+"""A share that changes this much, and by two standard errors, changes dozens of codes."""
 
 
 @dataclass(eq=False)
@@ -40,10 +45,19 @@ class UploadObservation:
     count_sketch: np.ndarray
     is_subsampled: bool
     """Whether the codec has less than a bit for each value. Its noise is then modelled loosely."""
+    has_gross_error: bool
+    fingerprint: Fingerprint | None
+    preceding_fingerprint: Fingerprint | None
+    """Of the worker's previous upload in this attempt, which may be discarded before a seal."""
+    is_retry: bool = False
+    """Whether the worker has already given evidence in this step, which can have the same cause."""
+    repeat_change: float = 0.0
+    """If the gradient equals an earlier one, the relative difference between their shares."""
     norm_ratio: float | None = None
     """The norm as a multiple of the cohort's, if there is a quorum."""
     history_ratio: float | None = None
     """Otherwise, as a multiple of the widened reference from earlier attempts, if there is one."""
+    is_norm_outlier: bool = False
     staleness_score: float = 0.0
     """The standard score of the residual toward the gradient of other microbatches."""
     residual_drift: float = 0.0
@@ -59,13 +73,19 @@ class UploadObservation:
         return bool(self.violation or self._find_outlier())
 
     @property
-    def has_only_excess_noise(self) -> bool:
-        is_slope_plausible = self.violation is None and abs(self.slope.score) <= MAX_SLOPE_SCORE
-        return is_slope_plausible and bool(self.energy_scores.max() > MAX_RESIDUAL_SCORE)
+    def is_gross_violation(self) -> bool:
+        """Whether a violation is too large for an error of the noise model."""
+        is_noise = self.has_weak_slope and self.scale_mean_square > MIN_NOISE_MEAN_SQUARE
+        is_gross = self.has_gross_error or is_noise or self.is_repeat_violation
+        return self.violation is not None and is_gross
 
     @property
     def is_accepted(self) -> bool:
         return self.find_rejection() is None
+
+    @property
+    def is_repeat_violation(self) -> bool:
+        return self.repeat_change > max(MIN_VIOLATING_CHANGE, 2 * self.slope.standard_error)
 
     @property
     def has_weak_slope(self) -> bool:
@@ -73,6 +93,11 @@ class UploadObservation:
 
     def describe_size(self) -> str:
         return f"the gradient is about {1 + self.slope.deviation:.2f} times the hand-offs' value"
+
+    def describe_repeat(self) -> str:
+        return (
+            f"the gradient equals an earlier one, whose share differs by {self.repeat_change:.1%}"
+        )
 
     def find_rejection(self) -> str | None:
         """Return why the upload must not enter the step, if it must not."""
@@ -91,6 +116,8 @@ class UploadObservation:
         return None
 
     def _find_outlier(self) -> str | None:
+        if self.repeat_change:
+            return self.describe_repeat()
         if abs(self.slope.score) > MAX_SLOPE_SCORE:
             return self.describe_size()
         for name, score, limit in (

@@ -1,9 +1,4 @@
-"""Everything that a verifier does with a worker outside the steps: measure, update, shadow.
-
-A shadow share is a few clean microbatches of an earlier attempt. No step waits for it, so it
-suits workers that are too slow or too unreliable for admitted work. It is checked like any other
-share, so an honest worker returns to admitted work, and a slow attacker is evicted.
-"""
+"""Everything that a verifier does with a worker outside the steps: measure, update, shadow."""
 
 import asyncio
 from collections.abc import Sequence
@@ -12,6 +7,7 @@ from stagewise.protocol.worker import LinkSample, MeasureLink
 from stagewise.verifier.link import RequestKind, WorkerLink
 from stagewise.verifier.pool import WorkerPool
 from stagewise.verifier.replica_feed import ReplicaFeed
+from stagewise.verifier.shadow_shares import ShadowShares
 from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.work_items import WorkItem
 
@@ -33,8 +29,7 @@ class WorkerMaintenance:
         self._last_flow_attempt = -1
         self._sources: list[WorkItem] = []
         self._wakeups: dict[WorkerLink, asyncio.Event] = {}
-        self._decoding = asyncio.Lock()
-        """Admits one shadow upload at a time, since the check of one can use all cores."""
+        self._shadow_shares = ShadowShares(pool)
 
     def begin_attempt(self, tasks: StageTasks) -> None:
         self._tasks = tasks
@@ -60,8 +55,7 @@ class WorkerMaintenance:
         wakeup = self._wakeups[link] = asyncio.Event()
         link.connection.closed.add_done_callback(lambda _: wakeup.set())
         try:
-            request = MeasureLink(self._sample_size)
-            await link.send_request(request, LinkSample, RequestKind.WEIGHTS, 0)
+            await self._measure_uplink(link)
             link.is_measured = True
             while link.is_open:
                 wakeup.clear()
@@ -70,6 +64,10 @@ class WorkerMaintenance:
                 await wakeup.wait()
         finally:
             del self._wakeups[link]
+
+    async def _measure_uplink(self, link: WorkerLink) -> None:
+        size = self._sample_size
+        await link.send_request(MeasureLink(size), LinkSample, RequestKind.WEIGHTS, size)
 
     async def _occupy_idle_worker(self, link: WorkerLink) -> None:
         is_selected = link.worker_id in self._pool.selected
@@ -99,16 +97,7 @@ class WorkerMaintenance:
         work_items = [
             work.copy_for(link) for work in tasks.host.random.sample(self._sources, count)
         ]
-        encoded = None
-        if await tasks.request_all(tasks.request_forward, work_items) and await tasks.request_all(
-            tasks.request_backward, work_items
-        ):
-            encoded = await tasks.request_upload(work_items, self._pool.shadow_codec)
-        has_passed = False
-        if encoded is not None:
-            forward = await tasks.host.run_blocking(tasks.inspect_forward, work_items)
-            backward = await tasks.host.run_blocking(tasks.inspect_backward, work_items)
-            async with self._decoding:
-                upload = await tasks.host.run_blocking(tasks.inspect_upload, work_items, encoded)
-            has_passed = tasks.detector.judge_shadow(forward, backward, upload)
+        has_passed = await self._shadow_shares.run_share(tasks, work_items)
         link.reliability.record_shadow(tasks.attempt.number, has_passed)
+        if not self._shadow_shares.can_upload(link):  # Only a large reply updates the estimate.
+            await self._measure_uplink(link)

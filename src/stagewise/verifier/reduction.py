@@ -15,6 +15,7 @@ from stagewise.model.layout import StageLayout
 from stagewise.protocol.trusted import ReduceReport
 from stagewise.verification.uploads import UploadObservation
 from stagewise.verifier.gradient_sum import GradientSum
+from stagewise.verifier.products import check_refuted_share
 from stagewise.verifier.shares import Shares
 from stagewise.verifier.tasks import EncodedGradient
 from stagewise.verifier.upload_requests import UploadRequests
@@ -84,7 +85,7 @@ class Reduction:
         await self._collect_uploads(self._discard_outdated(admitted))
         if self._disputes is not None:
             self._rejected += sorted(set(await self._disputes).intersection(admitted))
-        scales = self._judge_contributions()
+        scales = await self._judge_contributions()
         squared_norm = loss_sum = 0.0
         if not self._rejected:
             run_blocking = self._tasks.host.run_blocking
@@ -149,14 +150,18 @@ class Reduction:
         if copies:
             await self._collect_share(copies)
 
-    def _judge_contributions(self) -> list[dict[str, float]]:
+    async def _judge_contributions(self) -> list[dict[str, float]]:
         """Reject the microbatches of failed uploads. Return each upload's clipping scales."""
         observations = [contribution.observation for contribution in self._contributions]
         verdicts = self._tasks.detector.seal_uploads(observations)
+        refuted = []
         for contribution, verdict in zip(self._contributions, verdicts, strict=True):
             if not verdict.is_accepted:
                 self._rejected += [work.microbatch for work in contribution.work_items]
                 contribution.work_items[0].link.reliability.record_suspicion()
+                if contribution.observation.is_refuted:
+                    refuted.append(check_refuted_share(self._tasks, contribution.work_items))
+        await asyncio.gather(*refuted)
         return [verdict.scales for verdict in verdicts]
 
     def _sum_contributions(self, scales: list[dict[str, float]]) -> GradientSum:

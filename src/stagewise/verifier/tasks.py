@@ -129,11 +129,10 @@ class StageTasks:
         return await asyncio.gather(*map(request, batches)) == batches
 
     async def request_upload(
-        self, work_items: Sequence[WorkItem], codec: str
+        self, work_items: Sequence[WorkItem], codec: str, seed: int
     ) -> EncodedGradient | None:
         link = work_items[0].link
         size = self.codecs.get_gradient_codec(codec).payload_size
-        seed = self.host.random.getrandbits(31)
         request = Upload(self.attempt, [work.microbatch for work in work_items], codec, seed)
         reply = await link.send_request(
             request, WeightGradient, RequestKind.UPLOAD, size, len(work_items)

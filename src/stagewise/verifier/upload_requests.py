@@ -7,6 +7,7 @@ upload after the flow. See journal/scheduler.md.
 """
 
 import asyncio
+import itertools
 from collections.abc import Iterable
 
 from stagewise.verifier.link import WorkerLink
@@ -16,6 +17,16 @@ from stagewise.verifier.work_items import WorkItem, group_by_worker
 
 # With more drops than this, other stages probably drop more, and early uploads would be wasted.
 MIN_EARLY_UPLOAD_FRACTION = 0.95
+
+
+def refine_codec(names: Iterable[str], name: str, rejection_count: int) -> str:
+    """Return a codec that is one level more precise for each rejection. `names` are in order.
+
+    A stage with few workers asks a rejected worker again. With less noise, its upload either passes
+    or convicts it.
+    """
+    finer_names = list(itertools.dropwhile(name.__ne__, names))
+    return finer_names[min(rejection_count, len(finer_names) - 1)]
 
 
 class UploadRequests:
@@ -73,4 +84,10 @@ class UploadRequests:
         if not pool.is_active(link):
             return None
         codec = pool.capacity.choose_gradient_codec(link, self.is_early)
-        return await self._shares.tasks.request_upload(work_items, codec)
+        tasks, worker_id = self._shares.tasks, link.worker_id
+        codec = refine_codec(
+            pool.upload_sizes, codec, tasks.detector.get_rejection_count(worker_id)
+        )
+        return await tasks.request_upload(
+            work_items, codec, tasks.detector.get_upload_seed(worker_id)
+        )

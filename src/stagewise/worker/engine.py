@@ -5,19 +5,23 @@ from collections.abc import Callable, Sequence
 
 from torch import Tensor
 
+from stagewise.codecs.floats import decode_floats, encode_floats
 from stagewise.codecs.replica import hash_weights
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.model.repetition import repeat_task
+from stagewise.model.rotation_sum import compute_rotation_sum
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import (
+    PRODUCT_FLOAT_TYPE,
     Backward,
     Forward,
     LinkSample,
     MeasureLink,
+    ProjectGradient,
     Ready,
     Repeat,
     Repetition,
@@ -81,6 +85,8 @@ class Engine:
                 return [self._repeat_task(request)]
             case Upload() as request:
                 return [self._compute_upload(request)]
+            case ProjectGradient() as request:
+                return [self._project_gradient(request)]
             case WeightsDelta() as request:
                 base = self._select_replica(request.base_hash)
                 replica = self.codecs.replica.apply_delta(base, request.delta)
@@ -137,13 +143,24 @@ class Engine:
         precise, rounded = encode(results)
         return Repetition((precise, rounded))
 
-    def _compute_upload(self, request: Upload) -> WeightGradient:
+    def _compute_gradient(self, request: Upload | ProjectGradient) -> Tensor:
         self._check_attempt(request.attempt)
         gradient = self._executor.compute_weight_gradient(request.microbatches)
         if self._executor.checks_results and not math.isfinite(gradient.sum()):
             raise RequestError("non_finite", "the device computed a non-finite weight gradient")
+        return gradient
+
+    def _compute_upload(self, request: Upload) -> WeightGradient:
+        gradient = self._compute_gradient(request)
         codec = self.codecs.get_gradient_codec(request.codec)
         return WeightGradient(memoryview(codec.encode(gradient, request.seed)))
+
+    def _project_gradient(self, request: ProjectGradient) -> WeightGradient:
+        gradient = self._compute_gradient(request)
+        replica = self._select_replica(self._loaded_hash or "")
+        probes = decode_floats(request.multipliers, "float32"), request.probe_count
+        product = compute_rotation_sum(self.codecs.layout, replica, gradient, *probes)
+        return WeightGradient(memoryview(encode_floats(product, PRODUCT_FLOAT_TYPE)))
 
     def _append_chunk(self, chunk: WeightsChunk) -> None:
         self._download_hash = chunk.replica_hash

@@ -1,12 +1,30 @@
 """Shadow shares: clean microbatches of an earlier attempt, on the current weights."""
 
+import dataclasses
 from typing import Any
 
-from stagewise.testing.harness.tasks import TaskRunner, Upload
-from stagewise.testing.harness.workers import WorkerPool
+import torch
+from torch import Tensor
+
+from stagewise.testing.harness.products import find_product_violations
+from stagewise.testing.harness.tasks import Task, TaskRunner
+from stagewise.testing.harness.workers import SimulatedWorker, WorkerPool
 from stagewise.verifier.maintenance import SHADOW_SHARE_SIZE, SHADOW_SOURCE_COUNT
 
 MAX_DELAY_ATTEMPTS = 2
+MIN_UPLOADING_CAPACITY_FRACTION = 0.1
+"""Of the slowest active worker's. A worker with a lower capacity sends only gradient products."""
+
+
+@dataclasses.dataclass
+class _PendingShare:
+    """Results that are on their way."""
+
+    tasks: list[Task]
+    issue_attempt: int
+    arrival_attempt: int
+    upload: Any
+    product_violations: list[str | None]
 
 
 class ShadowShares:
@@ -16,8 +34,7 @@ class ShadowShares:
         self._pool = pool
         self._source_runner: TaskRunner | None = None
         self._source_microbatches: list[int] = []
-        self._pending: list[tuple[int, int, Upload]] = []
-        """Results that are on their way, with the attempts of their issue and their arrival."""
+        self._pending: dict[SimulatedWorker, _PendingShare] = {}
 
     def set_sources(self, runner: TaskRunner, clean: list[int]) -> None:
         if clean:
@@ -25,34 +42,70 @@ class ShadowShares:
             shuffled = self._pool.generator.permutation(clean)
             self._source_microbatches = shuffled[:SHADOW_SOURCE_COUNT].tolist()
 
-    def run_shares(self, inspector: Any, attempt_number: int) -> None:
+    def run_shares(
+        self, detector: Any, inspector: Any, replica: Tensor, attempt_number: int
+    ) -> None:
         runner, generator = self._source_runner, self._pool.generator
         if runner is None:
             return
         runner.inspector = inspector
-        busy = {upload.worker for _, _, upload in self._pending}
-        workers = [worker for worker in self._pool.shadows if worker not in busy]
-        tasks = []
-        for worker in workers:
-            share = generator.permutation(self._source_microbatches)[:SHADOW_SHARE_SIZE].tolist()
-            tasks += runner.create_tasks(share, [worker] * len(share))
-            worker.reliability.record_shadow(attempt_number, has_passed=False)
-        tasks, _ = runner.run_backward(runner.run_forward(tasks)[0])
+        shares, results = self._run_passes(runner, attempt_number)
         slowest_active = min((worker.capacity for worker in self._pool.active), default=0.0)
-        for upload in runner.run_uploads(tasks):
-            is_slow = upload.worker.capacity < slowest_active
+        min_capacity = MIN_UPLOADING_CAPACITY_FRACTION * slowest_active
+        uploading = [task for task in results if task.worker.capacity >= min_capacity]
+        uploads = {
+            upload.worker: upload.observation
+            for upload in runner.run_uploads(uploading, self._draw_seed)
+        }
+        for worker, share in shares.items():
+            upload = uploads.get(worker)
+            violations: list[str | None] | None = []
+            if worker.capacity >= min_capacity and worker not in uploads:
+                continue
+            if worker not in uploads or (upload is not None and upload.is_refuted):
+                check = detector.create_product_check(self._draw_seed(worker.worker_id))
+                hand_offs = map(torch.stack, zip(*map(results.__getitem__, share), strict=True))
+                violations = find_product_violations(check, runner, replica, share, *hand_offs)
+            if violations is None:
+                continue
+            is_slow = worker.capacity < slowest_active
             delay = int(generator.integers(MAX_DELAY_ATTEMPTS + 1)) if is_slow else 0
-            self._pending.append((attempt_number, attempt_number + delay, upload))
+            self._pending[worker] = _PendingShare(
+                share, attempt_number, attempt_number + delay, upload, violations
+            )
 
     def judge_shares(self, detector: Any, attempt_number: int) -> None:
-        due = [item for item in self._pending if item[1] <= attempt_number]
-        self._pending = [item for item in self._pending if item[1] > attempt_number]
-        for issue_attempt, _, upload in due:
-            worker = upload.worker
+        for worker, share in list(self._pending.items()):
+            if share.arrival_attempt > attempt_number:
+                continue
+            del self._pending[worker]
             if worker.worker_id in self._pool.enrolled:
                 has_passed = detector.judge_shadow(
-                    [task.forward for task in upload.tasks],
-                    [task.backward for task in upload.tasks],
-                    upload.observation,
+                    [task.forward for task in share.tasks],
+                    [task.backward for task in share.tasks],
+                    share.upload,
                 )
-                worker.reliability.record_shadow(issue_attempt, has_passed)
+                has_passed &= detector.judge_products(worker.worker_id, share.product_violations)
+                worker.reliability.record_shadow(share.issue_attempt, has_passed)
+
+    def _draw_seed(self, worker_id: int) -> int:
+        return int(self._pool.generator.integers(1 << 31))
+
+    def _run_passes(
+        self, runner: TaskRunner, attempt_number: int
+    ) -> tuple[dict[SimulatedWorker, list[Task]], dict[Task, tuple[Tensor, Tensor]]]:
+        """Return the delivered shares, and each task's output and input gradient."""
+        tasks = []
+        for worker in self._pool.shadows:
+            if worker not in self._pending:
+                sources = self._pool.generator.permutation(self._source_microbatches)
+                share = sources[:SHADOW_SHARE_SIZE].tolist()
+                tasks += runner.create_tasks(share, [worker] * len(share))
+                worker.reliability.record_shadow(attempt_number, has_passed=False)
+        outputs = dict(zip(*runner.run_forward(tasks), strict=True))
+        shares: dict[SimulatedWorker, list[Task]] = {}
+        results = {}
+        for task, gradient in zip(*runner.run_backward(list(outputs)), strict=True):
+            shares.setdefault(task.worker, []).append(task)
+            results[task] = (outputs[task], gradient)
+        return shares, results

@@ -19,6 +19,7 @@ from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol.records import Conviction
 from stagewise.testing.attack import AttackSpec
+from stagewise.testing.harness.products import find_product_violations
 from stagewise.testing.harness.report import WorkerRecord
 from stagewise.testing.harness.scenario import Scenario
 from stagewise.testing.harness.shadows import ShadowShares
@@ -28,6 +29,7 @@ from stagewise.training.state import apply_gradient, create_initial_state
 from stagewise.verification.agreement import do_results_agree
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.opinions import Opinion, form_opinion
+from stagewise.verification.uploads_products import PRODUCT_MICROBATCH_COUNT
 
 DetectorFactory = Callable[[StageLayout, RunConfig, bytes, bytes | None], Any]
 
@@ -102,6 +104,7 @@ class SimulatedStage:
                 state.second_moment,
             )
         )
+        self._pool.refine_codecs(self._detector.get_rejection_count)
         self._runner = TaskRunner(
             self._layout, self._codecs, self._pool, inspector, torch.from_numpy(samples)
         )
@@ -182,7 +185,7 @@ class SimulatedStage:
         covered = {task.microbatch for upload in self._uploads for task in upload.tasks}
         pending = [self._tasks[microbatch] for microbatch in sorted(admitted - covered)]
         while pending:
-            uploads = self._runner.run_uploads(pending)
+            uploads = self._runner.run_uploads(pending, self._detector.get_upload_seed)
             self._uploads += uploads
             delivered = (task for upload in uploads for task in upload.tasks)
             pending = self._redo_share(select_undelivered(pending, delivered))
@@ -195,6 +198,8 @@ class SimulatedStage:
             else:
                 flagged.update(task.microbatch for task in upload.tasks)
                 upload.worker.reliability.record_suspicion()
+                if upload.observation.is_refuted:
+                    self._check_refuted_share(upload.tasks)
         tasks = [task for upload in self._uploads for task in upload.tasks]
         result = self._create_verdicts(tasks, flagged)
         result.squared_norm = self._gradient_sum.double().square().sum().item()
@@ -216,7 +221,9 @@ class SimulatedStage:
 
     def end_attempt(self, clean: set[int]) -> tuple[str, float]:
         """Run the shadow work and update the baselines. Return the peak honest evidence."""
-        self._shadows.run_shares(self._runner.inspector, self._attempt_number)
+        self._shadows.run_shares(
+            self._detector, self._runner.inspector, self._state.replica, self._attempt_number
+        )
         self._shadows.judge_shares(self._detector, self._attempt_number)
         self._shadows.set_sources(self._runner, sorted(clean))
         self._detector.end_attempt(clean)
@@ -264,6 +271,19 @@ class SimulatedStage:
             if ruling.needs_backoff:
                 reliability = self._pool.enrolled[dispute.worker_id].reliability
                 reliability.record_failure(self._attempt_number)
+
+    def _check_refuted_share(self, tasks: list[Task]) -> None:
+        generator = self._pool.generator
+        own = [task for task in tasks if self._originals[task.microbatch] is task]
+        if share := [
+            own[index] for index in generator.permutation(len(own))[:PRODUCT_MICROBATCH_COUNT]
+        ]:
+            check = self._detector.create_product_check(int(generator.integers(1 << 31)))
+            results = (self._results[is_forward][get_rows(share)] for is_forward in (True, False))
+            violations = find_product_violations(
+                check, self._runner, self._state.replica, share, *results
+            )
+            self._detector.judge_products(share[0].worker.worker_id, violations or [])
 
     def _assign_forward(self, microbatches: list[int]) -> Iterable[tuple[list[Task], Tensor]]:
         """Draw workers for the microbatches until each is delivered or no worker is left."""

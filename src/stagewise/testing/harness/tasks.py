@@ -157,7 +157,7 @@ class TaskRunner:
                 setattr(task, phase, observation)
         self._unobserved.clear()
 
-    def run_uploads(self, tasks: list[Task]) -> list[Upload]:
+    def run_uploads(self, tasks: list[Task], get_seed: Callable[[int], int]) -> list[Upload]:
         """Return one decoded and observed upload for each worker in `tasks` that delivers."""
         self.observe_results()
         uploads = []
@@ -172,7 +172,7 @@ class TaskRunner:
             is_corrupted = worker.attacker is not None and worker.attacker.is_gradient_corrupted
             uploads.append(Upload(share, gradient, is_corrupted))
         for batch in _group_items(uploads, lambda u: (u.worker.codec_name, u.worker.attacker)):
-            self._apply_gradient_codec(batch)
+            self._apply_gradient_codec(batch, sum(get_seed(u.worker.worker_id) for u in batch))
         if uploads:
             observations = self.inspector.observe_uploads(
                 [[task.backward for task in upload.tasks] for upload in uploads],
@@ -183,10 +183,9 @@ class TaskRunner:
                 upload.observation = observation
         return uploads
 
-    def _apply_gradient_codec(self, uploads: list[Upload]) -> None:
+    def _apply_gradient_codec(self, uploads: list[Upload], seed: int) -> None:
         """Encode and decode the gradients as one vector. No block spans two of them."""
         codec = _create_batch_codec(self._layout, uploads[0].worker.codec_name, len(uploads))
-        seed = int(self._pool.generator.integers(1 << 62))
         payload = codec.encode(torch.cat([upload.gradient for upload in uploads]), seed)
         gradients = codec.decode(payload, seed).view(len(uploads), -1)
         for upload, gradient in zip(uploads, gradients, strict=True):

@@ -1,6 +1,7 @@
 """A detector that passes everything: the control for measuring what an attack does unopposed."""
 
 import dataclasses
+import random
 from collections.abc import Sequence
 from typing import Any
 
@@ -12,6 +13,7 @@ from stagewise.model.layout import StageLayout
 from stagewise.protocol.records import Conviction
 from stagewise.verification.context import AttemptContext
 from stagewise.verification.disputes import Dispute
+from stagewise.verification.uploads_products import ProductCheck
 
 
 @dataclasses.dataclass(slots=True)
@@ -37,9 +39,11 @@ class UncheckedDetector:
     def __init__(
         self, layout: StageLayout, config: RunConfig, secret: bytes, state: bytes | None
     ) -> None:
-        self.layout = layout
+        self.layout, self._config = layout, config
+        self._seed_generator = random.Random(secret)
 
     def begin_attempt(self, context: AttemptContext) -> "UncheckedDetector":
+        self._context = context
         return self
 
     def observe_forward(
@@ -77,10 +81,22 @@ class UncheckedDetector:
     def open_disputes(self, microbatches: object, capacities: object) -> list[Dispute]:
         return []
 
+    def get_upload_seed(self, worker_id: int) -> int:
+        return self._seed_generator.getrandbits(31)
+
+    def get_rejection_count(self, worker_id: int) -> int:
+        return 0
+
     def seal_uploads(self, uploads: list[None]) -> list[AcceptedUpload]:
         return [AcceptedUpload() for _ in uploads]
 
     def judge_shadow(self, forward: list[Any], backward: list[Any], upload: None) -> bool:
+        return True
+
+    def create_product_check(self, seed: int) -> ProductCheck:
+        return ProductCheck(self.layout, self._config, self._context.replica, seed)
+
+    def judge_products(self, worker_id: int, violations: Sequence[str | None]) -> bool:
         return True
 
     def end_attempt(self, clean_microbatches: set[int]) -> None:

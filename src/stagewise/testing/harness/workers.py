@@ -4,6 +4,7 @@ import dataclasses
 import itertools
 import math
 import random
+from collections.abc import Callable
 from typing import Literal
 
 import numpy as np
@@ -25,6 +26,7 @@ from stagewise.verifier.routing import (
     compute_capacity,
     compute_upload_budget,
 )
+from stagewise.verifier.upload_requests import refine_codec
 
 Phase = Literal["forward", "backward", "upload"]
 PHASES: tuple[Phase, ...] = ("forward", "backward", "upload")
@@ -117,6 +119,11 @@ class WorkerPool:
         for executor in dict.fromkeys(worker.executor for worker in online):
             executor.load_weights(replica)
             executor.begin_attempt(step, attempt_number)
+
+    def refine_codecs(self, get_rejection_count: Callable[[int], int]) -> None:
+        for worker in self.active:
+            rejection_count = get_rejection_count(worker.worker_id)
+            worker.codec_name = refine_codec(self._upload_sizes, worker.codec_name, rejection_count)
 
     def draw_workers(self, count: int) -> list[SimulatedWorker]:
         """Return the next workers of the attempt's secret route. `active` must not be empty."""
