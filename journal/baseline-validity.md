@@ -1,0 +1,55 @@
+# When a baseline no longer holds
+
+## Problem
+
+A rule that compares a whole cohort with the baseline must hold when all workers agree. So when it is
+wrong, it is wrong for every honest worker, and again in each repetition of the refused attempt. The
+long runs have 30 workers a stage and never showed this. A lone last-stage worker with a loss spike
+every 43 steps was evicted at step 215, and [random configurations](honest-stress.md) found more.
+
+## The loss after a spike
+
+The loss fences rejected a cohort's center if the *inputs* showed no change. At step 215 the stage's own
+weights had changed: the loss was 1.57 times the expected and its correlation −0.2, exactly as for an
+attacker. No feature of the result separates the two, but the verifier has the weights. The table gives
+the median change of 1,024 sampled weights from their running average, over their median magnitude.
+
+| Run | Median step | Largest of 11 sampled early steps | Spike |
+|---|--:|--:|--:|
+| Hidden 16, 2 stages | 0.004 | 0.29 | 0.46 at the eviction |
+| Hidden 32, 2 stages | 0.004 | 0.14 | |
+| Hidden 64, 8 stages | 0.037 | 0.13 | |
+| Hidden 256, 2 stages | 0.041 | 0.10 | |
+
+The loss fences now ignore their baseline above 0.25, and the hand-off fences above 1. The slope rule
+held through every spike, so its limit is only for weights that were replaced wholesale.
+
+## The other cases
+
+| Case | Cause | Fix |
+|---|---|---|
+| Memorized data | A loss of 0.05 nats grew sixfold in one step | No loss rule below 0.8 nats |
+| bfloat16 losses of a nearly constant sample | They are truly equal, and the gate called that malformed | The gate needs seven distinct labels |
+| A stage's update collapses | Inputs of e^14 after divergence, or constant samples. "The result equals its input" was a violation | It is an outlier that reviewers can confirm, and a volatile update size lowers the expectation. Attackers that fill a stage and skip it now reach the checksum, which rejects them |
+| A lone worker's shares dropped for 100 attempts | Nobody reviewed losses that correlated at 0.5 instead of 0.9 | Only for similar inputs and a score below 4, and for 20 attempts |
+
+## A lone worker
+
+After these, 1 of 54 lone-worker runs still flagged the first step of new data.
+
+| Option | Verdict |
+|---|---|
+| Evict, as before | Rejected: permanent, and the stage stalls anyway |
+| Replace the refused attempt's samples | Rejected: most causes are the weights or the whole source |
+| Pass the losses after 25 refusals | Built, and the run continued. Rejected: a lone attacker's losses would be committed unchecked |
+| **The repeated flags count once, and the stage stalls until a reviewer joins** | Built |
+
+A lone worker that forges only its losses, or skips the stage, is therefore not evicted until a second
+worker contradicts it. Nothing that it sends is committed meanwhile.
+
+## Workers without tasks
+
+The same sweep found attackers that lasted 21 and 24 attempts: with 30 workers and 4 microbatches they
+rarely drew a task, and active workers got no shadow shares. Selecting at most one worker for each
+microbatch would need a rotation, and would not help an active worker with a tenth of the median share.
+An active worker now gets a shadow share after five attempts without a task.
