@@ -1,5 +1,6 @@
 """Seeds of the simulator. Replay a failure with `python benchmarks/simulate.py --replay SEED`."""
 
+import asyncio
 import os
 import subprocess
 import sys
@@ -22,6 +23,24 @@ def test_guarantees_hold_under_faults(seed):
 @pytest.mark.parametrize("seed", [3194, 8843])
 def test_tensor_repeated_for_its_own_requeued_sample_is_not_committed(seed):
     assert run_seed(seed).counts["Commit"] >= 2
+
+
+class OverlappingOutageSimulation(Simulation):
+    """The delayed restarts after a power loss must not end a later outage."""
+
+    async def run_episodes(self):
+        self.start_machines()
+        await self.require_commits(1)
+        self.injector.cut_all_power(self.cluster.verifiers[0])()
+        for machine in self.cluster.trusted_machines:
+            machine.start_process()
+            machine.cut_power()
+        await asyncio.sleep(30)
+        assert not any(machine.process for machine in self.cluster.trusted_machines)
+
+
+def test_heal_ends_only_its_own_outage():
+    OverlappingOutageSimulation(0).run()
 
 
 class ProtocolViolationSimulation(Simulation):

@@ -78,8 +78,7 @@ class FaultInjector:
 
         def restore_power() -> None:
             for machine in machines:
-                delay = self._generator.expovariate(1.0)
-                self._world.schedule(self._world.loop.now + delay, machine.start_process)
+                machine.schedule_start(self._generator.expovariate(1.0))
 
         return restore_power
 

@@ -58,6 +58,7 @@ class Machine:
         self.compute_seconds = 0.002 if is_trusted else self.world.random.uniform(0.002, 0.01)
         self.process: Process | None = None
         self._run_node = run_node
+        self._start_count = 0
         network.latency_seconds[name] = self.world.random.uniform(
             0.001, 0.003 if is_trusted else 0.01
         )
@@ -66,6 +67,7 @@ class Machine:
         """Start the node with a new clock, unless it runs."""
         if self.process is None:
             generator = self.world.random
+            self._start_count += 1
             self.network.unpowered_machines.discard(self.name)
             self.process = Process(
                 self.name,
@@ -73,6 +75,17 @@ class Machine:
                 clock_rate=1 + generator.uniform(-_MAX_CLOCK_DRIFT, _MAX_CLOCK_DRIFT),
             )
             self.world.loop.spawn(self.process, self._supervise_node(FakeHost(self, self.process)))
+
+    def schedule_start(self, delay_seconds: float) -> None:
+        """End the current outage after `delay_seconds`. A later outage is not affected."""
+        start_count = self._start_count
+
+        def end_outage() -> None:
+            if self._start_count == start_count:
+                self.start_process()
+
+        if self.process is None:
+            self.world.schedule(self.world.loop.now + delay_seconds, end_outage)
 
     def kill_process(self) -> None:
         """Like SIGKILL: peers see a reset, and unsynced writes stay in the page cache."""
