@@ -239,6 +239,16 @@ class LossFences(Fences):
     def find_shadow_flags(self, features: np.ndarray, baseline: Statistics) -> dict[int, Flag]:
         return _find_row_flags(features, baseline, SAMPLE_LIMITS)
 
+    def update_baseline(
+        self, baseline: Statistics | None, features: np.ndarray, cohort: Cohort
+    ) -> Statistics:
+        """Count the centers' movement as spread: after a jump, the next step can jump as far."""
+        updated = super().update_baseline(baseline, features, cohort)
+        if baseline is None:
+            return updated
+        movements = 2 * np.abs(updated.centers - baseline.centers)
+        return Statistics(updated.centers, np.maximum(updated.spreads, movements))
+
     def _has_uniform_logits(self, current: np.ndarray, baseline: Statistics | None) -> bool:
         """Return whether the run is in its first steps, where the inputs change quickly."""
         if baseline is None:
