@@ -22,7 +22,6 @@ from stagewise.codecs.floats import view_bytes
 from stagewise.codecs.gradient import MAX_BLOCK_SIZE
 from stagewise.codecs.gradient_decoder import GradientDecoder, create_float_decoder
 from stagewise.model.layout import EMBEDDING_NAME, OUTPUT_SUFFIXES, StageLayout
-from stagewise.numerics.buffers import allocate_floats
 from stagewise.numerics.parallel import get_task_thread_count, map_tasks
 from stagewise.numerics.torch_matmul import multiply_matrices
 from stagewise.verification.checksum_hand_offs import Probes, get_probe_count
@@ -111,7 +110,7 @@ class BlockGrid:
             for index, tensor in enumerate(self.tensors.values())
         ]
         self.first_parts = np.array([tensor_parts[0] for tensor_parts in parts], PART_DTYPE)
-        """Of each tensor."""
+        """One for each tensor, which gives its position and shape to a kernel."""
         self.tasks = _group_parts(list(itertools.chain(*parts)))
 
     def view_blocks(self, flat: Tensor) -> np.ndarray:
@@ -236,12 +235,11 @@ class GradientSketcher:
         if read_values.decoder.value_count != self._weights.size:
             counts = f"{read_values.decoder.value_count} values, expected {self._weights.size}"
             raise ValueError(f"the gradient has {counts}")
-        projection = allocate_floats(grid.feature_count * self._probe_count).numpy()
         sketch = GradientSketch(
             np.empty(grid.block_count, np.float32),
             np.zeros((len(grid.tensors), BUCKETS_PER_TENSOR, grid.block_size), np.float32),
             np.zeros((grid.line_count, 2), np.float32),
-            projection.reshape(grid.feature_count, self._probe_count),
+            np.empty((grid.feature_count, self._probe_count), np.float32),
             np.empty(grid.feature_count, np.float32),
         )
         scan = functools.partial(self._run_task, read_values, multipliers, sketch, threading.Lock())

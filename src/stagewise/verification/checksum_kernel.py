@@ -190,7 +190,7 @@ def scan_parts(
 def _sum_variances(
     block_energies: np.ndarray, multipliers: np.ndarray, is_transposed: bool, output: np.ndarray
 ) -> None:
-    """A segment is a run of values that is within one row and within one block."""
+    """Set one tensor's variances. A segment is within one row and within one block."""
     block_size = len(multipliers) * len(output) // len(block_energies)
     squares = multipliers * multipliers / np.float32(block_size)
     if not is_transposed:
