@@ -35,6 +35,8 @@ HAS_BFLOAT16_PRODUCTS = "+avx512bf16" in CPU_FEATURES
 # The sums of one tile fill half of the vector registers.
 _HAS_AVX512 = "+avx512f" in CPU_FEATURES
 TILE_ROW_COUNT = 8 if _HAS_AVX512 else 4
+# With AVX2, the 8 sums of 4 rows do not hide the latency of a multiply-add. 12 sums do.
+_PANEL_TILE_ROW_COUNT = 8 if _HAS_AVX512 else 6
 PANEL_WIDTH = LANE_COUNT * (2 if _HAS_AVX512 else 1)
 _CACHE_LINE_BYTES = 64
 
@@ -57,16 +59,14 @@ def _emit_multiply_add(
     return emit_call(builder, "llvm.x86.avx512bf16.dpbf16ps.512", FLOATS, *operands)
 
 
-def _create_tile_product(vector_count: int) -> Any:
-    result_type = types.UniTuple(VECTOR, TILE_ROW_COUNT * vector_count)
+def _create_tile_product(row_count: int, vector_count: int) -> Any:
+    result_type = types.UniTuple(VECTOR, row_count * vector_count)
 
     def emit(context: Any, builder: ir.IRBuilder, signature: Any, arguments: Any) -> ir.Value:
         left, right, first_row, first_column, start, stop = arguments
         left_type, right_type = signature.args[:2]
         shape = context.make_array(left_type)(context, builder, left).shape
-        rows = _emit_row_indices(
-            builder, first_row, builder.extract_value(shape, 0), TILE_ROW_COUNT
-        )
+        rows = _emit_row_indices(builder, first_row, builder.extract_value(shape, 0), row_count)
         sums = [cgutils.alloca_once_value(builder, FLOATS(0.0)) for _ in result_type]
         with cgutils.for_range(builder, stop, start) as loop:
             address = emit_address(context, builder, right_type, right, loop.index, first_column)
@@ -89,11 +89,35 @@ def _create_tile_product(vector_count: int) -> Any:
     return define_intrinsic(infer_type)
 
 
-multiply_tile = _create_tile_product(1)
+multiply_tile = _create_tile_product(TILE_ROW_COUNT, 1)
 """`multiply_tile(left, right, row, column, start, stop)` returns, as one vector for each row,
 `left[row : row + TILE_ROW_COUNT, start:stop] @ right[start:stop, column : column + LANE_COUNT]`.
 `left` is float32 with any strides. `right` must have all these columns."""
-_multiply_panel_tile = _create_tile_product(PANEL_WIDTH // LANE_COUNT)
+_multiply_panel_tile = _create_tile_product(_PANEL_TILE_ROW_COUNT, PANEL_WIDTH // LANE_COUNT)
+
+
+@define_intrinsic
+def _store_whole_tile(
+    _: Any, output: Any, row: Any, column: Any, tile: Any, accumulates: Any
+) -> Any:
+    """Assign or add a tile of a panel. A loop over the tuple would move it through the stack."""
+
+    def emit(context: Any, builder: ir.IRBuilder, _: Any, arguments: Any) -> ir.Value:
+        array, row, column, vectors, accumulates = arguments
+        count = row.type(LANE_COUNT)
+        for index, vector in enumerate(cgutils.unpack_tuple(builder, vectors)):
+            offsets = map(row.type, divmod(index * LANE_COUNT, PANEL_WIDTH))
+            indices = map(builder.add, (row, column), offsets)
+            address = emit_address(context, builder, output, array, *indices)
+            with builder.if_else(accumulates) as (addition, assignment):
+                with addition:
+                    total = builder.fadd(vector, emit_load(builder, address, count))
+                    emit_store(builder, address, count, total)
+                with assignment:
+                    emit_store(builder, address, count, vector)
+        return context.get_dummy_value()
+
+    return types.none(output, types.intp, types.intp, tile, types.boolean), emit
 
 
 @define_intrinsic
@@ -162,8 +186,12 @@ def multiply_panel(
     """Assign or add `left[:, start:stop] @ panel[start:stop, panel_column:][:, :PANEL_WIDTH]` to
     the columns of `output` from `first_column` on."""
     row_count, column_count = output.shape
-    for first_row in range(0, row_count, TILE_ROW_COUNT):
+    has_whole_rows = first_column + PANEL_WIDTH <= column_count
+    for first_row in range(0, row_count, _PANEL_TILE_ROW_COUNT):
         tile = _multiply_panel_tile(left, panel, first_row, panel_column, start, stop)
+        if first_row + _PANEL_TILE_ROW_COUNT <= row_count and has_whole_rows:
+            _store_whole_tile(output, first_row, first_column, tile, accumulates)
+            continue
         for index in range(len(tile)):
             row = first_row + index * LANE_COUNT // PANEL_WIDTH
             column = first_column + index * LANE_COUNT % PANEL_WIDTH

@@ -50,7 +50,7 @@ def fold_tokens(
     zeros if `block_size` is 0.
     """
     batch_size, token_count = len(hand_offs.payloads), hand_offs.token_count
-    rows = np.zeros((batch_size, token_count, width), np.float32)
+    rows = np.empty((batch_size, token_count, width), np.float32)
     peak_squares = np.zeros((batch_size, token_count), np.float32)
     buffer = _allocate_tile(hand_offs, L1_TILE_SIZE)
     for index in range(batch_size):

@@ -29,7 +29,7 @@ MAX_TASK_SIZE = 8
 MAX_TASK_TRANSFER_SECONDS = 0.005
 # Results are inspected in batches of about this many values, one thread for each. A smaller batch
 # costs more interpreter time for each result, and a larger one does not fit in the cache.
-INSPECTION_BATCH_ELEMENTS = 2**16
+INSPECTION_BATCH_ELEMENTS = 2**17
 # The approximate cost of decoding and inspecting one value of a hand-off or an upload.
 MULTIPLICATIONS_PER_VALUE = 256
 # On a faster uplink, compressing a result takes longer than sending the bytes that it saves.
