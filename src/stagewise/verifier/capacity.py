@@ -28,9 +28,8 @@ MIN_OVERHEAD_SECONDS = 0.002
 MIN_BUSY_SECONDS = 0.003
 # A delta that is not much larger than a hand-off takes too short a time to measure the downlink.
 MAX_DELTA_FRACTION = 0.1
-# An upload may end this many budgets after the start of Reduce: at the first stage, and at one with
-# spare time. The second is smaller, so that the checks of all stages do not coincide.
-FIRST_STAGE_BUDGET_RATIO = 1.25
+# An upload may end one budget after the start of Reduce. At a stage with spare time it gets only
+# this fraction, so that the checks of all stages do not coincide.
 LATER_STAGE_BUDGET_RATIO = 0.75
 
 
@@ -121,7 +120,4 @@ class CapacityModel:
     def _get_upload_target(self, is_early: bool) -> float:
         budget_seconds = self._upload_budget_seconds
         spare_seconds = min(self.spare_times, default=0.0) if is_early else 0.0
-        return max(
-            FIRST_STAGE_BUDGET_RATIO * budget_seconds,
-            spare_seconds + LATER_STAGE_BUDGET_RATIO * budget_seconds,
-        )
+        return max(budget_seconds, spare_seconds + LATER_STAGE_BUDGET_RATIO * budget_seconds)
