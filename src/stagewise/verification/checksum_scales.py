@@ -17,7 +17,7 @@ from stagewise.verification.checksum_gradients import NEGLIGIBLE_ENERGY, Gradien
 
 MAX_SCORE = 3.0
 """Limits the effect of one channel, whose noise can have heavy tails."""
-MIN_VARIANCE_FRACTION = 1e-4
+MIN_VARIANCE_FRACTION = 1e-8
 """Of the stage's mean. The codec rounds blocks that are far below the largest one to zero."""
 MLP_IDENTITIES = slice(3, None, 4)
 """Those between the up and the down matrix, among all identities of a stage."""

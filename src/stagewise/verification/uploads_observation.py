@@ -75,7 +75,10 @@ class UploadObservation:
     @property
     def is_gross_violation(self) -> bool:
         """Whether a violation is too large for an error of the noise model."""
-        is_noise = self.has_weak_slope and self.scale_mean_square > MIN_NOISE_MEAN_SQUARE
+        breaks_all_scales = (
+            self.scale_mean_square > MIN_NOISE_MEAN_SQUARE and self.energy_scores.min() > 0
+        )
+        is_noise = self.has_weak_slope and bool(breaks_all_scales)
         is_gross = self.has_gross_error or is_noise or self.is_repeat_violation
         return self.violation is not None and is_gross
 

@@ -25,6 +25,8 @@ MIN_STALL_SECONDS, MAX_STALL_SECONDS = 1.0, 3.0
 # A worker that is this many times over its deadline, and at least this long, is unresponsive.
 UNRESPONSIVE_DEADLINE_RATIO = 8
 MIN_UNRESPONSIVE_SECONDS = 10.0
+# The first link sample has no uplink to derive a deadline from, and no step waits for it.
+MAX_MEASUREMENT_SECONDS = 120.0
 # The slowest device that must stay connected. A pass of a 7B stage takes it 83 s.
 MIN_FLOPS_PER_SECOND = 5e9
 # An upload that takes less than this, or than this fraction of the flow, excludes no worker.
@@ -202,7 +204,8 @@ class WorkerPool:
 
     def _check_deadline(self, link: WorkerLink) -> None:
         deadline = self._compute_deadline(link)
-        limit = max(UNRESPONSIVE_DEADLINE_RATIO * deadline, MIN_UNRESPONSIVE_SECONDS)
+        min_limit = MIN_UNRESPONSIVE_SECONDS if link.is_measured else MAX_MEASUREMENT_SECONDS
+        limit = max(UNRESPONSIVE_DEADLINE_RATIO * deadline, min_limit)
         # If most workers are late, the deadline is wrong, and reassigning would only add load.
         min_active_count = 1 if link.waited_seconds > limit else self._min_active_count
         if link.waited_seconds > limit + self._get_max_compute_seconds(link):
