@@ -111,9 +111,9 @@ The last row is the largest gain left, and reaches 0.3 s on unlucky links. With 
 30, eight attackers on fast links would be its majority, which the detector does not tolerate. The
 participation of 0.54 is the lowest that keeps 17.
 
-Streaming wins 4% in a model that charges nothing for its messages, because it hides only the 6 ms
-download of each hop: a worker needs its whole input. It multiplies the messages on three legs of
-each hop, and a worker that fails in mid-tensor has already been handed on. It was not built.
+Streaming through the verifiers wins 4% in this model, because it hides only the 6 ms download of each
+hop. Streaming through the workers too was [built and measured](streaming.md), and so were
+[equal shares](rejected-designs.md).
 
 Early uploads for *all* workers were built first, and were slower. Early in training, most steps
 drop a microbatch somewhere. A share of 45 then often contains it, and that worker uploads twice in a

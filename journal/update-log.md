@@ -15,6 +15,8 @@ size, too much to write and replicate in each step.
 | The float32 gradient | 4 | Used when `weight_gradient` is `float32`. |
 | **The gradient rounded to bfloat16 before use, and the replica delta** | 2.13 | The rounding adds 0.2% of noise to a sum of uploads with up to 75% each. |
 
+On a running cluster, the full state in every step [takes 0.6 s more](rejected-designs.md) than the log.
+
 ## Exact replay
 
 - The optimizer is a numba kernel without `fastmath`, with the bits of 0.1.0's NumPy calls. Torch's `addcdiv`, `lerp` and fused AdamW
