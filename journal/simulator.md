@@ -65,3 +65,10 @@ Each of these failed seeds, and each was corrected in the simulator.
 - The checker assumed that every confirmed record is reported. Once the leader stored its
   confirmation first, a full disk or a crash could come between the two. A stored confirmation now
   counts as a report, since the offline tools show it.
+
+## A false alarm from overlapping power losses
+
+One seed in 2,400 reported a commit while a stage had no worker. The trace showed the stopped workers
+sending `Hello`. Two power losses had overlapped, and the second heal had scheduled delayed restarts for
+machines that already ran. These fired during the next episode. A delayed restart now ends only the outage
+for which it was scheduled.
