@@ -1,7 +1,7 @@
 """Multiplies hand-offs by a dense matrix with orthonormal columns, without decoding them in full.
 
 The matrix is the product of a matrix of small integers and a square factor. The levels of an `int8`
-hand-off are multiplied by the integers, which is exact and twice as fast as a float32 product. See
+hand-off are multiplied by the integers, which is exact, and faster than a float32 product. See
 journal/hand-off-cost.md.
 """
 
@@ -24,21 +24,19 @@ from stagewise.numerics.float_matmul import (
     copy_columns,
     multiply_panel,
 )
-from stagewise.numerics.integer_matmul import (
-    COLUMN_MULTIPLE,
-    ROW_MULTIPLE,
-    multiply_rows,
-    pack_matrix,
-)
+from stagewise.numerics.integer_matmul import ROW_MULTIPLE, multiply_rows, pack_matrix
 from stagewise.numerics.vectors import LANE_COUNT, load_vector, store_vector
 from stagewise.verification.linear_algebra import VECTOR_MATH, accumulate_product
 
-WIDTH = COLUMN_MULTIPLE
+WIDTH = 64
+"""A multiple of `PANEL_WIDTH` and of `integer_matmul.COLUMN_MULTIPLE`."""
 LEVEL_TILE_TOKEN_COUNT = 8 * ROW_MULTIPLE
 ROW_PADDING = 32
 """In values. Rows whose distance is a power of two would compete for the same cache sets."""
-FLOAT_TILE_TOKEN_COUNT = 32
+FLOAT_TILE_TOKEN_COUNT = 48
+"""A multiple of the row count of a register tile, with and without AVX-512."""
 FLOAT_TILE_DEPTH = 256
+"""This many rows of one panel stay in the L1 cache."""
 
 
 class Projection(NamedTuple):

@@ -15,9 +15,14 @@ from torch import Tensor
 from stagewise.codecs.hand_off import decode_hand_offs, view_hand_offs
 from stagewise.codecs.hand_off_kernels import EncodedHandOffs
 from stagewise.model.layout import StageLayout
-from stagewise.verification.projection import Projection, orthonormalize_bytes, project_tokens
+from stagewise.verification.projection import (
+    WIDTH,
+    Projection,
+    orthonormalize_bytes,
+    project_tokens,
+)
 
-MAX_SKETCH_SIZE = 64
+MAX_SKETCH_SIZE = WIDTH
 
 
 def create_projection(layout: StageLayout, secret: bytes) -> Projection | None:

@@ -28,7 +28,7 @@ from stagewise.verifier.work_items import WorkItem, group_by_worker
 MAX_TASK_SIZE = 8
 MAX_TASK_TRANSFER_SECONDS = 0.005
 # Results are inspected in batches of about this many values, one thread for each. A smaller batch
-# costs more interpreter time for each result, and a larger one does not fit in the cache.
+# costs more interpreter time for each result, and a larger one delays the event loop.
 INSPECTION_BATCH_ELEMENTS = 2**17
 # The approximate cost of decoding and inspecting one value of a hand-off or an upload.
 MULTIPLICATIONS_PER_VALUE = 256
