@@ -149,8 +149,110 @@ The verifier sends 18 MB in a step, which takes 3.7 s, and little of it can over
 the update log precede the flow, and both passes cross the late stages at the same time. The queue
 model, now with that link, gives 4.9 s. Starting periodic shadow shares after the flow was meant to
 help here, and did not change the flow (3.68 against 3.67 s). Background snapshots, which the model
-leaves out, are the likely rest. That was not tested. The later start of shadow
+leaves out, are the likely rest, as the third round confirmed. The later start of shadow
 shares was kept without a measurement of its own gain at 10 Gbit/s.
+
+## Third round: snapshots, changing links, other distributions
+
+Unless stated, each figure is one run on 8 machines with 8 cores, two stages on each, with 27 workers
+a stage and no attackers. One machine was slower than the others, and ended most Reduce phases.
+
+### The queue model had a barrier
+
+It ran all forward tasks of a step before any backward task. The verifiers do not: a microbatch turns
+at the last stage at once. With tasks in the order of their arrival, the mean over ten draws fell from
+2.46 to 2.13 s. The measured step was therefore never "1.06 times the model". The barrier stood in for
+computation, which the model leaves out: the last microbatch takes about 47 ms a hop in a trace, and
+30 ms in the model. All model figures above this section have the barrier.
+
+### The 1 Gbit/s gap
+
+A trace showed that one snapshot takes 11 s to copy on that link. The 16 stages took turns in 32 steps,
+so one was always copying, and every step waited for that stage's update log.
+
+| Version | Flow | Reduce | Prepare | Median step |
+|---|--:|--:|--:|--:|
+| Before | 3.69 | 0.79 | 2.31 | 6.78 |
+| Stages on different machines write their snapshots in the same step | 3.47 | 1.01 | 1.74 | 6.52 |
+| Also one delta a step for reserve workers | 3.45 | 0.94 | 1.68 | 6.24 |
+
+The first two runs have 10 measured steps, and the second has no snapshot among them. In the third, the
+two steps around a snapshot took 9.0 and 7.3 s. The third also has half an hour of unrelated commits.
+Reduce varies by 0.2 s between runs, so Prepare is the clearer evidence.
+
+Reserve workers used to fetch three deltas before each shadow share, all in the same attempt: 7.5 MB in
+a window that holds 4 MB. Every third Prepare was 0.3 to 0.5 s longer. The bytes are the same now.
+
+| Not built | Why |
+|---|---|
+| Pace the snapshot over its interval | It costs the same link time in every step, and lengthens the log that a recovery replays. |
+| The backup builds the snapshot by replay | No traffic, but a second state of 6.5 GB and 32 optimizer steps on a machine that runs its own stage. |
+| Start the flow before the update log is stored | It would gain about 0.8 s at 1 Gbit/s and under 0.1 s at 10, and needs attempts that depend on an uncommitted step. |
+
+At 10 Gbit/s, these changes and the next two sections' did nothing measurable: 3.12 s before, 3.11 s after.
+
+### Links that change, measured
+
+The runs have four changes a step (`link_change_seconds=300`), twice the earlier rate, and the same
+sequence of links. Steps 6 to 47:
+
+| Version | Median | Mean | Slowest step |
+|---|--:|--:|--:|
+| With the two fixes of the second round | 3.53 | 3.71 | 6.11 |
+| With this round's changes | 3.32 | 3.53 | 4.67 |
+
+The second round's fixes had already met the target. In 9 of the 12 slowest steps of the first run, an
+upload from a link that had slowed down used its whole deadline of 0.8 to 2.1 s, and the redo began
+only then. The verifier now extrapolates the upload's rate after a quarter of the deadline, and such
+uploads are typically abandoned after 0.45 to 0.75 s. A link that slows down in mid-upload is still
+noticed late, because the mean rate lags. The run did not separate this change from the others.
+
+A deadline in proportion to the bytes received was the first idea. It fails at real size, where a
+worker may compute for longer than the grace period before its first byte.
+
+### Fibre and DSL
+
+With 40% symmetric fibre and 60% DSL, the queue model's worst of eight draws took 4.40 s. A stage with
+few fibre links estimated its pass as if fibre carried it, although the share limit forbids that. Most
+deltas then seemed far too late, the median capacity collapsed, and the few DSL workers with a timely
+delta reached the same limit as fibre.
+
+| Variant, queue model, mean and worst of 8 draws | Default | Wide sigma | Fibre and DSL |
+|---|---|---|---|
+| Before | 2.17, 2.44 | 2.92, 4.52 | 2.87, 4.40 |
+| Pass time from the limited shares (kept) | 2.18, 2.42 | 2.92, 4.52 | 2.65, 2.92 |
+| Limit the capacities before the delay factors | 2.18, 2.44 | 2.92, 4.52 | 2.87, 4.40 |
+| No delay factor below 0.3 | 2.18, 2.39 | 2.94, 4.55 | 2.70, 2.92 |
+
+The real cluster did not show the fault on that draw: 3.73 s before and 3.61 s after, with flows of 1.94
+and 2.02 s. Its Prepare phase is longer than the model's, which probably hides the late deltas. The gain
+is therefore shown in the model only.
+
+A share limit relative to the mean would let a few fibre links carry more. It was not tried, because it
+lets a few fast attackers carry more too.
+
+### The upload target
+
+The slowest upload of the first stages ends every step. In a queue model that charges 0.12 s for the
+start of an upload after the flow, mean and worst of 12 draws:
+
+| Variant | Step | Upload MB a stage | Kept |
+|---|---|--:|---|
+| First stages may take 1.25 budgets | 2.25, 2.58 | 2.82 | |
+| 1 budget | 2.22, 2.50 | 2.69 | Yes |
+| Later stages 0.25 in place of 0.75 | 2.25, 2.55 | 2.56 | No: fewer bits for no time |
+| 0.75 and 0.25 | 2.18, 2.48 | 2.24 | No: a fifth fewer bits for 3%, with the loss unmeasured |
+| Minimum share 0.07 in place of 0.1 | 2.25, 2.52 | 2.80 | No: some selected workers would get no task |
+| Every worker uploads when its share is done | 2.22, 2.48 | 2.82 | No: the model has no dropped microbatches |
+
+No simple change gains more than 3%, which is below the noise between two sets of machines.
+
+### Joining workers
+
+`benchmarks/joining_workers.py` restarts only workers that are too slow to be selected, so that
+downloads are separated from lost shares, and it cuts each download's connection halfway. With 23
+downloads a step, the median step was 3.19 s against 3.12 s, and the mean 3.26 s in both. All 329
+downloads resumed without repeating a chunk that the worker had stored. Nothing needed a fix.
 
 ## Wrong guesses
 
