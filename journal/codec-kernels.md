@@ -115,7 +115,7 @@ steps each, before the shared queue:
 
 With the shared queue and the single kernel call, on 16 Zen 3 vCPUs, 14 are busy in place of 8.5. Check
 and sum take 5.8 and 6.6 s, and the total is 7.0 and 7.9 s. When the uploads arrive from 4 s to 8 s,
-4.3 and 3.3 s remain after the last one.
+4.3 and 3.3 s remain after the last one. The [upload scan](upload-scan.md) replaced these tiles.
 
 ## Compilation
 

@@ -42,6 +42,11 @@ The second row includes three smaller changes, which were not timed apart:
 - The variance of the projection is computed from the blocks' energies, not for each value.
 - Floating-point payloads go through the same kernel, so it has one signature.
 
+A later comparison, nine steps each, added two changes. Hashing the update log on all cores took the
+median store from 0.77 to 0.53 s. The projections had come from the pool of reused arrays, where a miss
+frees all spare arrays; without that, the optimizer's median after the first step went from 0.62 to
+0.48 s. The median total went from 5.0 to 4.6 s.
+
 On one Zen 5 core with AVX2 code, the fused kernel alone gained 6%. Its gain is in the traffic that
 the threads share.
 
