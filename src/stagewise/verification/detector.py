@@ -147,7 +147,9 @@ class StageDetector:
 
     def seal_backward(self, observations: list[Observation]) -> set[int]:
         """Return the flagged microbatches among the attempt's untainted backward results."""
-        return self._backward.seal_cohort(observations, self._get_context(), self._is_untrained())
+        return self._backward.seal_cohort(
+            observations, self._get_context(), self._is_untrained(), self._find_memorized()
+        )
 
     def open_disputes(
         self, microbatches: Container[int], capacities: Mapping[int, float]
@@ -159,7 +161,7 @@ class StageDetector:
         context = self._get_context()
         convicted = {conviction.worker_id for conviction in self.get_convictions()}
         capacities = {key: value for key, value in capacities.items() if key not in convicted}
-        memorized = find_memorized(self._forward.sealed.passed) if self._layout.is_last else set()
+        memorized = self._find_memorized()
 
         def is_convicted(item: Observation) -> bool:
             return item.worker_id in convicted
@@ -285,6 +287,9 @@ class StageDetector:
                 "input gradient", gradient_fences, state=state.backward, is_randomized=False
             ),
         )
+
+    def _find_memorized(self) -> set[int]:
+        return find_memorized(self._forward.sealed.passed) if self._layout.is_last else set()
 
     def _is_untrained(self) -> bool:
         return self._layout.model.checkpoint is None and self._get_context().step == 0

@@ -111,11 +111,18 @@ class DirectionJudge:
 
     @np.errstate(over="ignore")
     def seal_cohort(
-        self, observations: list[Observation], context: AttemptContext, is_untrained: bool
+        self,
+        observations: list[Observation],
+        context: AttemptContext,
+        is_untrained: bool,
+        unranked: Container[int] = (),
     ) -> set[int]:
-        """Return the flagged microbatches, and add the cohort's evidence."""
+        """Return the flagged microbatches, and add the cohort's evidence.
+
+        `unranked` holds the microbatches whose results differ too much between honest devices.
+        """
         measured = _select_measured(self._shuffle_observations(observations, context))
-        flags = self._judge_measured(measured, context, is_untrained) if measured else {}
+        flags = self._judge_measured(measured, context, is_untrained, unranked) if measured else {}
         is_absolute = is_untrained or self._fences.has_absolute_rules
         provisional = {
             item
@@ -225,7 +232,11 @@ class DirectionJudge:
         return [ordered[index] for index in keys.argsort().tolist()]
 
     def _judge_measured(
-        self, measured: list[Observation], context: AttemptContext, is_untrained: bool
+        self,
+        measured: list[Observation],
+        context: AttemptContext,
+        is_untrained: bool,
+        unranked: Container[int],
     ) -> dict[Observation, Flag]:
         features = np.array([item.features for item in measured])
         scalars, errors = np.split(features, [self._fences.feature_count], 1)
@@ -238,6 +249,9 @@ class DirectionJudge:
             # Violations must not decide what is typical for the others.
             remaining = [measured[row] for row in rows]
             _, current, flags = self._apply_fences(remaining, scalars[rows], is_untrained)
+        rows = [row for row in rows if measured[row].microbatch not in unranked]
+        if not rows:
+            return flags | violations
         # A repeated input repeats a device's rounding, which would count as independent evidence.
         rows = sorted({measured[row].input_fingerprint: row for row in rows}.values())
         if len(rows) < len(measured):
