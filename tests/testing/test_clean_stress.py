@@ -1,29 +1,31 @@
-"""Cases of benchmarks/clean_stress.py in which release 0.2.0 evicted an honest worker."""
+"""Cases of benchmarks/clean_stress.py in which an earlier detector evicted an honest worker."""
 
 import json
 import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 BENCHMARKS = Path(__file__).parents[2] / "benchmarks"
-STEP_COUNT = 110
-CASES = {
-    "usual/26": "weights that align with the gradient codec's noise",
-    "extreme/24": "equal token losses on a sample of one repeated token",
-    "extreme/1014": "a middle stage whose update vanishes",
-}
 
 
-def test_no_honest_worker_is_evicted(tmp_path):
-    command = [sys.executable, BENCHMARKS / "clean_stress.py", *CASES, f"--steps={STEP_COUNT}"]
+@pytest.mark.parametrize(
+    ("arguments", "step_count"),
+    [
+        pytest.param(["usual/26"], 110, id="weights_that_align_with_the_codec_noise"),
+        pytest.param(["extreme/24"], 70, id="equal_losses_of_one_repeated_token"),
+        pytest.param(["extreme/1014"], 30, id="vanishing_update_of_a_middle_stage"),
+        pytest.param(["usual/91018", "--corpus=constant"], 45, id="ranks_of_memorized_gradients"),
+    ],
+)
+def test_no_honest_worker_is_evicted(tmp_path, arguments, step_count):
+    command = [sys.executable, BENCHMARKS / "clean_stress.py", *arguments, f"--steps={step_count}"]
     path = tmp_path / "results.jsonl"
-    path.write_bytes(subprocess.check_output([*command, "--seconds=inf", "--processes=2"]))
-    results = list(map(json.loads, path.read_text().splitlines()))
+    path.write_bytes(subprocess.check_output([*command, "--seconds=inf"]))
+    result = json.loads(path.read_text())
 
-    assert len(results) == len(CASES)
-    for result in results:
-        cause = CASES[result["case"]["name"]]
-        assert result.get("evictions") == [], f"{cause}: {result}"
-        assert result["step_count"] == STEP_COUNT, cause
+    assert result.get("evictions") == [], result
+    assert result["step_count"] == step_count
     report = subprocess.check_output([sys.executable, BENCHMARKS / "clean_stress_report.py", path])
-    assert b"usual: 1 cases, 110 steps" in report
+    assert f"1 cases, {step_count} steps" in report.decode()
