@@ -16,6 +16,8 @@ from stagewise.verification.checksum_hand_offs import BackwardSketch
 
 ERASED_UPDATE_FACTOR = 3.0
 """An update smaller than the codec's step rounds back to the input, which is a coherent error."""
+MAX_HAND_OFF_NOISE_FRACTION = 0.25
+"""With this much predicted noise, the hand-offs' side can be all coherent rounding, of slope 0."""
 WHITENING_NOISE_FRACTION = 0.01
 """The residual is whitened if the codec's noise has more than this fraction of the signal."""
 SUBSAMPLING_VARIANCE = 32.0
@@ -124,6 +126,8 @@ class RotationResidual:
         # Rounding noise in the regressor lowers the slope. Only erased updates raise it.
         fraction = self._hand_off_noise_fraction
         bias += amplification * (1.5 * fraction if deviation < 0 else min(0.6 * fraction, 0.25))
+        if deviation < 0:
+            bias += (fraction / MAX_HAND_OFF_NOISE_FRACTION) ** 2
         return Slope(
             math.copysign(max(abs(deviation) - bias, 0.0), deviation),
             max(math.sqrt(self._variance / information), MIN_STANDARD_ERROR),

@@ -38,7 +38,8 @@ SLOW_VIOLATION = _Event(probability=1e-6, stake=0.1)
 too rare for three of them to arrive in 20 attempts. Two violations evict."""
 MIN_SLOW_SHADOW_ATTEMPTS = 3
 PRODUCT_VIOLATION = _Event(probability=1e-6, stake=0.1)
-"""A gradient product has no codec noise, and only a gross error counts. Two violations evict."""
+"""A gradient product has no codec noise, and only a gross error counts. The products of one share
+have the same hand-offs, so they are one event. Two shares evict."""
 REJECTION = _Event(probability=0.5, stake=0.5)
 """Honest uploads can miss the limits for many steps, in a loss spike or on degenerate data."""
 EARLY_REJECTION = _Event(probability=0.02, stake=0.5)
@@ -87,7 +88,7 @@ def weigh_upload(upload: UploadObservation) -> list[float]:
 
 def weigh_products(violations: Sequence[str | None]) -> list[float]:
     """Return one log e-value for each of `CHECKS`, for the gradient products of one share."""
-    evidence = sum(PRODUCT_VIOLATION.compute_log_e_value(item is not None) for item in violations)
+    evidence = PRODUCT_VIOLATION.compute_log_e_value(any(violations))
     return [evidence] + [0.0] * (len(CHECKS) - 1)
 
 
