@@ -132,6 +132,9 @@ class Fences(ABC):
     def find_shadow_flags(self, features: np.ndarray, baseline: Statistics) -> dict[int, Flag]:
         """Return the flags by row of results that have no cohort, and may be for old weights."""
 
+    def get_max_weight_change(self, baseline: Statistics | None) -> float:
+        return self.max_weight_change
+
     def update_baseline(
         self, baseline: Statistics | None, features: np.ndarray, cohort: Cohort
     ) -> Statistics:

@@ -106,7 +106,7 @@ class DirectionJudge:
     def begin_attempt(self, weight_sample: np.ndarray) -> None:
         previous, self._weight_sample = self.state.weight_sample, weight_sample
         self.has_weight_jump = previous is not None and has_weight_change(
-            weight_sample, previous, self._fences.max_weight_change
+            weight_sample, previous, self._fences.get_max_weight_change(self.state.statistics)
         )
 
     @np.errstate(over="ignore")

@@ -209,6 +209,11 @@ class LossFences(Fences):
         centers[LossFeature.CORRELATION] = -np.inf
         return Statistics(centers, np.zeros_like(centers))
 
+    def get_max_weight_change(self, baseline: Statistics | None) -> float:
+        """In the first steps the weights are small, and an ordinary step gives up to 0.3."""
+        is_early = baseline is not None and self._has_uniform_logits(baseline.centers, baseline)
+        return (2 if is_early else 1) * self.max_weight_change
+
     def get_rank_tolerances(self, current: Statistics) -> Tolerances:
         return Tolerances(RANK_TOLERANCES)
 
