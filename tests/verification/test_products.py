@@ -69,9 +69,11 @@ def test_products_without_a_gross_error_give_no_evidence(hidden_size, stage_inde
 
 
 @pytest.mark.parametrize("corruption", [*GROSS_CORRUPTIONS, "repeated"])
-def test_p4_products_of_one_share_convict(hidden_size, stage_index, corruption):
+def test_p4_products_of_two_shares_convict(hidden_size, stage_index, corruption):
     worker = Worker(hidden_size, stage_index)
     corrupt = GROSS_CORRUPTIONS.get(corruption, lambda _: worker.shares[0].gradient)
+    assert not worker.send_products(corrupt)
+    assert not worker.judge.get_convictions()
     assert not worker.send_products(corrupt)
     (conviction,) = worker.judge.get_convictions()
     assert "gradient product" in conviction.evidence.detail

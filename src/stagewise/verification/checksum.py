@@ -236,6 +236,8 @@ class Checksum:
 def find_gross_error(rotation: RotationResidual, slope: Slope) -> str | None:
     """Describe a residual that is too large for an error of the noise model."""
     limit = max(GROSS_SLOPE_DEVIATION, MAX_STANDARD_SCORE * slope.standard_error)
+    if slope.deviation < 0:
+        limit = max(limit, rotation.max_rounding_deviation)
     comparisons = [Comparison(SIZE_DESCRIPTION, abs(slope.deviation), limit)]
     if rotation.energy_ratio > GROSS_ENERGY_RATIO:
         description = "the relative error of the rotation identity"

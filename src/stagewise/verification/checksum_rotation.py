@@ -18,6 +18,7 @@ ERASED_UPDATE_FACTOR = 3.0
 """An update smaller than the codec's step rounds back to the input, which is a coherent error."""
 MAX_HAND_OFF_NOISE_FRACTION = 0.25
 """With this much predicted noise, the hand-offs' side can be all coherent rounding, of slope 0."""
+MAX_COMMON_NOISE_FRACTION = 0.3
 WHITENING_NOISE_FRACTION = 0.01
 """The residual is whitened if the codec's noise has more than this fraction of the signal."""
 SUBSAMPLING_VARIANCE = 32.0
@@ -74,6 +75,13 @@ class RotationResidual:
         self.energy_ratio = residual_energy / noise
         """The residual's squared norm over its expectation."""
         self._hand_off_noise_fraction = hand_off_noise / signal
+        # With few distinct tokens, all of them have about the same rounding error.
+        common_energy = _multiply_entries(share.common_error_rows, share.common_error_rows)
+        self._common_noise_fraction = min(
+            2 * hand_off_variance * common_energy / signal, MAX_COMMON_NOISE_FRACTION
+        )
+        self.max_rounding_deviation = math.sqrt((noise - codec_noise) / signal)
+        """The slope's deviation if all rounding errors lay along `expected`."""
         excess = SUBSAMPLING_VARIANCE / codec.block_size if codec and codec.variance > 1 else 0.0
         self._variance = 2 * (1 + excess)
 
@@ -127,7 +135,7 @@ class RotationResidual:
         fraction = self._hand_off_noise_fraction
         bias += amplification * (1.5 * fraction if deviation < 0 else min(0.6 * fraction, 0.25))
         if deviation < 0:
-            bias += (fraction / MAX_HAND_OFF_NOISE_FRACTION) ** 2
+            bias += max((fraction / MAX_HAND_OFF_NOISE_FRACTION) ** 2, self._common_noise_fraction)
         return Slope(
             math.copysign(max(abs(deviation) - bias, 0.0), deviation),
             max(math.sqrt(self._variance / information), MIN_STANDARD_ERROR),

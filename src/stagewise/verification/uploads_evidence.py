@@ -76,7 +76,7 @@ def weigh_upload(upload: UploadObservation) -> list[float]:
             not upload.is_accepted
         ),
         _weigh_scores(upload.slope.score),
-        _weigh_scores(-upload.slope.score),
+        _weigh_scores(-upload.slope.score * upload.is_far_too_small),
         # The identities share tensors, so their residuals are correlated.
         _weigh_scores(upload.residual_drift / 1.5),
         norm_evidence,

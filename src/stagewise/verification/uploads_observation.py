@@ -21,6 +21,7 @@ MAX_UNCONFIRMED_MEAN_SQUARE = 1.15
 """Of the scale identities' scores: at most 1 for a gradient, and at least 1.46 for noise."""
 MIN_NOISE_MEAN_SQUARE = 1.8
 """Noise exceeds it from 1 bit on."""
+MIN_SHORTFALL, ROUNDING_MARGIN = 0.5, 1.5
 MIN_VIOLATING_CHANGE = 0.05
 """A share that changes this much, and by two standard errors, changes dozens of codes."""
 
@@ -93,6 +94,12 @@ class UploadObservation:
     @property
     def has_weak_slope(self) -> bool:
         return 1 + self.slope.deviation < MIN_CONFIRMATION_SCORE * self.slope.standard_error
+
+    @property
+    def is_far_too_small(self) -> bool:
+        """A smaller shortfall is harmless, and rounding causes it on data with few symbols."""
+        rounding = self.rotation.max_rounding_deviation if self.rotation else 0.0
+        return -self.slope.deviation > max(MIN_SHORTFALL, ROUNDING_MARGIN * rounding)
 
     def describe_size(self) -> str:
         return f"the gradient is about {1 + self.slope.deviation:.2f} times the hand-offs' value"
