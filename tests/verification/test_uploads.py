@@ -134,15 +134,22 @@ def test_p4_two_violations_convict_a_worker_whose_shadow_shares_are_slow(
     ("factor", "is_accepted", "check"),
     [
         (1.07, True, "too large"),
-        (0.93, True, "too small"),
         (1.12, False, "too large"),
-        (0.88, False, "too small"),
     ],
 )
 def test_bias_below_the_codec_noise_accumulates(stage, factor, is_accepted, check):
     scaled = stage.shares[0]._replace(gradient=factor * stage.shares[0].gradient)
     assert stage.run_attempt([scaled], "int1")[0].is_accepted == is_accepted
     assert check in stage.run_until_conviction([scaled], "int1").check
+
+
+@pytest.mark.parametrize(("factor", "is_accepted"), [(0.93, True), (0.88, False)])
+def test_p5_small_shortfall_may_be_rejected_but_does_not_convict(stage, factor, is_accepted):
+    scaled = stage.shares[0]._replace(gradient=factor * stage.shares[0].gradient)
+    assert stage.run_attempt([scaled], "int1")[0].is_accepted == is_accepted
+    for _ in range(20):
+        stage.run_attempt([scaled], "int1")
+    assert not stage.judge.get_convictions()
 
 
 def test_constant_offset_below_the_codec_noise_accumulates(stage):

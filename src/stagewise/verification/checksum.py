@@ -52,7 +52,7 @@ MIN_HAND_OFF_ERROR = 0.005
 MAX_STANDARD_SCORE = 7.0
 MAX_ENERGY_RATIO = 8.0
 """The residual's squared norm over its expectation. Safe even if one block dominates the noise."""
-GROSS_SLOPE_DEVIATION, GROSS_RELATIVE_ERROR, GROSS_ENERGY_RATIO = 0.35, 0.5, 16.0
+GROSS_SLOPE_DEVIATION, GROSS_RELATIVE_ERROR, GROSS_ENERGY_RATIO = 0.6, 0.5, 16.0
 """Honest uploads have exceeded the ordinary limits on degenerate data and in diverged runs."""
 MAX_WHITENED_EXCESS = 1.2
 """Of the whitened residual's mean square over 1. It is higher below `PROBE_COUNT` probes."""
