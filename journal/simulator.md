@@ -72,3 +72,11 @@ One seed in 2,400 reported a commit while a stage had no worker. The trace showe
 sending `Hello`. Two power losses had overlapped, and the second heal had scheduled delayed restarts for
 machines that already ran. These fired during the next episode. A delayed restart now ends only the outage
 for which it was scheduled.
+
+## A false loss after a large ordinary update
+
+One seed in 2,400 committed the loss of a `constant` attacker, at step 4. The loss baseline had just been
+made to lapse when the median weight moves by over 0.25, as in a spike. But with a short warm-up, ordinary
+steps at a rate of 0.003 move it by 0.23 to 0.30, so no loss rule applied. The limit is now 0.5 while the
+logits are nearly uniform. The first version of its test also passed without the fix: an honest attempt
+before the attack had already moved the baseline to the new weights.

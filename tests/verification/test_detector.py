@@ -234,8 +234,7 @@ def test_losses_of_a_lone_worker_may_jump_only_with_the_weights(weight_factor, e
 @pytest.mark.parametrize("worker_count", [1, 2])
 def test_large_ordinary_update_of_the_first_steps_keeps_the_loss_baseline(worker_count):
     stage = Stage(LAST, worker_count, step_count=2).run_honest_attempts()
-    stage.weight_factor = 1.6
-    assert stage.run_attempt() == set()
+    stage.weight_factor = 1.6  # Moves the median weight by 0.34.
     assert stage.run_attempt(create_noise) == stage.get_share(0)
 
 
