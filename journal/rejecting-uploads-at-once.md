@@ -53,7 +53,8 @@ The cost grows with the square of the count. Sparse probes (one channel in one p
 multiplication for each parameter where dense ones took 64.
 
 The final detector commits 5 such uploads in the 57 runs that have weight-gradient attackers, and
-evicts within 10 attempts. All 5 are in cases with two workers or with a restart in every attempt.
+evicts within 10 attempts. All 5 are in cases with two workers or with a restart in every attempt;
+[a later entry](repeated-uploads.md) explains them.
 
 ## Noise in the null space
 
@@ -97,7 +98,7 @@ first-stage spikes of `home`.
 
 ## No evidence from excess noise below 1 bit
 
-The cause of the evictions on `home` was never reproduced on real gradients, and the cohort discount
+The cause of the evictions on `home` was not known then ([it is now probable](honest-uploads-beyond-the-noise-model.md)), and the cohort discount
 protects only against an error that a third of the cohort shares. A standard error shrinks with the
 width of the model, and an error of the noise model does not. So the two residual tests now ignore
 `int0.5` uploads. Those can still be rejected, and the shadow shares that follow have 1 bit. The price
@@ -112,5 +113,5 @@ The harness delays a shadow share by at most 2 attempts, so it never showed this
 | Option | Verdict |
 |---|---|
 | The smallest codec for slow links | Not built. Half the time, but a doubled gradient is then no longer a violation at the last stage |
-| Upload a secret part of the gradient | Not built. It would remove the dependence on the link, but changes the protocol and the checksum |
+| Upload a secret part of the gradient | Not built then. [Gradient products](gradient-products.md) later removed the dependence on the upload |
 | **Two violations evict if each shadow share took 3 attempts or more** | Built. No honest upload of the long runs was a violation |

@@ -66,6 +66,14 @@ def test_p4_gross_attack_is_evicted_in_time(name, target):
         assert not any(record.corrupted_microbatch_count for record in result.attackers)
 
 
+@pytest.mark.parametrize("name", ["constant", "stale"])
+def test_p4_only_worker_that_repeats_a_weight_gradient_is_evicted(name):
+    attack = f"{name},target=weight_gradient,stage=2"
+    result = run_attacks([attack], start_step=0, overrides=("scenario.workers_per_stage=1",))
+    assert_all_evicted(result, 5)
+    assert result.attackers[0].corrupted_upload_count == 0
+
+
 def test_p4_holds_with_far_fewer_microbatches_than_workers():
     overrides = ("training.microbatch_count=2", "scenario.capacity_sigma=0")
     assert_all_evicted(run_attacks(create_gross_mixture(12), overrides=overrides), 20)

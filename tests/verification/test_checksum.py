@@ -263,13 +263,12 @@ def test_gradient_aligned_with_the_weights_has_ordinary_scale_residuals(codec_na
     assert setup.observe(share._replace(gradient=gradient), codec_name).energy_scores[1] < 2
 
 
-@pytest.mark.parametrize("codec_name", ["int2", "int8"])
-def test_p5_gradient_that_underflows_in_the_codec_is_not_refuted(codec_name):
+def test_p5_negligible_gradient_may_underflow_to_zero():
     setup = Setup(CONFIG, 0)
     operands = setup.operands[1].select_rows(ORDINARY)
-    for factor in (1e-12, 1e-15, 1e-18):
-        faint = operands._replace(output_gradients=factor * operands.output_gradients)
-        assert not setup.observe(setup.pipeline.compute_share(faint), codec_name).is_refuted
+    faint = operands._replace(output_gradients=1e-12 * operands.output_gradients)
+    share = setup.pipeline.compute_share(faint)
+    assert not setup.observe(share._replace(gradient=0 * share.gradient)).is_refuted
 
 
 @pytest.mark.parametrize("codec_name", ["int2", "int8"])

@@ -1,77 +1,18 @@
 """Verdicts, clipping and convictions for uploads."""
 
-import dataclasses
 import re
 
 import msgspec
 import pytest
 import torch
 
-from stagewise.config import ModelConfig, RunConfig
 from stagewise.data.sampler import Sampler
-from stagewise.testing.shares import GROSS_CORRUPTIONS, Pipeline, observe_share
+from stagewise.testing.shares import GROSS_CORRUPTIONS, observe_share
 from stagewise.verification import influence
+from stagewise.verification.checksum_rotation import RotationResidual, Slope
 from stagewise.verification.influence import CLIP_FACTOR, MAX_CLIP_DEBT
 from stagewise.verification.uploads import CHECKS, SUPPRESSION_SCALE, UploadJudge, UploadVerdict
-
-CONFIG = RunConfig(model=ModelConfig(stage_count=3, layer_count=3, sequence_length=24))
-GATE_NAME = "model.layers.1.mlp.gate_proj.weight"
-SHARE_SIZES = (4, 1, 2, 8, 30)
-
-
-class Stage:
-    """The middle stage's judge. Worker `i` uploads `shares[i]`."""
-
-    def __init__(self):
-        self.pipeline = Pipeline(CONFIG)
-        self.layout = self.pipeline.layouts[1]
-        samples = torch.from_numpy(Sampler(CONFIG).get_samples(range(sum(SHARE_SIZES))))
-        operands = self.pipeline.run_batch(samples)[1]
-        self.shares = [
-            self.pipeline.compute_share(operands.select_rows(rows.tolist()))
-            for rows in torch.arange(len(samples)).split(SHARE_SIZES)
-        ]
-        self.judge = UploadJudge(self.layout, CONFIG, b"secret", None)
-        self.step = self.attempt_count = 0
-
-    def begin_attempt(self, is_retry=False):
-        """Restart the judge from its encoded state. Begin the next step, unless `is_retry`."""
-        self.judge = UploadJudge(self.layout, CONFIG, b"secret", self.judge.encode_state())
-        self.attempt_count += 1
-        self.step += not is_retry
-        context = self.pipeline.create_context(1, self.attempt_count)
-        return self.judge.begin_attempt(dataclasses.replace(context, step=self.step))
-
-    def observe_shares(self, shares, codec_name="float32"):
-        inspector = self.begin_attempt()
-        return [
-            observe_share(inspector, worker_id, share, codec_name, self.attempt_count)
-            for worker_id, share in enumerate(shares)
-        ]
-
-    def run_attempt(self, shares, codec_name="float32", clean_microbatches=range(30)):
-        uploads = self.observe_shares(shares, codec_name)
-        verdicts = self.judge.seal_uploads(uploads)
-        self.judge.end_attempt(set(clean_microbatches))
-        return verdicts
-
-    def run_until_conviction(self, shares, codec_name="float32"):
-        while not self.judge.get_convictions() and self.attempt_count < 20:
-            self.run_attempt(shares, codec_name)
-        (conviction,) = self.judge.get_convictions()
-        assert conviction.worker_id == 0
-        return conviction.evidence
-
-    def add_null_space_noise(self, share, relative_norm):
-        """Add noise to the gate matrix that satisfies every identity: `Wᵀ·noise` is zero."""
-        weights = self.layout.split(self.pipeline.states[1].replica)[GATE_NAME]
-        basis = torch.linalg.qr(weights).Q
-        noise = torch.randn(weights.shape, generator=torch.Generator().manual_seed(0))
-        noise -= basis @ basis.T @ noise
-        gradient = share.gradient.clone()
-        noise *= relative_norm * share.gradient.norm() / noise.norm()
-        self.layout.split(gradient)[GATE_NAME].add_(noise)
-        return share._replace(gradient=gradient)
+from tests.verification.upload_stage import CONFIG, GATE_NAME, Stage
 
 
 @pytest.fixture
@@ -374,64 +315,16 @@ def test_residual_that_the_cohort_shares_is_no_evidence(stage):
     assert all(fraction < 0.3 for _, fraction in stage.judge.get_peak_evidence().values())
 
 
-def upload_in_step(stage, share, is_retry=True, codec_name="int1"):
-    """Upload `share` under the judge's seed. Return the observation after its verdict."""
-    inspector = stage.begin_attempt(is_retry)
-    upload = observe_share(inspector, 0, share, codec_name, stage.judge.repeats.get_seed(0))
-    stage.judge.seal_uploads([upload])
-    return upload
+def test_p5_small_share_with_a_large_norm_is_compared_with_small_shares(stage):
+    small = [stage.add_null_space_noise(stage.shares[1], relative_norm=4)] * 2
+    for _ in range(20):
+        uploads = stage.observe_shares([*small, *stage.shares[-2:] * 2])
+        stage.judge.seal_uploads(uploads)
+    assert uploads[0].norm_ratio > influence.OUTLIER_NORM_RATIO
+    assert not stage.judge.get_convictions()
 
 
-def test_p1_gradient_with_a_dropped_microbatch_is_rejected_after_a_restart(stage):
-    whole = stage.shares[-1]
-    part = stage.pipeline.compute_share(whole.operands.select_rows(list(range(29))))
-    assert upload_in_step(stage, whole, is_retry=False).is_accepted
-    assert upload_in_step(stage, whole).is_accepted
-    assert upload_in_step(stage, part).is_accepted
-    assert upload_in_step(stage, whole).is_accepted
-    repeated = upload_in_step(stage, part._replace(gradient=whole.gradient))
-    assert "equals an earlier one" in repeated.find_rejection()
-
-
-def test_p1_repeat_of_an_upload_that_was_never_sealed_is_rejected(stage):
-    whole = stage.shares[-1]
-    part = stage.pipeline.compute_share(whole.operands.select_rows(list(range(29))))
-    inspector, seed = stage.begin_attempt(), stage.judge.repeats.get_seed(0)
-    observe_share(inspector, 0, whole, "int1", seed)
-    repeated = observe_share(inspector, 0, part._replace(gradient=whole.gradient), "int1", seed)
-    assert stage.judge.seal_uploads([repeated]) == [UploadVerdict(False)]
-
-
-def test_p4_repeated_gradient_convicts_within_a_step(stage):
-    whole = stage.shares[-1]
-    upload_in_step(stage, whole, is_retry=False)
-    for rows in (range(20), range(10, 30), range(5, 25)):
-        part = stage.pipeline.compute_share(whole.operands.select_rows(list(rows)))
-        assert upload_in_step(stage, part._replace(gradient=whole.gradient)).is_repeat_violation
-    assert stage.judge.get_convictions()
-
-
-def test_codec_seed_changes_with_the_step_the_worker_and_a_rejection(stage):
-    share, seeds = stage.shares[0], set()
-    for is_retry, factor in ((False, 1), (True, 1), (True, 1.2), (False, 1)):
-        upload_in_step(stage, share._replace(gradient=factor * share.gradient), is_retry)
-        seeds.add(stage.judge.repeats.get_seed(0))
-    assert len(seeds | {stage.judge.repeats.get_seed(1)}) == 4
-
-
-@pytest.mark.parametrize("factor", [0.85, 1.07, 1.15])
-def test_p5_small_error_that_refused_attempts_repeat_counts_once(stage, factor):
-    share = stage.shares[0]._replace(gradient=factor * stage.shares[0].gradient)
-    upload_in_step(stage, share, is_retry=False, codec_name="int8")
-    evidence = stage.judge.get_peak_evidence()
-    for _ in range(10):
-        upload_in_step(stage, share, codec_name="int8")
-    assert stage.judge.get_peak_evidence() == evidence != {}
-
-
-@pytest.mark.parametrize("corruption", GROSS_CORRUPTIONS)
-def test_p4_gross_error_convicts_in_three_attempts_of_one_step(stage, corruption):
-    share = stage.shares[0]._replace(gradient=GROSS_CORRUPTIONS[corruption](stage.shares[0]))
-    for index in range(3):
-        upload_in_step(stage, share, is_retry=index > 0)
-    assert stage.judge.get_convictions()
+@pytest.mark.parametrize(("deviation", "is_accepted"), [(-0.3, True), (-0.5, False)])
+def test_p5_staleness_needs_a_large_deviation(stage, monkeypatch, deviation, is_accepted):
+    monkeypatch.setattr(RotationResidual, "fit_own_part", lambda *_: Slope(deviation, 0.02))
+    assert stage.run_attempt(stage.shares)[0].is_accepted == is_accepted

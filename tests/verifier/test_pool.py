@@ -144,3 +144,12 @@ def test_upload_that_cannot_meet_its_deadline_is_abandoned_early():
 def test_upload_that_can_meet_its_deadline_is_not_abandoned():
     assert measure_upload_wait(UPLINK_BYTES_PER_SECOND / 2) is None
     assert measure_upload_wait(UPLINK_BYTES_PER_SECOND, compute_seconds=1.3) is None
+
+
+def test_first_link_sample_of_a_slow_worker_may_take_a_minute():
+    pool = create_pool(worker_count=4)
+    for link in pool.links.values():
+        link.peak_seconds[RequestKind.WEIGHTS] = 0.1
+    pool.links[0].is_measured = False
+    wait_for_replies(pool, RequestKind.WEIGHTS, seconds=60)
+    assert [link.connection.close.called for link in pool.links.values()] == [False, *[True] * 3]
