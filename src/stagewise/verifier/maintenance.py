@@ -99,5 +99,6 @@ class WorkerMaintenance:
         ]
         has_passed = await self._shadow_shares.run_share(tasks, work_items)
         link.reliability.record_shadow(tasks.attempt.number, has_passed)
-        if not self._shadow_shares.can_upload(link):  # Only a large reply updates the estimate.
+        # Only a large reply updates the estimate. A suspect's next share must not wait for one.
+        if has_passed and not self._shadow_shares.can_upload(link):
             await self._measure_uplink(link)
