@@ -1,7 +1,7 @@
 # Honest uploads that the noise model does not describe
 
 `benchmarks/clean_stress.py` runs short random configurations. On 0.2.0, the upload checks evicted an
-honest worker in 36 of the recorded cases, several of them with ordinary settings.
+honest worker in 36 of 1,477 cases, several of them with ordinary settings.
 
 | Cause | How it was found | Correction |
 |---|---|---|
@@ -19,7 +19,18 @@ codec noise cannot stall a small stage.
 A first floor of 10⁻⁴ was too high. The head dominates the last stage's mean, and attackers there
 committed 37 gradients with a negated null-space component.
 
-QUIET_RESULTS
+The price is paid on quiet attacks, because the further rounds of a step no longer add evidence. Three
+seeds of 48 attackers:
+
+| Case | 0.2.0: most attempts | uploads committed | Now: most attempts | uploads committed |
+|---|--:|--:|--:|--:|
+| `upload/scale_1.2` | 6 | 22 | 23 | 111 |
+| `checksum/null_noise` | 8 | 50 | 11 | 143 |
+| `checksum/null_negate` | 6 | 1 | 7 | 2 |
+
+Counting only gross errors twice was not enough for data with two symbols, where the tokens' rounding
+errors are almost fully correlated, and the model allows 0.03. The slope's bias below 1 now includes the
+fully correlated bound, up to 0.3, and `too small` needs a slope below 0.5.
 
 ## The 29 evictions on `home`
 
@@ -34,4 +45,10 @@ above had two workers or 1 bit. With the seeded signs alone, every such case at 
 
 ## Still evicted
 
-STILL_RESULTS
+Of the 44 cases in which the upload checks evicted, nearly evicted or stalled, 3 still evict and 8 stall
+for at least ten attempts (commit `0e577e1`).
+
+| Case | Setting | Test |
+|---|---|---|
+| `extreme/2037`, `extreme/6012` | Learning rate 1, diverged, 3 workers | `residual` |
+| `extreme/6049` | Hidden 8 with `int2` forced, far below the minimum precision | `checksum` |
