@@ -43,6 +43,8 @@ MAX_DUPLICATE_COUNT = 32
 """Near an optimum, the tokens' terms cancel. Their rounding errors do not, and those of duplicate
 samples add. The allowed rounding noise grows once the sum has less than `MIN_COHERENCE` of the
 terms' energy for each microbatch, up to this many."""
+MIN_ERROR_PROBABILITY, MEMORIZED_FACTOR = 1e-5, 100.0
+"""If the labels' probabilities are this near to 1, the logit gradients are mostly rounding."""
 GAIN_ERROR = 0.1
 """Of a whole row or column, from the rounded scale codes."""
 SUBSAMPLING_GAIN_VARIANCE = 4.0
@@ -253,7 +255,11 @@ def compute_hand_off_variance(layout: StageLayout, codec_name: str) -> float:
 def compute_cancellation(share: BackwardSketch, microbatch_count: int) -> float:
     """Return the factor of the variances that are due to rounding in the worker."""
     min_energy = MIN_COHERENCE * min(microbatch_count, MAX_DUPLICATE_COUNT) * share.token_energy
-    return max(min_energy / (share.get_squared_norm() + MIN_ENERGY), 1.0)
+    factor = max(min_energy / (share.get_squared_norm() + MIN_ENERGY), 1.0)
+    bounds = share.loss_bounds
+    if bounds and bounds.error_probability < MIN_ERROR_PROBABILITY * microbatch_count:
+        return MEMORIZED_FACTOR * factor
+    return factor
 
 
 def _compare_residuals(
