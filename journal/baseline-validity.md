@@ -31,7 +31,7 @@ held through every spike, so its limit is only for weights that were replaced wh
 | Memorized data | A loss of 0.05 nats grew sixfold in one step | No loss rule below 0.8 nats |
 | bfloat16 losses of a nearly constant sample | They are truly equal, and the gate called that malformed | The gate needs seven distinct labels |
 | A stage's update collapses | Inputs of e^14 after divergence, or constant samples. "The result equals its input" was a violation | It is an outlier that reviewers can confirm, and a volatile update size lowers the expectation. Attackers that fill a stage and skip it now reach the checksum, which rejects them |
-| A lone worker's shares dropped for 100 attempts | Nobody reviewed losses that correlated at 0.5 instead of 0.9 | Only for similar inputs and a score below 4, and for 20 attempts |
+| A lone worker's shares dropped for 100 attempts | Nobody reviewed losses that correlated at 0.5 instead of 0.9 | Only for similar inputs and a score below 4. A limit of 20 attempts was tried, and let a false loss commit in simulator seed 6339 |
 
 ## A lone worker
 

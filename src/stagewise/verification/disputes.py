@@ -38,7 +38,7 @@ FOLLOW_UP_EXCESS = 0.6
 DOUBT_RESULT_COUNT = 2
 DOUBT_CONFIRMATION_COUNT = 3
 """A doubted share may be grossly wrong, so one colluding reviewer must not clear it."""
-MAX_DEFAULT_COUNT = 20
+MAX_DEFAULT_COUNT = 100
 """A loss spike can make honest losses implausible, and must not stop a lone worker for good."""
 MIN_HOSTILE_COUNT = 10
 NEAR_QUORUM_FRACTION = 0.8
