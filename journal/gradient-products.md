@@ -29,7 +29,7 @@ step](honest-uploads-beyond-the-noise-model.md), a stage's only worker could rep
 ever: 4 of 4 such attackers stalled their stage for 30 attempts. It gets no shadow share, and the
 gradients of 256 microbatches are alike. The gradient of one microbatch is far from both, so products
 now follow every refuted upload. With 1 or 2 workers a stage, 72 of 72 gross attackers were then evicted
-within 2 attempts, while each product counted.
+within 2 attempts while each product counted, and within 5 with one event for each share.
 
 ## Measurements
 
@@ -40,6 +40,7 @@ gradient, one run each. The slowest uplink of a run is at the last stage, whose 
 |---|--:|--:|--:|--:|
 | Shadow uploads (4.0 s a step) | 9 | 16, and 59 at the last stage | | |
 | Products, each one an event (2.5 s a step) | 4 | 5 | 6 | 11 |
+| **Products, one event for each share** (3.1 s a step) | 4 | 5 | 8 | 22 |
 
 The first run never started. A worker under 0.67 Mbit/s needed more than 10 s for the 32 KB link
 sample, and was disconnected as unresponsive each time. The first sample now has 120 s.

@@ -45,8 +45,8 @@ above had two workers or 1 bit. With the seeded signs alone, every such case at 
 
 ## Still evicted
 
-Of the 44 cases in which the upload checks evicted, nearly evicted or stalled, 3 still evict and 8 stall
-for at least ten attempts (commit `0e577e1`).
+Of the 44 cases in which the upload checks evicted, nearly evicted or stalled, 3 still evict (commit
+`1a1467b`). At least 9 stall for ten attempts or more.
 
 | Case | Setting | Test |
 |---|---|---|

@@ -30,6 +30,8 @@ A rejection changes the seed. Otherwise unlucky noise would reject an honest wor
 | With the seed for each step | 0 | 6 |
 | Also with [less evidence](honest-uploads-beyond-the-noise-model.md) for errors that are not gross | 1 | 8 |
 | Also with products after a refuted upload | 0 | 5 |
+| Also with one event for the products of a share | 0 | 7 |
 
 A worker that adds a little noise to its copy is not found this way. Its error is then bounded only by
-the regressions, as before.
+the regressions, as before. So is a copy in a later step: in `clean_stress.py attacked/102002`, a stage's
+only worker sends the gradient of step 0 in step 1, and it is committed.
