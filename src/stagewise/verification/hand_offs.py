@@ -25,6 +25,7 @@ MIN_SHARE_SLOPE, MIN_SHARE_FRACTION = 0.4, 0.8
 """The narrowest slope limit for a share, and the fraction of the share that must be outside it."""
 MAX_SKIPPED_UPDATE, MIN_VISIBLE_UPDATE = 0.16, 1.2
 """Log update sizes above the rounding level. Encoding the input again gives about 0.1."""
+ORDINARY_SLOPE_ERROR = 0.2
 ORDINARY_UPDATE_SPREAD = 0.1
 """Of the log update size. A larger spread lowers the update that is expected of one sample."""
 MIN_RADIAL_FENCE, RADIAL_FRACTION = 0.02, 0.2
@@ -89,6 +90,8 @@ def _compute_slope_units(features: np.ndarray, typical: Statistics, spread: floa
     slope = typical.centers[Feature.SLOPE]
     # The slope's distance from 1 is inversely proportional to the input's norm.
     input_factors = np.expm1(np.abs(_compute_input_shifts(features, typical)))
+    # Copies of one sample have no spread, however uncertain their slope is.
+    spread += max(typical.centers[Feature.SLOPE_ERROR] - ORDINARY_SLOPE_ERROR, 0)
     return (
         (0.4 * max(abs(slope), 0.3) + 3 * spread)
         + 3 * features[:, Feature.SLOPE_ERROR]
