@@ -92,5 +92,14 @@ def test_eight_persistent_attackers_are_convicted_together(share_size, attempt_c
     assert attempt_counts == dict.fromkeys(range(8), attempt_count)
 
 
+def test_passes_in_the_repetition_of_a_refused_attempt_clear_no_violations():
+    log = StrikeLog("activation", True, StrikeState())
+    for step, violation_count in [(0, 8), (0, 0), (1, 8)]:
+        tally = Tally(8, violation_count, violation_count, 0, "")
+        log.add_cohort({0: tally}, step, is_absolute=True)
+    [conviction] = log.get_convictions()
+    assert conviction.evidence.check == "activation violations"
+
+
 def test_intermittent_attackers_are_convicted():
     assert count_attempts_to_convict([0.1] * 3 + [0] * 27, 8, 50).keys() == {0, 1, 2}

@@ -241,7 +241,7 @@ def find_gross_error(rotation: RotationResidual, slope: Slope) -> str | None:
     if slope.deviation < 0:
         limit = max(limit, rotation.max_rounding_deviation)
     comparisons = [Comparison(SIZE_DESCRIPTION, abs(slope.deviation), limit)]
-    if rotation.energy_ratio > GROSS_ENERGY_RATIO:
+    if rotation.min_energy_ratio > GROSS_ENERGY_RATIO:
         description = "the relative error of the rotation identity"
         comparisons.append(Comparison(description, rotation.relative_error, GROSS_RELATIVE_ERROR))
     return find_violation(comparisons)

@@ -77,9 +77,10 @@ class RotationResidual:
         self._hand_off_noise_fraction = hand_off_noise / signal
         # With few distinct tokens, all of them have about the same rounding error.
         common_energy = _multiply_entries(share.common_error_rows, share.common_error_rows)
-        self._common_noise_fraction = min(
-            2 * hand_off_variance * common_energy / signal, MAX_COMMON_NOISE_FRACTION
-        )
+        common_noise = 2 * hand_off_variance * common_energy
+        self._common_noise_fraction = min(common_noise / signal, MAX_COMMON_NOISE_FRACTION)
+        self.min_energy_ratio = residual_energy / (noise + ERASED_UPDATE_FACTOR * common_noise)
+        """As `energy_ratio`, if the tokens' rounding errors were fully correlated."""
         self.max_rounding_deviation = math.sqrt((noise - codec_noise) / signal)
         """The slope's deviation if all rounding errors lay along `expected`."""
         excess = SUBSAMPLING_VARIANCE / codec.block_size if codec and codec.variance > 1 else 0.0
@@ -135,7 +136,8 @@ class RotationResidual:
         fraction = self._hand_off_noise_fraction
         bias += amplification * (1.5 * fraction if deviation < 0 else min(0.6 * fraction, 0.25))
         if deviation < 0:
-            bias += max((fraction / MAX_HAND_OFF_NOISE_FRACTION) ** 2, self._common_noise_fraction)
+            noise_ratio = fraction / MAX_HAND_OFF_NOISE_FRACTION
+            bias += max(noise_ratio * noise_ratio, self._common_noise_fraction)
         return Slope(
             math.copysign(max(abs(deviation) - bias, 0.0), deviation),
             max(math.sqrt(self._variance / information), MIN_STANDARD_ERROR),

@@ -25,7 +25,7 @@ MIN_SHARE_SLOPE, MIN_SHARE_FRACTION = 0.4, 0.8
 """The narrowest slope limit for a share, and the fraction of the share that must be outside it."""
 MAX_SKIPPED_UPDATE, MIN_VISIBLE_UPDATE = 0.16, 1.2
 """Log update sizes above the rounding level. Encoding the input again gives about 0.1."""
-ORDINARY_SLOPE_ERROR = 0.2
+ORDINARY_SLOPE_ERROR, ORDINARY_INVERSE_RANK = 0.2, 0.5
 ORDINARY_UPDATE_SPREAD = 0.1
 """Of the log update size. A larger spread lowers the update that is expected of one sample."""
 MIN_RADIAL_FENCE, RADIAL_FRACTION = 0.02, 0.2
@@ -157,6 +157,8 @@ class HandOffFences(Fences):
     def get_rank_tolerances(self, current: Statistics) -> Tolerances:
         features = RANK_TOLERANCES.copy()
         features[Feature.SLOPE] += 0.3 * current.centers[Feature.SLOPE_ERROR]
+        # The rounding errors of a few distinct tokens do not average out.
+        features *= 1 + 10 * max(current.centers[Feature.INVERSE_RANK] - ORDINARY_INVERSE_RANK, 0)
         update_size = math.exp(current.centers[Feature.UPDATE_SIZE])
         return Tolerances(features, DIRECTION_TOLERANCE * update_size)
 

@@ -48,6 +48,8 @@ class StrikeState(msgspec.Struct, array_like=True):
     evidence: EvidenceState = msgspec.field(default_factory=EvidenceState)
     result_count: float = 0.0
     isolated_flag_count: float = 0.0
+    violation_steps: dict[int, int] = {}
+    """By worker, the step of its last violation. Only the current step's are kept."""
 
 
 def _compute_log_e_value(stake: float, probability: float, hit_count: int, count: int) -> float:
@@ -63,7 +65,7 @@ class StrikeLog(EvidenceLog):
     def __init__(self, result_name: str, is_randomized: bool, state: StrikeState) -> None:
         super().__init__([f"{result_name} {check}" for check in CHECKS], THRESHOLD, state.evidence)
         self._is_randomized = is_randomized
-        self._rates = state
+        self._strike_state = state
 
     def has_outlier_evidence(self, worker_id: int) -> bool:
         """Return whether much of the worker's recent work was flagged. A few passes clear it."""
@@ -94,7 +96,7 @@ class StrikeLog(EvidenceLog):
             # A worker with one result in each attempt passes only in a later attempt.
             if worker_id in suspects and not tally.flagged_count:
                 isolated_count += self.has_outlier_evidence(worker_id)
-        rates = self._rates
+        rates = self._strike_state
         rates.result_count = RATE_DECAY * rates.result_count + result_count
         rates.isolated_flag_count = RATE_DECAY * rates.isolated_flag_count + isolated_count
         # One isolated flag is no sign of a change of data.
@@ -113,13 +115,25 @@ class StrikeLog(EvidenceLog):
         worker_ids = [
             key for key, item in tallies.items() if item.flagged_count or key in self.state.workers
         ]
-        recent_rate = self._rates.isolated_flag_count / max(self._rates.result_count, 1)
+        recent_rate = self._strike_state.isolated_flag_count / max(
+            self._strike_state.result_count, 1
+        )
         rate = RATE_MARGIN * max(current_rate, recent_rate)
         violation_limit = MAX_ABSOLUTE_EVIDENCE if is_absolute else MAX_ATTEMPT_EVIDENCE
         limits = (math.inf, violation_limit, MAX_ATTEMPT_EVIDENCE, MAX_ATTEMPT_EVIDENCE)
         log_e_values = np.array(
             [np.minimum(self._weigh_tally(tallies[key], rate), limits) for key in worker_ids]
         )
+        steps = {
+            key: value for key, value in self._strike_state.violation_steps.items() if value == step
+        }
+        for worker_id, row in zip(worker_ids, log_e_values, strict=True):
+            if worker_id in steps:
+                # A refused attempt is repeated on the same samples, so stale results become true.
+                row[CHECKS.index("violations")] = max(row[CHECKS.index("violations")], 0)
+            if tallies[worker_id].violation_count:
+                steps[worker_id] = step
+        self._strike_state.violation_steps = steps
 
         def describe(row: int, _: int) -> str:
             tally = tallies[worker_ids[row]]
@@ -137,7 +151,7 @@ class StrikeLog(EvidenceLog):
         if tally.flagged_count == tally.result_count:
             # A share that was flagged as a whole is one event.
             intermittent_count = max(tally.violation_count, min(intermittent_count, 1))
-        unresolved_rate = 0.5 / (self._rates.result_count + 1)
+        unresolved_rate = 0.5 / (self._strike_state.result_count + 1)
         bets = (
             (INTERMITTENT_STAKE, MALFORMED_PROBABILITY, tally.malformed_count),
             (PERSISTENT_STAKE, max(VIOLATION_PROBABILITY, rate), tally.violation_count),
