@@ -23,7 +23,7 @@ from torch import Tensor
 from torch.nn import functional
 
 from stagewise.codecs import gradient as gradient_codec
-from stagewise.codecs import hand_off as hand_off_codec
+from stagewise.codecs import hand_off_kernels
 from stagewise.codecs import replica as replica_codec
 from stagewise.codecs.blocks import select_block_size
 from stagewise.config import ModelConfig, OptimizerConfig, RunConfig, TrainingConfig
@@ -76,7 +76,7 @@ def plan_uploads(experiment: Experiment) -> list[tuple[slice, float | None]]:
 
 
 def round_hand_off(tensor: Tensor, max_level: int) -> Tensor:
-    block_size = select_block_size(tensor.shape[-1], hand_off_codec.MAX_BLOCK_SIZE)
+    block_size = select_block_size(tensor.shape[-1], hand_off_kernels.MAX_BLOCK_SIZE)
     blocks = tensor.reshape(-1, block_size)
     scales = blocks.abs().amax(1, keepdim=True).clamp_min(1e-30) / max_level
     return ((blocks / scales).round() * scales).view_as(tensor)
@@ -131,7 +131,7 @@ def compute_share_gradients(
         for layout, flat in zip(layouts, stage_weights, strict=True):
             hidden = run_stage(layout, layout.split(flat), hidden, samples[:, 1:])
             if experiment.hand_off != "float32" and not layout.is_last:
-                hidden = RoundedHandOff.apply(hidden, hand_off_codec.MAX_LEVEL)
+                hidden = RoundedHandOff.apply(hidden, hand_off_kernels.MAX_LEVEL)
     gradients = torch.autograd.grad(hidden.mean(1).sum(), [use[2] for use in recorder.uses])
     groups = defaultdict(list)
     for (parameter, inputs, _), gradient in zip(recorder.uses, gradients, strict=True):

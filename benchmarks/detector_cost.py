@@ -3,7 +3,7 @@
     OMP_NUM_THREADS=1 python benchmarks/detector_cost.py
     OMP_NUM_THREADS=1 python benchmarks/detector_cost.py --hidden-size 4096 --tokens 512
 
-The figures are medians over attempts. Uploads are measured by benchmarks/upload_checks.py.
+The figures are medians over attempts. Uploads are measured by benchmarks/upload_cost.py.
 """
 
 import argparse
