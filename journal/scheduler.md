@@ -251,8 +251,18 @@ No simple change gains more than 3%, which is below the noise between two sets o
 
 `benchmarks/joining_workers.py` restarts only workers that are too slow to be selected, so that
 downloads are separated from lost shares, and it cuts each download's connection halfway. With 23
-downloads a step, the median step was 3.19 s against 3.12 s, and the mean 3.26 s in both. All 329
+downloads a step, the median step was 3.19 s against 3.12 s, and the mean 3.26 s in both, over steps 6
+to 19. From step 8 on, the medians are 3.23 and 3.04 s, so the noise is as large as the effect. All 329
 downloads resumed without repeating a chunk that the worker had stored. Nothing needed a fix.
+
+### On 16 machines
+
+With 48 attackers, a 1 Gbit/s verifier took 5.62 s (6.6 s before): flow 3.26, Reduce 0.65, Prepare 1.64.
+The queue model gives 4.61 s. The rest looks like computation, which the model leaves out: 0.3 s of it is
+in Prepare, and most of the remainder in the flow. Seeds 0, 1, 2 and 101 took 2.56, 2.61, 3.12 and 2.57 s,
+against 2.65, 2.85, 2.71 and 2.73 s in 0.2.0. Those are other machines, and faster upload checks are in
+the difference, so it is no measure of the scheduler. Seed 2 alternated between 2.3 and 3.2 s and dropped
+370 microbatches, which suggests second Reduce rounds. It had no trace.
 
 ## Wrong guesses
 
