@@ -20,6 +20,11 @@ def test_guarantees_hold_under_faults(seed):
     assert counts["clipped_uploads"] == 0
 
 
+@pytest.mark.parametrize("seed", [4412, 6339, 8214])
+def test_false_losses_neither_commit_nor_block_a_stage_with_few_active_workers(seed):
+    assert run_seed(seed).counts["Commit"] >= 2
+
+
 @pytest.mark.parametrize("seed", [3194, 8843])
 def test_tensor_repeated_for_its_own_requeued_sample_is_not_committed(seed):
     assert run_seed(seed).counts["Commit"] >= 2

@@ -121,7 +121,7 @@ class Ruling(NamedTuple):
 
     dropped: list[int]
     needs_backoff: bool = False
-    """Whether the worker should make room for another, because colluders may block the quorum."""
+    """Whether the worker should make room for another, so that a quorum can review it."""
 
 
 class DisputeLog(EvidenceLog):
@@ -204,7 +204,8 @@ class DisputeLog(EvidenceLog):
             is_lost = self._default_count <= MAX_DEFAULT_COUNT
         else:
             is_lost = majority > 0 and self._add_drop_debt(dispute.worker_id, step)
-        return Ruling(dispute.share if is_lost else [])
+        # Without a reviewer, the backoff brings back the workers that wait for a shadow share.
+        return Ruling(dispute.share if is_lost else [], needs_backoff=is_lost and not votes)
 
     def forget_worker(self, worker_id: int) -> None:
         super().forget_worker(worker_id)

@@ -108,7 +108,10 @@ def find_doubted_losses(
     shortfalls[scores >= MIN_CORRELATION_SCORE] = 0
     deviations = compute_votes(features, cohort)[:, LossFeature.DEVIATION]
     shifts = np.abs(deviations - _select_lower_median(deviations)).tolist()
-    baseline_shortfalls = (_predict_correlations(features, baseline) - correlations) * precisions
+    # Another worker's share shows what is plausible, even if the inputs are unlike the baseline's.
+    best_correlation = compute_votes(correlations[:, None], cohort).max()
+    expected = np.maximum(_predict_correlations(features, baseline), best_correlation)
+    expected_shortfalls = (expected - correlations) * precisions
     doubts = Doubts([], shortfalls, [])
     for worker_id, rows, shift in zip(cohort.worker_ids, cohort.groups, shifts, strict=True):
         score = np.median(scores[rows]) * math.sqrt(len(rows))
@@ -117,7 +120,7 @@ def find_doubted_losses(
             doubts.worker_ids.append(worker_id)
         if (
             score < MIN_PLAUSIBLE_SCORE
-            and np.median(baseline_shortfalls[rows]) > MAX_BASELINE_SHORTFALL
+            and np.median(expected_shortfalls[rows]) > MAX_BASELINE_SHORTFALL
         ):
             doubts.implausible_worker_ids.append(worker_id)
     return doubts
