@@ -48,6 +48,20 @@ def test_heal_ends_only_its_own_outage():
     OverlappingOutageSimulation(0).run()
 
 
+class SingleOutageSimulation(Simulation):
+    async def run_episodes(self):
+        self.start_machines()
+        await self.require_commits(1)
+        self.injector.cut_all_power(self.cluster.verifiers[0])()
+        assert not any(machine.process for machine in self.cluster.trusted_machines)
+        await asyncio.sleep(10)
+        assert all(machine.process for machine in self.cluster.trusted_machines)
+
+
+def test_heal_restarts_every_machine_of_its_outage():
+    SingleOutageSimulation(0).run()
+
+
 class ProtocolViolationSimulation(Simulation):
     """Requires commits before the violating worker is restarted, which other episodes do not."""
 

@@ -280,3 +280,15 @@ def test_p5_layer_below_the_range_of_the_scale_codes_is_not_refuted(codec_name):
     name = next(name for name in layout.shapes if "down_proj" in name)
     layout.split(replica)[name].mul_(1e-12)
     assert not setup.observe(setup.pipeline.compute_share(operands), codec_name).is_refuted
+
+
+def test_small_layer_beside_large_ones_keeps_its_scale_identities():
+    """The floor of the variances must not hide a layer with about 1e-6 of the mean variance."""
+    setup = Setup(CONFIG, 0)
+    layout, replica = setup.pipeline.layouts[1], setup.pipeline.states[1].replica
+    name = next(name for name in layout.shapes if "down_proj" in name)
+    layout.split(replica)[name].mul_(1e-3)
+    share = setup.compute_share(1)
+    assert not setup.observe(share).is_refuted
+    layout.split(share.gradient)[name.replace("down_proj", "up_proj")].neg_()
+    assert setup.observe(share).energy_scores[3] > 5

@@ -216,18 +216,28 @@ def test_confirmed_results_withdraw_violations_at_the_first_stage(excess, expect
     stage = Stage(FIRST, worker_count=MICROBATCH_COUNT).run_honest_attempts()
     for attempt_index in range(4):
         flagged = stage.run_attempt(scale_one_result, opinion=Opinion(excess, ""))
-        is_confirmed = attempt_index > 0 and excess == 0
-        assert flagged == {0} or (is_confirmed and not flagged)
+        is_provisional = attempt_index > 0 and excess == 0
+        assert flagged == (set() if is_provisional else {0})
+        if is_provisional:
+            assert len(stage.forward_reviewer_ids[0]) > MICROBATCH_COUNT / 3
     assert stage.get_convicted_ids() == expected_ids
 
 
-@pytest.mark.parametrize(("weight_factor", "expected_ids"), [(1.1, [0]), (2, [])])
-def test_losses_of_a_lone_worker_may_jump_only_with_the_weights(weight_factor, expected_ids):
+@pytest.mark.parametrize(("weight_factor", "is_flagged"), [(1.1, True), (2, False)])
+def test_losses_of_a_lone_worker_may_jump_only_with_the_weights(weight_factor, is_flagged):
     stage = Stage(LAST, worker_count=1).run_honest_attempts()
     stage.weight_factor = weight_factor
     for _ in range(3):
-        flagged = stage.run_attempt(create_noise)
-        assert flagged == (stage.get_share(0) if expected_ids else set())
+        flagged = stage.run_attempt(create_noise, opinion=Opinion(2.0, ""))
+        assert flagged == (stage.get_share(0) if is_flagged else set())
+    assert stage.get_convicted_ids() == []
+
+
+@pytest.mark.parametrize(("worker_count", "expected_ids"), [(1, []), (2, [0])])
+def test_false_losses_convict_only_if_another_worker_reviews_them(worker_count, expected_ids):
+    stage = Stage(LAST, worker_count).run_honest_attempts()
+    for _ in range(3):
+        assert stage.run_attempt(create_noise, opinion=Opinion(2.0, "")) == stage.get_share(0)
     assert stage.get_convicted_ids() == expected_ids
 
 

@@ -92,13 +92,16 @@ def test_eight_persistent_attackers_are_convicted_together(share_size, attempt_c
     assert attempt_counts == dict.fromkeys(range(8), attempt_count)
 
 
-def test_passes_in_the_repetition_of_a_refused_attempt_clear_no_violations():
+@pytest.mark.parametrize(
+    ("passing_step", "expected_checks"), [(0, ["activation violations"]), (1, [])]
+)
+def test_passes_clear_violations_only_in_a_later_step(passing_step, expected_checks):
+    """The repetition of a refused attempt has the same samples, so stale results become true."""
     log = StrikeLog("activation", True, StrikeState())
-    for step, violation_count in [(0, 8), (0, 0), (1, 8)]:
+    for step, violation_count in [(0, 8), (passing_step, 0), (2, 8)]:
         tally = Tally(8, violation_count, violation_count, 0, "")
         log.add_cohort({0: tally}, step, is_absolute=True)
-    [conviction] = log.get_convictions()
-    assert conviction.evidence.check == "activation violations"
+    assert [item.evidence.check for item in log.get_convictions()] == expected_checks
 
 
 def test_intermittent_attackers_are_convicted():

@@ -61,7 +61,7 @@ class Worker:
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
-@pytest.mark.parametrize("factor", [1, 0.85, 1.15])
+@pytest.mark.parametrize("factor", [1, 0.6, 1.4])
 def test_products_without_a_gross_error_give_no_evidence(hidden_size, stage_index, dtype, factor):
     worker = Worker(hidden_size, stage_index, dtype)
     assert worker.send_products(lambda share: factor * share.gradient)
@@ -79,10 +79,21 @@ def test_p4_products_of_two_shares_convict(hidden_size, stage_index, corruption)
     assert "gradient product" in conviction.evidence.detail
 
 
-def test_one_violation_does_not_convict(hidden_size, stage_index):
+def test_one_wrong_product_weighs_as_much_as_three(hidden_size, stage_index):
+    first, second = Worker(hidden_size, stage_index), Worker(hidden_size, stage_index)
+    assert not first.send_products(lambda share: (share is first.shares[1]) * 9 + share.gradient)
+    assert not second.send_products(lambda share: 9 + share.gradient)
+    assert first.judge.get_peak_evidence() == second.judge.get_peak_evidence() != {}
+
+
+@pytest.mark.parametrize("factor", [0, 1e19, 1e30, torch.inf, torch.nan])
+def test_p4_true_products_of_degenerate_hand_offs_are_violations(hidden_size, stage_index, factor):
     worker = Worker(hidden_size, stage_index)
-    assert not worker.send_products(lambda share: (share is worker.shares[1]) * 9 + share.gradient)
-    assert not worker.judge.get_convictions()
+    payloads = [worker.encode_product(share.gradient) for share in worker.shares]
+    name = "input_gradients" if worker.layout.is_last else "outputs"
+    share = worker.shares[0]
+    worker.shares[0] = share._replace(**{name: factor * getattr(share, name)})
+    assert all(worker.find_violations(payloads))
 
 
 def test_malformed_products_are_violations(hidden_size, stage_index):

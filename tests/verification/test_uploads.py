@@ -73,24 +73,31 @@ def test_p4_two_violations_convict_a_worker_whose_shadow_shares_are_slow(
 
 @pytest.mark.parametrize(
     ("factor", "is_accepted", "check"),
-    [
-        (1.07, True, "too large"),
-        (1.12, False, "too large"),
-    ],
+    [(1.07, True, "too large"), (1.12, False, "too large"), (0.45, False, "too small")],
 )
-def test_bias_below_the_codec_noise_accumulates(stage, factor, is_accepted, check):
+def test_bias_that_is_not_gross_accumulates(stage, factor, is_accepted, check):
     scaled = stage.shares[0]._replace(gradient=factor * stage.shares[0].gradient)
     assert stage.run_attempt([scaled], "int1")[0].is_accepted == is_accepted
     assert check in stage.run_until_conviction([scaled], "int1").check
 
 
-@pytest.mark.parametrize(("factor", "is_accepted"), [(0.93, True), (0.88, False)])
-def test_p5_small_shortfall_may_be_rejected_but_does_not_convict(stage, factor, is_accepted):
+@pytest.mark.parametrize(("factor", "is_accepted"), [(0.93, True), (0.88, False), (0.55, False)])
+def test_p5_small_shortfall_counts_only_as_a_rejection(stage, factor, is_accepted):
+    stage.run_attempt(stage.shares[:1])  # Without a reference norm, a rejection weighs more.
     scaled = stage.shares[0]._replace(gradient=factor * stage.shares[0].gradient)
-    assert stage.run_attempt([scaled], "int1")[0].is_accepted == is_accepted
-    for _ in range(20):
-        stage.run_attempt([scaled], "int1")
-    assert not stage.judge.get_convictions()
+    verdicts = [stage.run_attempt([scaled], "int1")[0] for _ in range(20)]
+    assert all(verdict.is_accepted for verdict in verdicts) == is_accepted
+    peaks = list(stage.judge.get_peak_evidence().values())
+    assert [check for check, _ in peaks] == ([] if is_accepted else ["weight gradient unconfirmed"])
+    assert all(fraction < 0.4 for _, fraction in peaks)
+
+
+def test_p5_shortfall_that_rounding_can_explain_is_not_too_small(stage):
+    scaled = stage.shares[0]._replace(gradient=0.45 * stage.shares[0].gradient)
+    (upload,) = stage.observe_shares([scaled])
+    assert upload.is_far_too_small
+    upload.rotation.max_rounding_deviation = 0.4
+    assert not upload.is_far_too_small
 
 
 def test_constant_offset_below_the_codec_noise_accumulates(stage):
