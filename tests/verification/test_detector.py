@@ -367,7 +367,7 @@ def test_shadow_share_is_judged_after_later_attempts(factor, expected_ids):
         backward = inspector.observe_backward(
             forward, operands.output_gradients, share.input_gradients
         )
-        read_values = create_reader(transmit_gradient(share, "int8", 0))
-        upload = inspector.observe_upload(backward, read_values, "int8")
+        reader = create_reader(transmit_gradient(share, "int8", 0))
+        upload = inspector.observe_upload(backward, reader, "int8")
         assert stage.detector.judge_shadow(forward, backward, upload) == (factor == 1)
     assert stage.get_convicted_ids() == expected_ids

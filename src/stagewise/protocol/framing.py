@@ -26,7 +26,6 @@ MAX_CALL_ID = 2**32 - 1
 MAX_PREALLOCATED_BYTES = 9 * 2**20
 """Covers a float32 hand-off of the 7B model. Zeroing a larger buffer would stall the event loop."""
 
-
 _encoder = msgspec.msgpack.Encoder()
 
 

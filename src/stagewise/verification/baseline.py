@@ -10,6 +10,7 @@ import torch
 DECAY = 0.6
 RELATIVE_RIDGE = 0.02
 WEIGHT_SAMPLE_SIZE = 1024
+"""Enough for a median within a few percent. The sample is stored with each detector state."""
 
 
 class Moments(msgspec.Struct, array_like=True):

@@ -145,11 +145,11 @@ class Checksum:
         self,
         share: BackwardSketch,
         microbatch_count: int,
-        read_values: ValueReader,
+        reader: ValueReader,
         codec_name: str,
     ) -> ChecksumResult:
         """Compare a decoded gradient with the sum of its microbatches' sketches."""
-        sketch = self._sketcher.sketch_gradient(read_values)
+        sketch = self._sketcher.sketch_gradient(reader)
         codec_error = GradientCodec(self._layout, codec_name).relative_error
         squared_norms = sketch.block_energies / np.float32(1 + codec_error**2)
         energy = sketch.rotation_energy + float(squared_norms.sum()) + share.get_squared_norm()

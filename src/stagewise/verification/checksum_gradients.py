@@ -197,8 +197,8 @@ class GradientSketcher:
         self._transposed_factor = torch.from_numpy(self._factor).t().contiguous()
         self._feature_weights = np.vecdot(self._factor, self._factor)
 
-    def sketch_gradient(self, read_values: ValueReader) -> GradientSketch:
-        sketch = self._scan_tensors(read_values, self._multipliers)
+    def sketch_gradient(self, reader: ValueReader) -> GradientSketch:
+        sketch = self._scan_tensors(reader, self._multipliers)
         energy = float(self._feature_weights @ sketch.feature_variances)
         return sketch._replace(rotation_energy=energy)
 
@@ -230,10 +230,10 @@ class GradientSketcher:
                 row[:] = gain
         return gains
 
-    def _scan_tensors(self, read_values: ValueReader, multipliers: np.ndarray) -> GradientSketch:
+    def _scan_tensors(self, reader: ValueReader, multipliers: np.ndarray) -> GradientSketch:
         grid = self.grid
-        if read_values.decoder.value_count != self._weights.size:
-            counts = f"{read_values.decoder.value_count} values, expected {self._weights.size}"
+        if reader.decoder.value_count != self._weights.size:
+            counts = f"{reader.decoder.value_count} values, expected {self._weights.size}"
             raise ValueError(f"the gradient has {counts}")
         sketch = GradientSketch(
             np.empty(grid.block_count, np.float32),
@@ -242,7 +242,7 @@ class GradientSketcher:
             np.empty((grid.feature_count, self._probe_count), np.float32),
             np.empty(grid.feature_count, np.float32),
         )
-        scan = functools.partial(self._run_task, read_values, multipliers, sketch, threading.Lock())
+        scan = functools.partial(self._run_task, reader, multipliers, sketch, threading.Lock())
         map_tasks(scan, list(enumerate(grid.tasks)), get_task_thread_count(self._weights.size))
         energies, variances = sketch.block_energies, sketch.feature_variances
         compute_feature_variances(
@@ -252,7 +252,7 @@ class GradientSketcher:
 
     def _run_task(
         self,
-        read_values: ValueReader,
+        reader: ValueReader,
         multipliers: np.ndarray,
         sketch: GradientSketch,
         lock: threading.Lock,
@@ -263,8 +263,8 @@ class GradientSketcher:
         line_sums = np.zeros(sketch.line_sums[task.lines].shape, np.float32)
         inputs = (self._weights, multipliers, self._block_factors)
         outputs = (sketch.block_energies, sketch.projection, buckets, line_sums)
-        with read_values.lock_part(task_index) as sum_operands:
-            scan_parts(task.parts, read_values.decoder.operands, *sum_operands, *inputs, *outputs)
+        with reader.lock_part(task_index) as sum_operands:
+            scan_parts(task.parts, reader.decoder.operands, *sum_operands, *inputs, *outputs)
         with lock:
             sketch.buckets[task.tensors] += buckets
             sketch.line_sums[task.lines] += line_sums

@@ -1,7 +1,7 @@
 """The rotation identity: regressions of its residual, weighted by the predicted noise.
 
-The codec's seed is secret until the upload, so for an honest worker the residual is zero-mean noise
-along any direction that was fixed before. Each direction tests one way of being wrong.
+The codec's seed is independent of the gradient, so for an honest worker the residual is zero-mean
+noise along any direction that was fixed before. Each direction tests one way of being wrong.
 """
 
 import math
@@ -19,6 +19,7 @@ ERASED_UPDATE_FACTOR = 3.0
 MAX_HAND_OFF_NOISE_FRACTION = 0.25
 """With this much predicted noise, the hand-offs' side can be all coherent rounding, of slope 0."""
 MAX_COMMON_NOISE_FRACTION = 0.3
+"""Limits the shortfall that the tokens' common rounding error excuses, since it is only a bound."""
 WHITENING_NOISE_FRACTION = 0.01
 """The residual is whitened if the codec's noise has more than this fraction of the signal."""
 SUBSAMPLING_VARIANCE = 32.0

@@ -26,6 +26,7 @@ MIN_SHARE_SLOPE, MIN_SHARE_FRACTION = 0.4, 0.8
 MAX_SKIPPED_UPDATE, MIN_VISIBLE_UPDATE = 0.16, 1.2
 """Log update sizes above the rounding level. Encoding the input again gives about 0.1."""
 ORDINARY_SLOPE_ERROR, ORDINARY_INVERSE_RANK = 0.2, 0.5
+"""Larger values indicate few distinct tokens. They widen the slope's fences and rank tolerances."""
 ORDINARY_UPDATE_SPREAD = 0.1
 """Of the log update size. A larger spread lowers the update that is expected of one sample."""
 MIN_RADIAL_FENCE, RADIAL_FRACTION = 0.02, 0.2

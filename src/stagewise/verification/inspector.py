@@ -130,10 +130,10 @@ class Inspector:
         self._upload_inspector.prepare_tables()
 
     def observe_upload(
-        self, backward: list[Observation], read_values: ValueReader, codec_name: str
+        self, backward: list[Observation], reader: ValueReader, codec_name: str
     ) -> UploadObservation:
         """Measure one worker's weight gradient, summed over the `backward` tasks."""
-        return self.observe_uploads([backward], [read_values], [codec_name])[0]
+        return self.observe_uploads([backward], [reader], [codec_name])[0]
 
     def observe_uploads(
         self,

@@ -2,7 +2,7 @@
 
 The matrix is the product of a matrix of small integers and a square factor. The levels of an `int8`
 hand-off are multiplied by the integers, which is exact, and faster than a float32 product. See
-journal/hand-off-cost.md.
+journal/inspection-kernels.md.
 """
 
 from typing import NamedTuple

@@ -115,31 +115,37 @@ class StrikeLog(EvidenceLog):
         worker_ids = [
             key for key, item in tallies.items() if item.flagged_count or key in self.state.workers
         ]
-        recent_rate = self._strike_state.isolated_flag_count / max(
-            self._strike_state.result_count, 1
-        )
+        rates = self._strike_state
+        recent_rate = rates.isolated_flag_count / max(rates.result_count, 1)
         rate = RATE_MARGIN * max(current_rate, recent_rate)
         violation_limit = MAX_ABSOLUTE_EVIDENCE if is_absolute else MAX_ATTEMPT_EVIDENCE
         limits = (math.inf, violation_limit, MAX_ATTEMPT_EVIDENCE, MAX_ATTEMPT_EVIDENCE)
         log_e_values = np.array(
             [np.minimum(self._weigh_tally(tallies[key], rate), limits) for key in worker_ids]
         )
-        steps = {
-            key: value for key, value in self._strike_state.violation_steps.items() if value == step
-        }
-        for worker_id, row in zip(worker_ids, log_e_values, strict=True):
-            if worker_id in steps:
-                # A refused attempt is repeated on the same samples, so stale results become true.
-                row[CHECKS.index("violations")] = max(row[CHECKS.index("violations")], 0)
-            if tallies[worker_id].violation_count:
-                steps[worker_id] = step
-        self._strike_state.violation_steps = steps
+        self._retain_violations(dict(zip(worker_ids, log_e_values, strict=True)), tallies, step)
 
         def describe(row: int, _: int) -> str:
             tally = tallies[worker_ids[row]]
             return f"{tally.flagged_count} of {tally.result_count} results flagged: {tally.detail}"
 
         self.add_evidence(worker_ids, log_e_values, step, describe)
+
+    def _retain_violations(
+        self, log_e_values: dict[int, np.ndarray], tallies: dict[int, Tally], step: int
+    ) -> None:
+        """Raise `log_e_values` in place, so that passes clear no violations of the same step.
+
+        A refused attempt is repeated on the same samples, so stale results become true.
+        """
+        state, column = self._strike_state, CHECKS.index("violations")
+        steps = {key: value for key, value in state.violation_steps.items() if value == step}
+        for worker_id, row in log_e_values.items():
+            if worker_id in steps:
+                row[column] = max(row[column], 0)
+            if tallies[worker_id].violation_count:
+                steps[worker_id] = step
+        state.violation_steps = steps
 
     def _weigh_tally(self, tally: Tally, rate: float) -> list[float]:
         """Return a log e-value for each of `CHECKS`."""

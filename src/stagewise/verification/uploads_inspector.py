@@ -101,12 +101,12 @@ class UploadInspector:
         worker_id: int,
         microbatches: Sequence[int],
         sketches: Sequence[BackwardSketch],
-        read_values: ValueReader,
+        reader: ValueReader,
         codec_name: str,
     ) -> UploadObservation:
         share = sum_sketches(sketches)
         checksum, preconditioner, count_sketcher = self.prepare_tables()
-        result = checksum.check_upload(share, len(sketches), read_values, codec_name)
+        result = checksum.check_upload(share, len(sketches), reader, codec_name)
         energy = share.get_squared_norm() if self._has_hand_offs else len(sketches) ** 2
         count_sketch = count_sketcher.fold_buckets(result.sketch.buckets)
         fingerprint, preceding = None, self._fingerprints.get(worker_id)

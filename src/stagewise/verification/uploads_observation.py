@@ -22,6 +22,7 @@ MAX_UNCONFIRMED_MEAN_SQUARE = 1.15
 MIN_NOISE_MEAN_SQUARE = 1.8
 """Noise exceeds it from 1 bit on."""
 MIN_SHORTFALL, ROUNDING_MARGIN = 0.5, 1.5
+"""Two-symbol data has given honest slopes of 0.8, and less if the hand-offs' side is rounding."""
 MIN_VIOLATING_CHANGE = 0.05
 """A share that changes this much, and by two standard errors, changes dozens of codes."""
 

@@ -26,6 +26,7 @@ from stagewise.verification.checksum_hand_offs import BackwardSketch, Probes, su
 from stagewise.verification.checksum_rotation import RotationResidual
 
 PRODUCT_MICROBATCH_COUNT = 2
+"""The fewest microbatches that expose a repeated gradient."""
 
 
 def list_product_subsets(microbatch_count: int) -> list[list[int]]:

@@ -191,9 +191,9 @@ class StageTasks:
         total: GradientSum | None = None,
     ) -> UploadObservation:
         """Measure an upload, and add it to `total` in the same pass."""
-        read_values = create_upload_reader(self.create_decoder(encoded), total)
+        reader = create_upload_reader(self.create_decoder(encoded), total)
         backward = [work.backward for work in work_items if work.backward is not None]
-        return self._inspector.observe_upload(backward, read_values, encoded.codec)
+        return self._inspector.observe_upload(backward, reader, encoded.codec)
 
     def compare_outputs(
         self, originals: Sequence[WorkItem], copies: Sequence[WorkItem]
