@@ -77,7 +77,7 @@ class Machine:
             self.world.loop.spawn(self.process, self._supervise_node(FakeHost(self, self.process)))
 
     def schedule_start(self, delay_seconds: float) -> None:
-        """End the current outage after `delay_seconds`. A later outage is not affected."""
+        """Start the node after `delay_seconds`, unless it has started in the meantime."""
         start_count = self._start_count
 
         def end_outage() -> None:
