@@ -158,8 +158,10 @@ class Reduction:
         for contribution, verdict in zip(self._contributions, verdicts, strict=True):
             if not verdict.is_accepted:
                 self._rejected += [work.microbatch for work in contribution.work_items]
-                contribution.work_items[0].link.reliability.record_suspicion()
-                if contribution.observation.is_refuted:
+                link = contribution.work_items[0].link
+                link.reliability.record_suspicion()
+                # Only the requests of an active worker are abandoned at their deadline.
+                if contribution.observation.is_refuted and self._shares.pool.is_active(link):
                     refuted.append(check_refuted_share(self._tasks, contribution.work_items))
         await asyncio.gather(*refuted)
         return [verdict.scales for verdict in verdicts]
