@@ -199,7 +199,7 @@ sequence of links. Steps 6 to 47:
 | Version | Median | Mean | Slowest step |
 |---|--:|--:|--:|
 | With the two fixes of the second round | 3.53 | 3.71 | 6.11 |
-| With this round's changes | 3.32 | 3.53 | 4.67 |
+| With the third round's changes | 3.32 | 3.53 | 4.67 |
 
 The second round's fixes had already met the target. In 9 of the 12 slowest steps of the first run, an
 upload from a link that had slowed down used its whole deadline of 0.8 to 2.1 s, and the redo began
