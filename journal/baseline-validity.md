@@ -31,6 +31,8 @@ held through every spike, so its limit is only for weights that were replaced wh
 | Memorized data | A loss of 0.05 nats grew sixfold in one step | No loss rule below 0.8 nats |
 | bfloat16 losses of a nearly constant sample | They are truly equal, and the gate called that malformed | The gate needs seven distinct labels |
 | A stage's update collapses | Inputs of e^14 after divergence, or constant samples. "The result equals its input" was a violation | It is an outlier that reviewers can confirm, and a volatile update size lowers the expectation. Attackers that fill a stage and skip it now reach the checksum, which rejects them |
+| A baseline from constant samples | Their slope was 0.34 with a standard error of 0.32 and no spread. The next step's slope of 0.99 was a violation | The baseline's standard error above 0.2 counts as spread |
+| Two-symbol data in mixed precision | The rounding errors of two distinct tokens do not average out, and a rank test evicted the bfloat16 worker | The rank tolerances grow when the tokens span fewer than two directions |
 | A lone worker's shares dropped for 100 attempts | Nobody reviewed losses that correlated at 0.5 instead of 0.9 | Only for similar inputs and a score below 4. A limit of 20 attempts was tried, and let a false loss commit in simulator seed 6339 |
 
 ## A lone worker
@@ -46,6 +48,20 @@ After these, 1 of 54 lone-worker runs still flagged the first step of new data.
 
 A lone worker that forges only its losses, or skips the stage, is therefore not evicted until a second
 worker contradicts it. Nothing that it sends is committed meanwhile.
+
+## What these changes broke
+
+Each relaxation for honest workers opened something for an attacker. The simulator and the random
+configurations found four, and the attack matrix none.
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Seed 4412 | After a short warm-up, ordinary steps move narrow weights by 0.3, so no loss rule applied and a false loss committed | The limit is 0.5 while the logits are nearly uniform |
+| Seed 6339 | At step 0 the only active worker was hostile. Its peers waited for a shadow share, which needs a clean microbatch, so nobody reviewed it. 0.2.0 had this too | A share that is dropped unreviewed puts its worker into backoff, which selects all workers again |
+| Seed 8214 | Two workers contradicted each other. The attacker's inputs were unlike the baseline's, so its losses were not implausible, and passed after 10 drops | The best share of the cohort also shows what is plausible |
+| `attacked/134339` | A lone worker's stale gradients were true in each repetition of a refused attempt. Those passes cleared the 14 points of the attempt before | Passes do not lower the score in a step with a violation |
+
+Removing the allowance for a large spread did not fix seed 8214.
 
 ## Workers without tasks
 
