@@ -4,7 +4,7 @@ Speed is measured against `d517118260190e919bd1949188cd53f6c99cd081`, an early v
 end to end with verification, TLS and durable commits. It already compresses, and already selects
 workers by uplink, so it is not a naive design.
 
-Goodput is in committed microbatches a second: the median and range of three runs, alternating the
+The table below is from one machine. Goodput is in committed microbatches a second: the median and range of three runs, alternating the
 two commits. Each row has its own measurement of the baseline. The machine has 32 virtual cores of
 an AMD EPYC (family 25: AVX2, no AVX-512), and ran nothing else. Python 3.11, PyTorch 2.13.0.
 
@@ -21,7 +21,35 @@ The physical host is shared. In the `07a7d9d` comparison, the virtual cores wait
 12% of their CPU time. Two ranges are wide, so the runs do not establish that `tiny` at 16 x 30
 gained between the two later commits by any particular amount.
 
-## `home`
+## `home` on 16 machines
+
+This is the comparison that the target means, because both commits are bound by the links: no machine
+was busy for more than 20% of a run, its start included. The machines have 8 cores. The order was current,
+baseline, for each seed in turn.
+
+| Seed | Commit | Goodput | Median step | Flow | Reduce | Prepare | Workers in a commit | Attackers evicted |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|
+| 0 | Baseline | 50.2 | 5.09 s | 2.81 s | 2.10 s | 0.16 s | 58% | 32 |
+| | `7c7b285` | 98.4 | 2.61 s | 1.66 s | 0.65 s | 0.29 s | 52% | 48 |
+| 1 | Baseline | 52.9 | 4.83 s | 2.76 s | 1.88 s | 0.16 s | 59% | 35 |
+| | `7c7b285` | 98.0 | 2.64 s | 1.64 s | 0.70 s | 0.28 s | 51% | 48 |
+| 2 | Baseline | 57.2 | 4.46 s | 2.66 s | 1.62 s | 0.15 s | 59% | 27 |
+| | `7c7b285` | 109.5 | 2.34 s | 1.65 s | 0.42 s | 0.27 s | 52% | 48 |
+
+The ratio is 1.91 (1.85 to 1.96). Each commit has its own defaults, so a part of it comes from using fewer
+workers. No honest worker was evicted.
+
+The roofline's bound is 1.25, 0.96 and 0.93 s for these seeds, which permits ratios of 4.1 to 5.0. The
+queue model, at 2.14, 2.25 and 2.01 s, permits 2.1 to 2.4. A ratio of 10 needs a step of 0.5 s.
+
+```sh
+options="--machines HOSTS --index I --secret TEXT --new --run-dir DIR --stop-with-coordinator --steps 20
+    --warmup-steps 9 --attack mixed,count=48 --set data.validation_fraction=0 --set training.seed=S"
+python benchmarks/multi_machine.py $options
+PYTHONPATH=BASELINE_CHECKOUT/src python benchmarks/baseline_multi_machine.py $options
+```
+
+## `home` on one machine
 
 On one machine `home` is bound by the CPU, so its rows understate any gain on the links. The
 baseline's workers compute in float32. The later ones use bfloat16, which this processor has to
@@ -40,7 +68,7 @@ Empty cells were not recorded. At `07a7d9d`, the slowest eviction in all three r
 `scale,target=weight_gradient` at the last stage. Peak memory is `MemTotal - MemAvailable`, sampled
 once a second, on a machine with 126 GiB and without `local.memory_limit_gib`.
 
-## Commands
+## Commands for one machine
 
 The baseline has no `benchmarks/goodput.py`. Run the current script in a checkout of each commit,
 after one short run that fills the kernel cache:

@@ -7,7 +7,7 @@ no TLS records. The question was how much that hides.
 
 | Option | Result |
 |---|---|
-| A machine for each worker, capped by the network | Tried earlier with 14 workers. The caps were symmetric and the packets had 60 KB, which is 120 ms at 4 Mbit/s. Uploads took 2.5 s against 1.1 s emulated. With 1,500-byte packets, below, that difference is gone. |
+| A machine for each worker, capped by the network | Tried earlier with 14 workers. The caps were symmetric and the packets had 60 KB, which is 120 ms at 4 Mbit/s. Uploads took 2.5 s against 1.1 s emulated. The runs below, with 1,500-byte packets, show no such difference. |
 | A network namespace for each worker, with `netem` | The machines' kernel has no `netem`. |
 | **A namespace with a `tbf` queue in each direction, and the network's delay for each machine** | Chosen: `benchmarks/kernel_links.py`. The rates are exactly the drawn ones. Workers are assigned to machines by their drawn round trip. |
 
@@ -55,6 +55,13 @@ repeats the link sample.
 
 Left as it is: the rule that [notices a slower link](scheduler.md#links-that-change) from three short
 frames cannot fire on a real link if results are under 16 KiB. Results of the 7B run have over 1 MB.
+
+## The full profile
+
+[Performance](../docs/performance.md#emulated-against-real-links) has the figures. The workers' four round
+trips measured 3.5, 7.1, 10.6 and 14.0 ms, for drawn ones of 2 to 15 ms. Only seed 0 ran. Its median step
+is within 3% of the emulation's. Its lower goodput and longer p99, from ten measured steps, were not
+investigated.
 
 ## One hand-off at real size
 
