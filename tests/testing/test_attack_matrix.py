@@ -74,6 +74,16 @@ def test_p4_only_worker_that_repeats_a_weight_gradient_is_evicted(name):
     assert result.attackers[0].corrupted_upload_count == 0
 
 
+@pytest.mark.parametrize("start_step", [10, 40])
+@pytest.mark.parametrize("name", ["constant", "noise", "double"])
+def test_p1_only_worker_of_the_first_stage_commits_no_gross_activation(name, start_step):
+    overrides = ("training.microbatch_count=8", "scenario.workers_per_stage=1")
+    attack = f"{GROSS_ATTACKS[name]},target=activation,stage=0"
+    result = run_attacks([attack], start_step=start_step, overrides=overrides)
+    assert_all_evicted(result, 5)
+    assert result.attackers[0].corrupted_microbatch_count == 0
+
+
 def test_p4_holds_with_far_fewer_microbatches_than_workers():
     overrides = ("training.microbatch_count=2", "scenario.capacity_sigma=0")
     assert_all_evicted(run_attacks(create_gross_mixture(12), overrides=overrides), 20)

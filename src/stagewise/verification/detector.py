@@ -29,8 +29,9 @@ from stagewise.verification.disputes import Dispute, Ruling
 from stagewise.verification.evidence import EvidenceLog
 from stagewise.verification.hand_offs import (
     ACTIVATION_LIMITS,
-    END_STAGE_LIMITS,
+    FIRST_STAGE_LIMITS,
     GRADIENT_LIMITS,
+    LAST_STAGE_LIMITS,
     HandOffFences,
 )
 from stagewise.verification.inspector import Inspector
@@ -273,12 +274,12 @@ class StageDetector:
         if layout.is_last:
             # The last stage's backward task depends only on its forward task, which is randomized.
             loss_fences = LossFences(layout.model)
-            gradient_fences = HandOffFences(END_STAGE_LIMITS, self._rounding_energy)
+            gradient_fences = HandOffFences(LAST_STAGE_LIMITS, self._rounding_energy)
             return (
                 create_judge("loss", loss_fences, state=state.forward),
                 create_judge("input gradient", gradient_fences, state=state.backward),
             )
-        limits = END_STAGE_LIMITS if layout.is_first else ACTIVATION_LIMITS
+        limits = FIRST_STAGE_LIMITS if layout.is_first else ACTIVATION_LIMITS
         activation_fences = HandOffFences(limits, self._rounding_energy)
         gradient_fences = HandOffFences(GRADIENT_LIMITS, self._rounding_energy)
         return (

@@ -21,6 +21,8 @@ SPREAD_MULTIPLE = 5.0
 ABSOLUTE_SLOPE, ABSOLUTE_SHARE_SLOPE, ABSOLUTE_GAIN = 1.1, 0.8, 5.0
 """The limits around the baseline alone, in slope units and as a logarithm."""
 END_STAGE_VIOLATION_SLOPE = 1.7
+MAX_SMALL_COHORT_SIZE = 2
+"""In workers. The center of such a cohort does not show that the stage has drifted."""
 MIN_SHARE_SLOPE, MIN_SHARE_FRACTION = 0.4, 0.8
 """The narrowest slope limit for a share, and the fraction of the share that must be outside it."""
 MAX_SKIPPED_UPDATE, MIN_VISIBLE_UPDATE = 0.16, 1.2
@@ -51,11 +53,15 @@ class Limits(NamedTuple):
     """Whether the baseline alone shows a skipped stage, even if the whole cohort skips it."""
     min_fences: tuple[float, ...]
     """For `Feature.GAIN` to `Feature.TOTAL_GAIN`, in natural logarithms."""
+    small_cohort_slope: float = math.inf
+    """At an end stage, the limit for a share around the baseline alone, if the cohort is small."""
 
 
 ACTIVATION_LIMITS = Limits(True, 0.8, True, (1.0, 2.0, 1.8, 2.6, 2.0))
 GRADIENT_LIMITS = Limits(True, 0.8, False, (2.0, 2.6, 2.6, 3.2, 3.0))
-END_STAGE_LIMITS = Limits(False, 1.35, False, (2.2, 2.2, 1.8, 2.6, 2.6))
+LAST_STAGE_LIMITS = Limits(False, 1.35, False, (2.2, 2.2, 1.8, 2.6, 2.6))
+FIRST_STAGE_LIMITS = LAST_STAGE_LIMITS._replace(small_cohort_slope=0.9)
+"""The median of an honest share has moved by 0.33 at the first stage, and by 0.79 at the last."""
 
 
 class _SlopeBand(NamedTuple):
@@ -200,7 +206,12 @@ class HandOffFences(Fences):
             share_limits = np.full(len(cohort.counts), ABSOLUTE_SHARE_SLOPE)
             flags |= self._find_absolute_flags(features, baseline, spread)
             return flags | _find_share_flags(slopes, band, share_limits, True, cohort)
-        return flags | _find_slope_flags(slopes, band, END_STAGE_VIOLATION_SLOPE, True)
+        flags |= _find_slope_flags(slopes, band, END_STAGE_VIOLATION_SLOPE, True)
+        if len(cohort.counts) <= MAX_SMALL_COHORT_SIZE:
+            band = band._replace(current=band.baseline)
+            share_limits = np.full(len(cohort.counts), limits.small_cohort_slope)
+            flags |= _find_share_flags(slopes, band, share_limits, True, cohort)
+        return flags
 
     def find_shadow_flags(self, features: np.ndarray, baseline: Statistics) -> dict[int, Flag]:
         if not self._limits.is_residual:

@@ -168,14 +168,12 @@ class DirectionJudge:
     def defer_verdict(self, worker_id: int) -> None:
         """Record that no other worker is active to review this one's results in the last cohort.
 
-        Flags on half of them refuse the attempt, and recur on the same samples and weights. They
+        Outliers in half of them refuse the attempt, and recur on the same samples and weights. They
         count once, and the stage stalls until a reviewer joins.
         """
         sealed = self.sealed
         if not sealed.is_untrained and len(sealed.flagged) >= len(sealed.passed):
-            self.strikes.limit_strikes(
-                worker_id, MAX_ATTEMPT_EVIDENCE, includes_violations=not sealed.is_absolute
-            )
+            self.strikes.limit_strikes(worker_id, MAX_ATTEMPT_EVIDENCE, includes_violations=False)
 
     def get_filtered_microbatches(self) -> set[int]:
         """Return what the last cohort drops without evidence, and without a flag at the seal."""
