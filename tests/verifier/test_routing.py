@@ -58,6 +58,16 @@ def test_codec_is_the_most_precise_that_fits():
     assert chosen == ["int1", "int2", "int4"]
 
 
+def test_failed_shadow_shares_end_in_admitted_work_but_undelivered_ones_do_not():
+    reliability = Reliability()
+    reliability.record_suspicion()
+    for has_passed in (None, None, None, False, None):
+        reliability.record_shadow(0, has_passed)
+        assert not reliability.is_selectable
+    reliability.record_shadow(0, has_passed=False)
+    assert reliability.is_selectable
+
+
 def test_repeated_failures_back_off_but_never_starve():
     reliability, delays = Reliability(), []
     for _ in range(12):

@@ -14,8 +14,10 @@ from stagewise.verifier.tasks import StageTasks
 from stagewise.verifier.work_items import WorkItem
 
 
-async def check_products(tasks: StageTasks, check: ProductCheck, share: list[WorkItem]) -> bool:
-    """Return whether all products of `share` arrive and pass."""
+async def check_products(
+    tasks: StageTasks, check: ProductCheck, share: list[WorkItem]
+) -> bool | None:
+    """Return whether all products of `share` pass, or None if one is undelivered."""
     link, codecs = share[0].link, tasks.codecs
     multipliers = encode_floats(check.multipliers, "float32")
     requests = [
@@ -37,7 +39,8 @@ async def check_products(tasks: StageTasks, check: ProductCheck, share: list[Wor
         [work.output_gradient for work in share], [work.input_gradient for work in share]
     )
     violations = await tasks.host.run_blocking(check.find_violations, forward, backward, payloads)
-    return tasks.detector.judge_products(link.worker_id, violations) and None not in payloads
+    has_passed = tasks.detector.judge_products(link.worker_id, violations)
+    return None if None in payloads else has_passed
 
 
 async def check_refuted_share(tasks: StageTasks, share: list[WorkItem]) -> None:

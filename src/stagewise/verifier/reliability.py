@@ -14,6 +14,8 @@ FAILURE_DECAY_ATTEMPTS = 16
 SHADOW_INTERVAL_ATTEMPTS = 3
 # With few microbatches, an active worker may draw none. After this many attempts it is checked too.
 MAX_IDLE_ATTEMPTS = 5
+# Only admitted work gets second opinions, so a worker returns to it after this many failed checks.
+MAX_FAILED_SHADOW_COUNT = 2
 
 
 @dataclass
@@ -25,6 +27,7 @@ class Reliability:
     failure_count: int = 0
     delivered_streak: int = 0
     idle_attempt_count: int = 0
+    failed_shadow_count: int = 0
     unreported_accepted_count: int = 0
 
     @property
@@ -54,8 +57,11 @@ class Reliability:
         if self.delivered_streak % FAILURE_DECAY_ATTEMPTS == 0:
             self.failure_count = max(0, self.failure_count - 1)
 
-    def record_shadow(self, attempt_number: int, has_passed: bool) -> None:
-        """The worker returned the shadow share that it got in `attempt_number`."""
+    def record_shadow(self, attempt_number: int, has_passed: bool | None) -> None:
+        """Record the shadow share of `attempt_number`. `has_passed` is None if undelivered."""
         self.record_task()
-        self.needs_shadow = not has_passed
+        self.failed_shadow_count += has_passed is False
+        self.needs_shadow = not has_passed and self.failed_shadow_count < MAX_FAILED_SHADOW_COUNT
+        if not self.needs_shadow:
+            self.failed_shadow_count = 0
         self.next_shadow_attempt = attempt_number + (SHADOW_INTERVAL_ATTEMPTS if has_passed else 1)

@@ -26,18 +26,18 @@ class ShadowShares:
         self._decoding = asyncio.Lock()
         """Admits one shadow upload at a time, since the check of one can use all cores."""
 
-    async def run_share(self, tasks: StageTasks, share: list[WorkItem]) -> bool:
-        """Return whether the worker delivered `share` and passed. `tasks` is of this attempt."""
+    async def run_share(self, tasks: StageTasks, share: list[WorkItem]) -> bool | None:
+        """Return whether `share` passed, or None if undelivered. `tasks` is of this attempt."""
         check = tasks.detector.create_product_check(tasks.host.random.getrandbits(63))
         for request in (tasks.request_forward, tasks.request_backward):
             if not await tasks.request_all(request, share):
-                return False
+                return None
         encoded = upload = None
         if self.can_upload(share[0].link):
             seed = tasks.host.random.getrandbits(31)
             encoded = await tasks.request_upload(share, self._pool.shadow_codec, seed)
             if encoded is None:
-                return False
+                return None
         forward = await tasks.host.run_blocking(tasks.inspect_forward, share)
         backward = await tasks.host.run_blocking(tasks.inspect_backward, share)
         if encoded is not None:
@@ -45,7 +45,7 @@ class ShadowShares:
                 upload = await tasks.host.run_blocking(tasks.inspect_upload, share, encoded)
         has_passed = tasks.detector.judge_shadow(forward, backward, upload)
         if encoded is None or (upload is not None and upload.is_refuted):
-            has_passed &= await check_products(tasks, check, share)
+            return await check_products(tasks, check, share) and has_passed
         return has_passed
 
     def can_upload(self, link: WorkerLink) -> bool:

@@ -101,7 +101,7 @@ class ShadowShares:
                 sources = self._pool.generator.permutation(self._source_microbatches)
                 share = sources[:SHADOW_SHARE_SIZE].tolist()
                 tasks += runner.create_tasks(share, [worker] * len(share))
-                worker.reliability.record_shadow(attempt_number, has_passed=False)
+                worker.reliability.record_shadow(attempt_number, has_passed=None)
         outputs = dict(zip(*runner.run_forward(tasks), strict=True))
         shares: dict[SimulatedWorker, list[Task]] = {}
         results = {}
