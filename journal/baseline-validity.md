@@ -52,7 +52,7 @@ worker contradicts it. Nothing that it sends is committed meanwhile.
 ## What these changes broke
 
 Each relaxation for honest workers opened something for an attacker. The simulator and the random
-configurations found four, and the attack matrix none.
+configurations found four, and the attack matrix one.
 
 | Found by | Fault | Fix |
 |---|---|---|
@@ -60,8 +60,23 @@ configurations found four, and the attack matrix none.
 | Seed 6339 | At step 0 the only active worker was hostile. Its peers waited for a shadow share, which needs a clean microbatch, so nobody reviewed it. 0.2.0 had this too | A share that is dropped unreviewed puts its worker into backoff, which selects all workers again |
 | Seed 8214 | Two workers contradicted each other. The attacker's inputs were unlike the baseline's, so its losses were not implausible, and passed after 10 drops | The best share of the cohort also shows what is plausible |
 | `attacked/134339` | A lone worker's stale gradients were true in each repetition of a refused attempt. Those passes cleared the 14 points of the attempt before | Passes do not lower the score in a step with a violation |
+| The matrix | Drift of 1 to 10% took up to 67 attempts, where 0.5% took 10. Its uploads failed the checksum, so it stayed on shadow shares, which get no second opinions, and the error was no longer gross enough to evict | Two failed shadow shares return a worker to admitted work: at most 10 attempts on that seed. After one, it took 9, but each return costs a round of uploads |
 
 Removing the allowance for a large spread did not fix seed 8214.
+
+## A lone attacker at the first stage
+
+A review found that such a worker committed two steps of noise, and one in 0.2.0. Its own median was the
+cohort's center, and the checksum accepted the uploads. The table gives how far a lone worker's median
+slope moved from the baseline, in slope units.
+
+| Stage | Honest: the largest in 36 short random runs | Gross attacks at steps 3, 10 and 40 |
+|---|--:|--:|
+| First | 0.33 | 1.28 to 2.16 |
+| Last | 0.79 | 0.84 to 1.9 |
+
+The first stage now has a limit of 0.9 for cohorts of one or two workers, and 501 further random runs
+evicted nobody. The last stage has no margin for one, and still relies on the checksum.
 
 ## Workers without tasks
 

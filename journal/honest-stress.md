@@ -75,6 +75,15 @@ There, no gross attacker of 283 committed a corrupt tensor, but three lasted mor
 130 attempts: its stale input gradients are violations in one attempt and pass in the retry of the
 same samples, which resets the score. One attempt's violations had evicted in 0.2.0.
 
+Those faults [were then fixed](baseline-validity.md), except `attacked/134193`. On `bfdb0a8`, with two fifths
+of the cases forced to one worker a stage and 20 s for each:
+
+| Profile | Cases | Steps | Evicted | Stalled | Flagged |
+|---|--:|--:|--:|--:|--:|
+| `usual` | 167 | 34,437 | 0 | 0 | 0.011% |
+| `attacked` | 168 | 18,193 | 0 | 0 | 0.026% |
+| `extreme` | 166 | 37,385 | 0 | 2 | 0.32% |
+
 ## Causes
 
 | | Symptom | Cause | Change |
@@ -114,8 +123,8 @@ of 29 workers on `home` by the same test may have had this cause; that was not v
   update that no active worker can review (`extreme/102002`), or an upload beyond its noise model
   (`extreme/20040`). Runs at learning rate 1, hidden size 8 or 2 tokens a sample can still evict
   (`extreme/2037`, `6049` and `73003`).
-- Two-symbol data can evict with ordinary settings. With `--corpus bits`, `usual/135023` fails a rank
-  test on input gradients and `usual/135054` its gradient products. Neither is diagnosed.
+- Two-symbol data evicted in two cases with ordinary settings (`usual/135023` and `usual/135054`, with
+  `--corpus bits`). Both are clean with tolerances for few distinct tokens; no fresh sweep of that corpus followed.
 - On constant tokens with one or two workers, the last stage's slope cannot be measured and the
   reference norm stops following. Up to 25% of microbatches were rejected, and training continued.
 - The harness encodes several uploads as one vector, so they share the codec's range of scales. That
