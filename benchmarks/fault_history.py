@@ -45,8 +45,9 @@ from stagewise.testing.history.recorder import (
     describe_status,
     record_detector_loads,
 )
-from stagewise.testing.history.tap import install_tap
+from stagewise.testing.history.tap import TappedMessage, install_tap
 from tests.promises.recorded_cluster import read_history
+from tests.promises.supplement import SupplementRecorder, count_features, find_supplement_violations
 
 POLL_SECONDS = 0.2
 STATUS_TIMEOUT_SECONDS = 1.0
@@ -63,10 +64,18 @@ run_directory_option = click.option(
 
 def record_node(run_directory: RunDirectory, spec: NodeSpec) -> None:
     """The hook of each node process."""
+    supplement = SupplementRecorder(run_directory.path, spec.name, is_durable=True)
     if spec.role == "worker":
-        install_tap(WorkerRecorder(run_directory.path, spec.name, is_durable=True).record_message)
+        recorder = WorkerRecorder(run_directory.path, spec.name, is_durable=True)
+
+        def record_message(tapped: TappedMessage) -> None:
+            recorder.record_message(tapped)
+            supplement.record_message(tapped)
+
+        install_tap(record_message)
     elif spec.role == "verifier":
         record_detector_loads(run_directory.path, spec.name, is_durable=True)
+        supplement.record_outliers()
 
 
 @click.group(help=__doc__)
@@ -119,9 +128,9 @@ def check_archives(archives: tuple[Path, ...]) -> None:
     with tempfile.TemporaryDirectory() as directory:
         run_directory = merge_archives(archives, Path(directory))
         history, audit = read_history(run_directory), audit_run(run_directory)
-        violations = find_violations(history)
+        violations = find_violations(history) + find_supplement_violations(history)
     print_summary(history)
-    for guarantee in CHECKS:
+    for guarantee in sorted([*CHECKS, "P4"]):
         details = [item.detail for item in violations if item.guarantee == guarantee]
         print(f"{guarantee}: {len(details)} violations")
         for detail in details[:MAX_PRINTED_VIOLATION_COUNT]:
@@ -150,7 +159,7 @@ def print_summary(history: History) -> None:
     record_counts = Counter(type(record).__name__ for record in history.records)
     print(f"events: {dict(event_counts)}\nrecords: {dict(record_counts)}")
     compressed_count = sum(result.is_compressed for result in history.select_events(ResultSent))
-    print(f"{compressed_count} results were compressed")
+    print(f"{compressed_count} results were compressed\n{count_features(history)}")
     step_count = len(history.timeline.steps)
     started = {name for name, attack in history.attacks.items() if attack.start_step < step_count}
     evicted = {history.names[worker_id] for worker_id in history.timeline.evictions}

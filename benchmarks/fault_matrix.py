@@ -17,7 +17,10 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
+from stagewise.deployment.run_directory import RunDirectory
 from tests.promises.faults import Scenario, list_scenarios, run_scenario
+from tests.promises.recorded_cluster import read_history
+from tests.promises.supplement import check_supplement
 
 
 def report_scenario(scenario: Scenario) -> bool:
@@ -25,12 +28,15 @@ def report_scenario(scenario: Scenario) -> bool:
     directory = Path(tempfile.mkdtemp(prefix=f"{scenario}-"))
     try:
         intervals = run_scenario(directory, scenario)
+        counts = check_supplement(read_history(RunDirectory(directory / "run")))
     except Exception:
         print(f"{scenario} FAILED in {directory}\n{traceback.format_exc()}", flush=True)
         return False
     shutil.rmtree(directory)
     columns = "  ".join(f"{phase} {seconds:4.1f}" for phase, seconds in intervals.items())
-    print(f"{scenario!s:32} passed  {columns}  load {os.getloadavg()[0]:.0f}", flush=True)
+    print(
+        f"{scenario!s:32} passed  {columns}  load {os.getloadavg()[0]:.0f}\n  {counts}", flush=True
+    )
     return True
 
 

@@ -24,6 +24,7 @@ from stagewise.storage.blob_id import get_blob_path
 from tests.cluster import run_command
 from tests.etcd import EtcdCluster
 from tests.promises.recorded_cluster import RecordedCluster, check_history
+from tests.promises.supplement import check_supplement
 
 ATTACKER_FRACTION = 0.1
 MICROBATCHES_PER_WORKER = 8.5
@@ -91,6 +92,7 @@ def main() -> None:
     parser.add_argument("--episodes", type=int, default=20)
     parser.add_argument("--stages", type=int, default=4)
     parser.add_argument("--workers-per-stage", type=int, default=10)
+    parser.add_argument("--set", action="append", default=[], help="KEY=VALUE of the run file")
     parser.add_argument("--etcd", action="store_true", help="also adds a standby coordinator")
     parser.add_argument("--no-partitions", action="store_true", help="run without the proxies")
     arguments = parser.parse_args()
@@ -105,7 +107,7 @@ def main() -> None:
             range(max(3 * arguments.episodes, attacker_count)), attacker_count
         )
     ]
-    overrides, fault_counts = [f"training.seed={arguments.seed}"], Counter[str]()
+    overrides, fault_counts = [f"training.seed={arguments.seed}", *arguments.set], Counter[str]()
     with contextlib.ExitStack() as stack:
         if arguments.etcd:
             etcd = stack.enter_context(contextlib.closing(EtcdCluster(directory / "etcd")))
@@ -130,6 +132,7 @@ def main() -> None:
             crashes = [item for item in cluster.take_exits() if item.exit_code != -signal.SIGKILL]
         assert not crashes, crashes
         history = check_history(cluster)
+        print(check_supplement(history))
         run_command("audit", cluster.run_directory.path)
     attackers = [item for item in create_summary(cluster.run_directory).workers if item.attack]
     attempt_counts = [item.attempts_to_evict for item in attackers if item.attempts_to_evict]

@@ -23,6 +23,7 @@ from stagewise.storage.entry import parse_entries
 from stagewise.testing.history.recorder import WorkerRecorder, record_detector_loads
 from stagewise.testing.history.tap import TappedMessage, install_tap
 from stagewise.transport.tls import TlsNetwork
+from tests.promises.supplement import SupplementRecorder
 
 PHASES = ("flow", "reduce", "prepare", "commit")
 POLL_SECONDS = 0.002
@@ -48,16 +49,19 @@ def get_reached_file(run_directory: RunDirectory, name: str) -> Path:
 
 def instrument_node(run_directory: RunDirectory, spec: NodeSpec) -> None:
     recorder = WorkerRecorder(run_directory.path, spec.name) if spec.role == "worker" else None
+    supplement = SupplementRecorder(run_directory.path, spec.name)
     breakpoints = _Breakpoints(run_directory, spec)
 
     def observe_message(tapped: TappedMessage) -> None:
         if recorder is not None:
             recorder.record_message(tapped)
+            supplement.record_message(tapped)
         breakpoints.check_message(tapped.message)
 
     install_tap(observe_message)
     if spec.role == "verifier":
         record_detector_loads(run_directory.path, spec.name)
+        supplement.record_outliers()
     if (routes_file := get_routes_file(run_directory)).exists():
         _install_routes(json.loads(routes_file.read_text())[spec.name])
 
