@@ -69,6 +69,34 @@ attackers were run again: 5 gross attacks on 8 combinations of stage and tensor.
 step. The 6 with constant or stale weight gradients committed one, whose uploads are honest by the
 definition of those attacks, and then all three attackers were evicted.
 
+## The check of worker protocol 3
+
+The checks at `d9371e9` began with a comparison of the promises and the checker. It had these gaps. The
+source was frozen, so the additions are in `tests/promises/supplement.py`. They belong in
+`testing/history/`, with version 3 of the history's format.
+
+| Gap | Added |
+|---|---|
+| P1 knew only the hand-offs of `zeros`, `constant` and `noise`, which are under half of the `mixed` attackers | The composition check runs again without the results of all five attacks, uploads included |
+| P4 had no check. The matrix waited up to 300 s for each eviction. | At most 20 attempts with a corrupt tensor. The span from the first one to the eviction is reported too. |
+| Gradient products were not recorded | An event, and no request after an eviction |
+| A request for a second opinion was recorded, but neither its task nor the reply | An event with the input's digest |
+| No message shows a provisional outlier | A hook in the verifier, and a count of the reviewers before each commit |
+| Nothing showed whether a history held shadow shares, redirections or simultaneous snapshots | `count_features` |
+
+The counts showed that ordinary histories do not test provisional outliers: 67 runs on one machine had 2.
+`test_supplement.py` therefore flags one loss in each step. Its first version flagged that microbatch in all
+six cohorts, and none of 28 provisional outliers was committed, probably because another cohort flagged it.
+It also has more workers than microbatches, for the shadow shares of idle workers.
+
+These remain unchecked by a history:
+
+- Losses as the attacked tensor, and stages of one worker. `mixed` draws no loss attack. A code review found
+  that a lone worker of an end stage can commit gross results, and is not evicted for false losses.
+- The reviewers of an outlier are counted for each version of the weights, because `Repeat` names no attempt.
+  The quorum is computed from the contributors, so it is a lower bound.
+- Products in place of an upload on a very slow link. `test_slow_links.py` runs them without a recorder.
+
 ## Tests that had been changed after a failure
 
 | Change | Finding | Now |
