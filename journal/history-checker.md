@@ -89,10 +89,21 @@ The counts showed that ordinary histories do not test provisional outliers: 67 r
 six cohorts, and none of 28 provisional outliers was committed, probably because another cohort flagged it.
 It also has more workers than microbatches, for the shadow shares of idle workers.
 
+No history had a violation: 56 scenarios, 11 runs with random faults, and two runs on ten machines. Three
+delays were longer than in earlier runs, and none was investigated:
+
+| Delay | Now | Before |
+|---|--:|--:|
+| p99 over the median with a departure in each step | 3.37 × in 100 steps | 1.62 × in 1,000 |
+| The only coordinator's machine cannot receive for 16 s | 29 s | 22 to 24 s |
+| An etcd member returns from a partition, and etcd reports no leader | 6.3 s | at most 4.0 s |
+
 These remain unchecked by a history:
 
+- Compression on several machines. Its last pair of runs was at `fba7d6f`, and had no violation.
+- On several machines, the fixes after `d9371e9`, up to `147d5e8`.
 - Losses as the attacked tensor, and stages of one worker. `mixed` draws no loss attack. A code review found
-  that a lone worker of an end stage can commit gross results, and is not evicted for false losses.
+  that a lone worker of the last stage can commit gross results, and is not evicted for false losses.
 - The reviewers of an outlier are counted for each version of the weights, because `Repeat` names no attempt.
   The quorum is computed from the contributors, so it is a lower bound.
 - Products in place of an upload on a very slow link. `test_slow_links.py` runs them without a recorder.
