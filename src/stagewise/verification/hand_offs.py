@@ -145,6 +145,14 @@ def _find_share_flags(
     return expand_share_flags(share_flags, cohort)
 
 
+def _find_share_violations(
+    slopes: np.ndarray, band: _SlopeBand, limit: float, cohort: Cohort
+) -> dict[int, Flag]:
+    """Apply `limit` to each share around the baseline alone, whatever the cohort's center."""
+    limits = np.full(len(cohort.counts), limit)
+    return _find_share_flags(slopes, band._replace(current=band.baseline), limits, True, cohort)
+
+
 class HandOffFences(Fences):
     """The rules for activations and input gradients."""
 
@@ -202,15 +210,11 @@ class HandOffFences(Fences):
         if baseline is None:
             return flags
         if limits.is_residual:
-            band = band._replace(current=band.baseline)
-            share_limits = np.full(len(cohort.counts), ABSOLUTE_SHARE_SLOPE)
             flags |= self._find_absolute_flags(features, baseline, spread)
-            return flags | _find_share_flags(slopes, band, share_limits, True, cohort)
+            return flags | _find_share_violations(slopes, band, ABSOLUTE_SHARE_SLOPE, cohort)
         flags |= _find_slope_flags(slopes, band, END_STAGE_VIOLATION_SLOPE, True)
         if len(cohort.counts) <= MAX_SMALL_COHORT_SIZE:
-            band = band._replace(current=band.baseline)
-            share_limits = np.full(len(cohort.counts), limits.small_cohort_slope)
-            flags |= _find_share_flags(slopes, band, share_limits, True, cohort)
+            flags |= _find_share_violations(slopes, band, limits.small_cohort_slope, cohort)
         return flags
 
     def find_shadow_flags(self, features: np.ndarray, baseline: Statistics) -> dict[int, Flag]:
