@@ -1,0 +1,1 @@
+"""The detector: statistical checks, peer audits and the eviction policy."""

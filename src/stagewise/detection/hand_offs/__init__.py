@@ -1,0 +1,1 @@
+"""The statistical checks of activations, token losses and input gradients."""

@@ -1,0 +1,135 @@
+"""The running average of clean traffic, and the linear predictor that is fitted to it."""
+
+from dataclasses import dataclass
+from functools import partial
+
+import msgspec
+import numpy as np
+import torch
+
+DECAY = 0.6
+RELATIVE_RIDGE = 0.02
+WEIGHT_SAMPLE_SIZE = 1024
+"""Enough for a median within a few percent. The sample is stored with each detector state."""
+
+
+class Moments(msgspec.Struct, array_like=True):
+    """Of the normalized tokens `[reference, output - reference]`."""
+
+    means: np.ndarray
+    covariance: np.ndarray
+
+
+class Statistics(msgspec.Struct, array_like=True):
+    """The center and the mean absolute deviation of each feature."""
+
+    centers: np.ndarray
+    spreads: np.ndarray
+
+
+class Baseline(msgspec.Struct, frozen=True):
+    """The running averages of one direction of a stage."""
+
+    moments: Moments | None = None
+    statistics: Statistics | None = None
+    weight_sample: np.ndarray | None = None
+    """Of the weights that `statistics` describes."""
+
+
+@dataclass(frozen=True)
+class Predictor:
+    """Matrices that act on normalized rows `[reference, output]`, fixed for one attempt.
+
+    The whiteners and the last `sketch` rows of `error_matrix` are upper triangular.
+    """
+
+    update_whitener: np.ndarray
+    """[sketch, sketch]: whitens `output - reference`."""
+    reference_whitener: np.ndarray
+    """[sketch, sketch]: whitens the reference, mean included."""
+    residual_matrix: np.ndarray
+    """[2 * sketch, sketch]: maps a row to the output minus its linear prediction."""
+    error_matrix: np.ndarray
+    """[2 * sketch, sketch]: `residual_matrix`, followed by whitening."""
+    error_offset: np.ndarray
+    """[sketch]: the mean of `row @ error_matrix`."""
+    rounding_energy: float
+    """The energy of rounding noise, as a fraction of a token's."""
+    error_floor: float
+    """The energy of rounding noise after whitening."""
+    token_floor: float
+    """This fraction of the reference's mean token energy is added to each token's energy."""
+
+
+def _add_ridge(covariance: np.ndarray, noise_energy: float) -> np.ndarray:
+    size = len(covariance)
+    ridge = (RELATIVE_RIDGE * abs(covariance.trace()) + noise_energy) / size
+    return covariance + ridge * np.eye(size)
+
+
+def invert_ridge(covariance: np.ndarray, noise_energy: float) -> np.ndarray:
+    """Return the inverse of `covariance` plus isotropic noise."""
+    factor = torch.linalg.cholesky(torch.from_numpy(_add_ridge(covariance, noise_energy)))
+    return torch.cholesky_inverse(factor).float().numpy()
+
+
+def _compute_whitener(covariance: np.ndarray, noise_energy: float) -> np.ndarray:
+    """Return W such that `rows @ W` has about unit covariance, with a floor at the noise."""
+    return np.linalg.inv(np.linalg.cholesky(_add_ridge(covariance, noise_energy))).T
+
+
+def update_moments(moments: Moments | None, rows: np.ndarray) -> Moments:
+    """Return the running moments after `rows` [tokens, 2 * sketch] of `[reference, output]`."""
+    size = rows.shape[1] // 2
+    means = rows.mean(0)
+    centered = rows - means
+    centered[:, size:] -= centered[:, :size]
+    means[size:] -= means[:size]
+    covariance = centered.T @ centered / len(rows)
+    if moments is None:
+        return Moments(means, covariance)
+    # Few rows give a noisy estimate, and get less weight.
+    weight = (1 - DECAY) * len(rows) / (len(rows) + 2 * size)
+    shifts = means - moments.means
+    covariance += (1 - weight) * np.outer(shifts, shifts)
+    return Moments(
+        moments.means + weight * shifts, (1 - weight) * moments.covariance + weight * covariance
+    )
+
+
+def sample_weights(replica: torch.Tensor) -> np.ndarray:
+    """Return evenly spaced values of the flat weights."""
+    return replica.numpy()[np.linspace(0, len(replica) - 1, WEIGHT_SAMPLE_SIZE).astype(int)]
+
+
+def has_weight_change(sample: np.ndarray, previous: np.ndarray, fraction: float) -> bool:
+    """Return whether the median weight has moved by more than `fraction` of its magnitude."""
+    return bool(np.median(np.abs(sample - previous)) > fraction * np.median(np.abs(previous)))
+
+
+def fit_predictor(
+    moments: Moments | None, size: int, token_floor: float, rounding_energy: float
+) -> Predictor:
+    """Fit the update to the reference by ridge regression. Without moments, predict no update."""
+    if moments is None:
+        moments = Moments(np.zeros(2 * size), np.eye(2 * size) / size)
+    means, covariance = moments.means.astype(np.float64), moments.covariance.astype(np.float64)
+    reference_moments = covariance[:size, :size] + np.outer(means[:size], means[:size])
+    whiten = partial(_compute_whitener, noise_energy=rounding_energy)
+    coefficients = (
+        invert_ridge(covariance[:size, :size], rounding_energy) @ covariance[:size, size:]
+    )
+    identity = np.eye(size)
+    update_to_residual = np.concatenate((-coefficients, identity))
+    error_whitener = whiten(update_to_residual.T @ covariance @ update_to_residual)
+    residual_matrix = np.concatenate((-coefficients - identity, identity))
+    return Predictor(
+        update_whitener=whiten(covariance[size:, size:]).astype(np.float32, order="C"),
+        reference_whitener=whiten(reference_moments).astype(np.float32, order="C"),
+        residual_matrix=residual_matrix.astype(np.float32, order="C"),
+        error_matrix=(residual_matrix @ error_whitener).astype(np.float32),
+        error_offset=(means @ update_to_residual @ error_whitener).astype(np.float32),
+        error_floor=float(rounding_energy * np.square(error_whitener).sum() / size),
+        token_floor=token_floor,
+        rounding_energy=rounding_energy,
+    )

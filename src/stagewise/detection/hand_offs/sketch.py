@@ -1,0 +1,84 @@
+"""Turns a task into pairs of narrow tensors: what the verifier knows, and what the worker sent.
+
+A residual stage returns its input plus an update, in both directions, so the input is a reference
+for the output. The end stages have no such input in one direction. There the reference comes from
+a table lookup: the token's embedding at the first stage, and the label's row of the head at the
+last. No layer is evaluated.
+"""
+
+import math
+
+import blake3
+import numpy as np
+from torch import Tensor
+
+from stagewise.codecs.hand_off import decode_hand_offs, view_hand_offs
+from stagewise.codecs.hand_off_kernels import EncodedHandOffs
+from stagewise.detection.hand_offs.projection import (
+    WIDTH,
+    Projection,
+    orthonormalize_bytes,
+    project_tokens,
+)
+from stagewise.model.layout import StageLayout
+
+MAX_SKETCH_SIZE = WIDTH
+
+
+def create_projection(layout: StageLayout, secret: bytes) -> Projection | None:
+    """Return the stage's secret [hidden, MAX_SKETCH_SIZE] matrix, or None for a narrow model."""
+    hidden_size = layout.model.hidden_size
+    if hidden_size <= MAX_SKETCH_SIZE:
+        return None
+    stream = blake3.blake3(b"hand-off projection %d " % layout.stage_index + secret)
+    entries = np.frombuffer(stream.digest(hidden_size * MAX_SKETCH_SIZE), np.uint8)
+    return orthonormalize_bytes(entries.reshape(hidden_size, MAX_SKETCH_SIZE))
+
+
+class Sketcher:
+    """Computes the sketches of one attempt. Instances are immutable."""
+
+    def __init__(self, layout: StageLayout, replica: Tensor, projection: Projection | None) -> None:
+        self._model = layout.model
+        self._projection = projection
+        if layout.is_first or layout.is_last:
+            tensors = layout.split_fused(replica.detach())
+            if tensors.embedding is not None:
+                self._embedding = tensors.embedding.numpy()
+            if tensors.head is not None and tensors.final_norm is not None:
+                self._head = tensors.head.numpy()
+                self._mean_head_row = tensors.head.mean(0).numpy()
+                self._final_gain = tensors.final_norm.numpy()
+                # The final norm bounds the hidden state, and so every logit.
+                row_norm = tensors.head.norm(dim=1).max() * tensors.final_norm.abs().max()
+                max_logit = row_norm.item() * math.sqrt(self._model.hidden_size)
+                self.max_loss = 2 * max_logit + math.log(self._model.vocabulary_size)
+
+    def project_rows(self, hand_offs: EncodedHandOffs) -> np.ndarray:
+        """Return [batch, tokens, sketch]. Non-finite tokens stay so."""
+        if self._projection is None:
+            return decode_hand_offs(hand_offs)
+        return project_tokens(hand_offs, self._projection)
+
+    def get_embeddings(self, token_ids: np.ndarray) -> np.ndarray:
+        return self._embedding[token_ids]
+
+    def compute_label_references(
+        self, inputs: np.ndarray, input_sketches: np.ndarray, labels: np.ndarray
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """Return the alignment [batch, tokens] of each input with its label's row of the head.
+
+        Also return the sketch of the gradient of the negated mean alignment. The loss falls as the
+        alignment rises, and the input gradient is near that sketch times `1 - exp(-loss)`.
+        """
+        _, token_count, hidden_size = inputs.shape
+        label_rows = self._head[labels]
+        label_rows -= self._mean_head_row
+        label_rows *= self._final_gain
+        mean_squares = np.vecdot(inputs, inputs) / hidden_size + self._model.norm_epsilon
+        inverse_rms = mean_squares**-0.5
+        alignments = np.vecdot(label_rows, inputs) * inverse_rms
+        gradients = input_sketches * (alignments * inverse_rms / hidden_size)[..., None]
+        gradients -= self.project_rows(view_hand_offs(label_rows))
+        gradients *= (inverse_rms / token_count)[..., None]
+        return alignments, gradients
