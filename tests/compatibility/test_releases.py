@@ -43,7 +43,7 @@ def read_json(path):
 
 
 def test_this_release_has_a_stored_run():
-    assert "0.1.0" in RELEASES
+    assert "0.3.0" in RELEASES
     assert version("stagewise") in RELEASES
 
 
