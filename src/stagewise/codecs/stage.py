@@ -25,17 +25,17 @@ class StageCodecs:
     def __init__(self, layout: StageLayout, compression: CompressionConfig) -> None:
         token_count = layout.model.sequence_length
         self.layout = layout
-        self._hand_off = HandOffCodec(compression.hand_off, token_count, layout.model.hidden_size)
+        self.hand_off = HandOffCodec(compression.hand_off, token_count, layout.model.hidden_size)
         self._loss = HandOffCodec("float32", token_count, 1)
         self._gradient_codecs: dict[str, GradientCodec] = {}
         self.replica = ReplicaCodec(layout, compression.weights)
-        self.hand_off_size = self._hand_off.payload_size
+        self.hand_off_size = self.hand_off.payload_size
         self.output_size = self._loss.payload_size if layout.is_last else self.hand_off_size
         self.input_gradient_size = 0 if layout.is_first else self.hand_off_size
         self.residual: ResidualCodec | None = None
         """Compresses a result given its task's input. An end stage has no input of that shape."""
         if compression.hand_off == "int8" and not (layout.is_first or layout.is_last):
-            self.residual = ResidualCodec(self._hand_off.record_type)
+            self.residual = ResidualCodec(self.hand_off.record_type)
 
     def get_gradient_codec(self, name: str) -> GradientCodec:
         if name not in self._gradient_codecs:
@@ -45,7 +45,7 @@ class StageCodecs:
     def decode_inputs(self, payloads: Sequence[bytes]) -> Tensor:
         if self.layout.is_first:
             return torch.from_numpy(decode_tokens(payloads))
-        return self._hand_off.decode(payloads)
+        return self.hand_off.decode(payloads)
 
     def decode_labels(self, payloads: Sequence[bytes]) -> Tensor | None:
         return torch.from_numpy(decode_tokens(payloads)) if self.layout.is_last else None
@@ -53,33 +53,33 @@ class StageCodecs:
     def encode_outputs(self, outputs: Tensor) -> list[bytes]:
         if self.layout.is_last:
             return self._loss.encode(outputs.unsqueeze(-1))
-        return self._hand_off.encode(outputs)
+        return self.hand_off.encode(outputs)
 
     def decode_outputs(self, payloads: Sequence[bytes]) -> Tensor:
         if self.layout.is_last:
             return self._loss.decode(payloads).squeeze(-1)
-        return self._hand_off.decode(payloads)
+        return self.hand_off.decode(payloads)
 
     def is_output_finite(self, payload: bytes) -> bool:
-        return (self._loss if self.layout.is_last else self._hand_off).is_finite(payload)
+        return (self._loss if self.layout.is_last else self.hand_off).is_finite(payload)
 
     def is_input_gradient_finite(self, payload: bytes) -> bool:
-        return self._hand_off.is_finite(payload)
+        return self.hand_off.is_finite(payload)
 
     def decode_output_gradients(self, payloads: Sequence[bytes]) -> Tensor | None:
-        return None if self.layout.is_last else self._hand_off.decode(payloads)
+        return None if self.layout.is_last else self.hand_off.decode(payloads)
 
     def encode_input_gradients(self, gradients: Tensor) -> list[bytes]:
-        return self._hand_off.encode(gradients)
+        return self.hand_off.encode(gradients)
 
     def decode_input_gradients(self, payloads: Sequence[bytes]) -> Tensor | None:
-        return None if self.layout.is_first else self._hand_off.decode(payloads)
+        return None if self.layout.is_first else self.hand_off.decode(payloads)
 
     def view_forward(
         self, inputs: Sequence[bytes], outputs: Sequence[bytes]
     ) -> tuple[HandOffs, HandOffs]:
         """Like `decode_inputs` and `decode_outputs`, but activations stay encoded."""
-        view = self._hand_off.view_payloads
+        view = self.hand_off.view_payloads
         return (
             self.decode_inputs(inputs) if self.layout.is_first else view(inputs),
             self.decode_outputs(outputs) if self.layout.is_last else view(outputs),
@@ -88,7 +88,7 @@ class StageCodecs:
     def view_backward(
         self, output_gradients: Sequence[bytes], input_gradients: Sequence[bytes]
     ) -> tuple[HandOffs | None, HandOffs | None]:
-        view = self._hand_off.view_payloads
+        view = self.hand_off.view_payloads
         return (
             None if self.layout.is_last else view(output_gradients),
             None if self.layout.is_first else view(input_gradients),

@@ -1,0 +1,1 @@
+"""The statistical check of weight gradients."""

@@ -1,0 +1,210 @@
+"""Tests whether an upload is the weight gradient that belongs to its share's hand-offs.
+
+Rotating the residual stream leaves a pre-norm stage unchanged. So for any input, the antisymmetric
+part of `yᵀ·gy - xᵀ·gx` equals that of `Σ W_inᵀ·dW_in + Σ W_out·dW_outᵀ`. Both sides are evaluated
+on a secret range of channels, and the upload's side is regressed on the hand-offs' side. The slope
+is 1 for the true gradient, 2 for a doubled one, and 0 for zeros or noise.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from torch import Tensor
+
+from stagewise.codecs.gradient_decoder import GradientDecoder
+from stagewise.codecs.hand_off import INT8_RELATIVE_ERROR
+from stagewise.codecs.stage import StageCodecs
+from stagewise.codecs.tokens import decode_tokens
+from stagewise.detection.hand_offs.observation import Flag
+from stagewise.model.layout import EMBEDDING_NAME, OUTPUT_SUFFIXES
+
+CHANNEL_COUNT = 64
+CHUNK_VALUE_COUNT = 1 << 18
+"""Payloads are decoded in chunks of about this many values, which stay in the cache."""
+MIN_RELATIVE_GAIN = 0.25
+"""The identity divides by the norms' gains. A channel with a smaller one is mostly codec noise."""
+UNDERFLOW_VARIANCE = 1e-20
+"""The gradient codec squares its values in float32, so it can round smaller terms to zero."""
+SLOPE_TOLERANCE = 0.2
+"""An upload is confirmed if its slope's distance from 1 and both of its errors are below this."""
+VIOLATION_DEVIATION, VIOLATION_ERROR_COUNT = 0.5, 5.0
+"""An upload is refuted if its slope is this distance plus this many errors from 1."""
+
+
+class SlopeFit(NamedTuple):
+    """The regression of the upload's side of the identity on the hand-offs' side."""
+
+    slope: float
+    standard_error: float
+    """Estimated from the residual, which is mostly the gradient codec's noise."""
+    rounding_error: float
+    """The expected relative error of the hand-offs' side, which biases the slope."""
+    relative_size: float
+    """The RMS of the upload's terms over that of the hand-offs' side."""
+
+
+class _Side(NamedTuple):
+    """One side of the identity, as matrices [channels, channels]."""
+
+    product: np.ndarray
+    covariance: np.ndarray
+    """Of the noise in a column of `product`."""
+
+
+class UploadChecksum:
+    """Checks the uploads of one attempt. Instances are immutable and thread-safe."""
+
+    def __init__(self, codecs: StageCodecs, replica: Tensor, seed: int) -> None:
+        """`seed` selects the channels, and must be unknown to the workers."""
+        self._codecs, self._layout, self._replica = codecs, codecs.layout, replica.detach().numpy()
+        hidden_size = self._layout.model.hidden_size
+        # At the last stage, the terms of the head and of the layers cancel, but their noise adds.
+        count = min(CHANNEL_COUNT * (2 if self._layout.is_last else 1), hidden_size)
+        start = int(np.random.default_rng(seed).integers(hidden_size - count + 1))
+        self._channel_count, self._channels = count, slice(start, start + count)
+
+    def evaluate_upload(
+        self,
+        inputs: Sequence[bytes],
+        labels: Sequence[bytes],
+        outputs: Sequence[bytes],
+        output_gradients: Sequence[bytes],
+        input_gradients: Sequence[bytes],
+        decoder: GradientDecoder,
+    ) -> Flag | None:
+        """Return None if the statistics confirm the upload in `decoder`, and otherwise a flag."""
+        if self._layout.is_first and self._has_unused_embedding_rows(inputs, decoder):
+            return Flag(True, "an embedding row is not zero, but its token is not in the share")
+        fit = self.fit_slope(inputs, outputs, output_gradients, input_gradients, decoder)
+        deviation, error = abs(fit.slope - 1), math.hypot(fit.standard_error, fit.rounding_error)
+        if deviation < SLOPE_TOLERANCE and error < SLOPE_TOLERANCE:
+            return None
+        return Flag(
+            deviation > VIOLATION_DEVIATION + VIOLATION_ERROR_COUNT * error,
+            f"the upload's slope on its hand-offs is {fit.slope:.3g} ± {error:.2g}, expected 1",
+        )
+
+    @np.errstate(all="ignore")
+    def fit_slope(
+        self,
+        inputs: Sequence[bytes],
+        outputs: Sequence[bytes],
+        output_gradients: Sequence[bytes],
+        input_gradients: Sequence[bytes],
+        decoder: GradientDecoder,
+    ) -> SlopeFit:
+        """Return the whitened regression. It is NaN if a side is not finite, or has no signal."""
+        hand_offs = self._sum_hand_offs(inputs, outputs, output_gradients, input_gradients)
+        upload, is_usable = self._sum_upload(decoder)
+        matrices = np.array([*hand_offs, *upload])[:, is_usable][:, :, is_usable]
+        if not np.isfinite(matrices).all():
+            return SlopeFit(math.nan, math.nan, math.nan, math.nan)
+        expected, rounding_covariance, actual, codec_covariance = matrices
+        # In this basis, the entries of the antisymmetric noise are uncorrelated.
+        eigenvalues, basis = np.linalg.eigh(rounding_covariance + codec_covariance)
+        variances = eigenvalues + eigenvalues.sum() / self._channel_count**2
+        weights = (variances[:, None] + variances) ** -0.5
+        expected, actual = (
+            basis.T @ (product - product.T) @ basis * weights for product in (expected, actual)
+        )
+        energy = np.vdot(expected, expected)
+        slope = np.vdot(expected, actual) / energy
+        residual = actual - slope * expected
+        rounding_variances = np.vecdot(basis.T @ rounding_covariance, basis.T)
+        return SlopeFit(
+            float(slope),
+            float(np.sqrt(2 * np.vdot(residual, residual) / residual.size / energy)),
+            float(np.sqrt(2 * (rounding_variances @ np.square(weights)).sum() / energy)),
+            float(np.sqrt(residual.size / energy)),
+        )
+
+    def _sum_hand_offs(
+        self,
+        inputs: Sequence[bytes],
+        outputs: Sequence[bytes],
+        output_gradients: Sequence[bytes],
+        input_gradients: Sequence[bytes],
+    ) -> _Side:
+        covariance = UNDERFLOW_VARIANCE * np.eye(self._channel_count)
+        product = np.zeros_like(covariance)
+        boundaries = [] if self._layout.is_first else [(-1, inputs, input_gradients)]
+        boundaries += [] if self._layout.is_last else [(1, outputs, output_gradients)]
+        for sign, activation_payloads, gradient_payloads in boundaries:
+            activations = self._decode_hand_offs(activation_payloads)
+            gradients = self._decode_hand_offs(gradient_payloads)
+            product += sign * (activations.T @ gradients)
+            covariance += _estimate_rounding_covariance(activations, gradients)
+            covariance += _estimate_rounding_covariance(gradients, activations)
+        return _Side(product, covariance)
+
+    def _sum_upload(self, decoder: GradientDecoder) -> tuple[_Side, np.ndarray]:
+        """Return the upload's side, and whether each channel's gains are large enough.
+
+        The covariance is that of noise as large as the upload. It only weighs the regression.
+        """
+        product, covariance = np.zeros((2, self._channel_count, self._channel_count))
+        gains = unit_gains = np.ones(self._channel_count, np.float32)
+        is_usable, channels, stop = unit_gains > 0, self._channels, 0
+        for name, shape in self._layout.shapes.items():
+            start, stop = stop, stop + math.prod(shape)
+            weights = self._replica[start:stop].reshape(shape)
+            if len(shape) == 1:
+                gains = weights[channels]
+                is_usable &= np.abs(gains) > MIN_RELATIVE_GAIN * np.abs(gains).mean()
+                continue
+            if name.endswith(OUTPUT_SUFFIXES):
+                rows = np.empty((self._channel_count, shape[1]), np.float32)
+                decoder.decode_range(start + channels.start * shape[1], rows.reshape(-1))
+                weights, gradient, gains = weights[channels].T, rows.T, unit_gains
+            else:
+                weights, chunks = weights[:, channels], _decode_rows(decoder, start, shape)
+                gradient = np.concatenate([chunk[:, channels].copy() for chunk in chunks])
+            terms = weights * _compute_row_rms(gradient)[:, None]
+            product += weights.T @ gradient * (gains[:, None] / gains)
+            covariance += terms.T @ terms * (np.outer(gains, gains) / np.square(gains).mean())
+        return _Side(product, covariance), is_usable
+
+    def _decode_hand_offs(self, payloads: Sequence[bytes]) -> np.ndarray:
+        """Return the selected channels of all tokens, as [tokens, channels]."""
+        codec, chunks = self._codecs.hand_off, []
+        batch_size = math.ceil(CHUNK_VALUE_COUNT / codec.payload_size)
+        for start in range(0, len(payloads), batch_size):
+            values = codec.decode(payloads[start : start + batch_size]).numpy()
+            chunks.append(np.ascontiguousarray(values[..., self._channels]))
+        return np.concatenate(chunks).reshape(-1, self._channel_count)
+
+    def _has_unused_embedding_rows(self, inputs: Sequence[bytes], decoder: GradientDecoder) -> bool:
+        chunks = _decode_rows(decoder, 0, self._layout.shapes[EMBEDDING_NAME])
+        is_nonzero = np.concatenate([(chunk != 0).any(1) for chunk in chunks])
+        is_nonzero[decode_tokens(inputs)] = False
+        return bool(is_nonzero.any())
+
+
+def _decode_rows(
+    decoder: GradientDecoder, start: int, shape: tuple[int, ...]
+) -> Iterator[np.ndarray]:
+    """Yield the rows of the matrix at index `start` in chunks, which share one buffer."""
+    row_count, column_count = shape
+    chunk_size = min(math.ceil(CHUNK_VALUE_COUNT / column_count), row_count)
+    buffer = np.empty((chunk_size, column_count), np.float32)
+    for row in range(0, row_count, chunk_size):
+        chunk = buffer[: row_count - row]
+        decoder.decode_range(start + row * column_count, chunk.reshape(-1))
+        yield chunk
+
+
+def _estimate_rounding_covariance(exact: np.ndarray, rounded: np.ndarray) -> np.ndarray:
+    """Return a bound on the covariance of a column of `exact.T @ rounded` from rounding to int8."""
+    errors = INT8_RELATIVE_ERROR * _compute_row_rms(rounded)
+    terms = exact * errors[:, None]
+    # Tokens that are within one quantization step have equal errors. They also have equal phases,
+    # so their terms add coherently. A step is sqrt(12) times the RMS error.
+    phases = np.nan_to_num(rounded.sum(1) / (errors * math.sqrt(12 * rounded.shape[1])))
+    coherent = np.array([np.cos(phases), np.sin(phases)]) @ terms
+    return terms.T @ terms + coherent.T @ coherent
+
+
+def _compute_row_rms(rows: np.ndarray) -> np.ndarray:
+    return np.sqrt(np.einsum("ij,ij->i", rows, rows) / rows.shape[1])
