@@ -12,7 +12,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
+import torch
 from numba import types
+from torch import Tensor
 
 from stagewise.jit import compile_kernel, create_input_type
 from stagewise.numerics.parallel import map_index_ranges
@@ -45,6 +47,21 @@ class BlockPacking:
     def process_blocks(self, function: Callable[[int, int], None]) -> None:
         """Call `function(start, stop)` on ranges of whole chunks, possibly on several threads."""
         map_index_ranges(function, self.block_count, self.block_size, CHUNK_BLOCK_COUNT)
+
+    def pack_tensor(self, codes: Tensor) -> Tensor:
+        """Like `pack_codes`, for flat uint8 `codes` on any device that begin a group."""
+        padded = torch.nn.functional.pad(codes, (0, -len(codes) % GROUP_SIZE))
+        shape = (-1, 8 // self.bit_count, GROUP_SIZE * self.bit_count // 64)
+        shifts = torch.arange(0, 8, self.bit_count, device=codes.device)[:, None]
+        return (padded.view(torch.int64).view(shape) << shifts).sum(1).view(torch.uint8).view(-1)
+
+    def gather_levels(self, packed: np.ndarray, indices: np.ndarray) -> np.ndarray:
+        """Return the levels of the codes `indices`."""
+        plane_size, max_code = GROUP_SIZE * self.bit_count // 8, (1 << self.bit_count) - 1
+        groups, offsets = np.divmod(indices, GROUP_SIZE)
+        planes, columns = np.divmod(offsets, plane_size)
+        codes = packed[groups * plane_size + columns] >> planes * self.bit_count & max_code
+        return 2 * codes - max_code
 
 
 @compile_kernel("void(u1[::1], i8, i8, i8, u1[::1])")

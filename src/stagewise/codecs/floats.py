@@ -30,3 +30,9 @@ def decode_floats(payload: Buffer, name: str) -> Tensor:
     # The copy makes a read-only, possibly unaligned `payload` usable as a tensor.
     data = np.frombuffer(payload, np.uint8).copy()
     return torch.from_numpy(data).view(FLOAT_TYPES[name]).float()
+
+
+def compute_bfloat16_radii(centers: np.ndarray) -> np.ndarray:
+    """Return half the spacing of bfloat16 at each of the float32 `centers`."""
+    powers = np.maximum(centers.view(np.int32) & 0x7F800000, 0x00800000).view(np.float32)
+    return powers * np.float32(2**-8)

@@ -1,25 +1,39 @@
 """The encoding of a worker's weight gradient. All codecs are stateless and unbiased.
 
-An integer payload is a 4-byte scale offset, one scale code for each block, and the packed codes of
-`codecs.quantizer`. A scale code is the float32 bit pattern of the scale, stochastically rounded to
-a short mantissa, minus the offset. The codes span 32 octaves below the largest scale, and code 0
-is the scale 0, so a block of zeros decodes to exact zeros.
+An integer payload is the scales of `codecs.scales`, its steps unless a code has one bit, and the
+packed codes of `codecs.quantizer`. A `bfloat16` payload holds the rotated coordinates, and a
+`float32` payload the gradient itself.
+
+Every payload can be checked against a sample of the exact gradient. Coordinate
+`block * block_size + j` is element `j` of a block in the basis of `BlockRotation`, in which a
+change to one value spreads over its block.
 """
 
 import math
 
 import numpy as np
+import torch
 from torch import Tensor
 
-from stagewise.codecs.blocks import BlockPacking, select_block_size
+from stagewise.codecs.blocks import CHUNK_BLOCK_COUNT, BlockPacking, select_block_size
 from stagewise.codecs.errors import check_payload_size
-from stagewise.codecs.floats import FLOAT_RELATIVE_ERRORS, FLOAT_TYPES, encode_floats
+from stagewise.codecs.floats import (
+    FLOAT_RELATIVE_ERRORS,
+    FLOAT_TYPES,
+    compute_bfloat16_radii,
+    decode_floats,
+    encode_floats,
+    view_bytes,
+)
+from stagewise.codecs.gradient_cells import Intervals, match_codes, match_scales, match_steps
 from stagewise.codecs.gradient_decoder import (
     GradientDecoder,
     create_float_decoder,
     create_integer_decoder,
 )
-from stagewise.codecs.quantizer import quantize_blocks
+from stagewise.codecs.quantizer import GAUSSIAN_STEPS, QuantizedBlocks, quantize_blocks
+from stagewise.codecs.rotation import BlockRotation
+from stagewise.codecs.scales import MAX_SCALE, ScaleCodec, decode_steps, encode_steps
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_floats
 from stagewise.numerics.parallel import map_index_ranges
@@ -29,82 +43,167 @@ INTEGER_CODECS = ("int0.5", "int1", "int2", "int4", "int8")
 """In order of size. The number is the bits for each value, without the scales."""
 RELATIVE_ERRORS = {"int0.5": 1.46, "int1": 0.755, "int2": 0.366, "int4": 0.106, "int8": 0.0092}
 MAX_BLOCK_SIZE = 128
-OFFSET_SIZE = 4
-SCALE_RANGE_BITS = 28
-"""The low bits of a float32 that a scale code spans: 23 of mantissa and 5 of exponent."""
-QUIET_NAN_BITS = 0x7FC00000
-
-
-def _encode_scales(scales: np.ndarray, code_type: np.dtype, seed: int) -> bytes:
-    shift = SCALE_RANGE_BITS - 8 * code_type.itemsize
-    patterns = np.minimum(scales.view(np.uint32), QUIET_NAN_BITS).view(np.int32)
-    generator = np.random.default_rng(seed % (1 << 64))
-    codes = (patterns + generator.integers(1 << shift, size=len(scales), dtype=np.int32)) >> shift
-    offset = max(int(codes.max()) - np.iinfo(code_type).max, 0)
-    relative_codes = np.maximum(codes - offset, 0).astype(code_type)
-    return offset.to_bytes(OFFSET_SIZE, "little") + relative_codes.tobytes()
-
-
-def _decode_scales(data: memoryview, code_type: np.dtype) -> np.ndarray:
-    offset = np.uint32(int.from_bytes(data[:OFFSET_SIZE], "little"))
-    codes = np.frombuffer(data[OFFSET_SIZE:], code_type)
-    patterns = (codes + offset) << (SCALE_RANGE_BITS - 8 * code_type.itemsize)
-    return (patterns * (codes != 0)).view(np.float32)
 
 
 class GradientCodec:
     """Encodes the flat gradient of one stage. Instances are immutable and thread-safe.
 
     `relative_error` is the expected RMS of the noise divided by the RMS of the signal, in every
-    block. Uploads with different seeds have independent noise.
+    block. Uploads with different seeds have independent noise. A payload constrains the first
+    `code_count` rotated coordinates of each of `block_count` blocks of `block_size` values.
     """
 
     def __init__(self, layout: StageLayout, name: str) -> None:
         self.name = name
-        self._parameter_count = layout.parameter_count
-        self._block_size = select_block_size(layout.model.hidden_size, MAX_BLOCK_SIZE)
+        self.block_size = select_block_size(layout.model.hidden_size, MAX_BLOCK_SIZE)
+        self.block_count = layout.parameter_count // self.block_size
         if name in FLOAT_TYPES:
+            self.code_count = self.block_size
             self.relative_error = FLOAT_RELATIVE_ERRORS[name]
-            self.payload_size = self._parameter_count * FLOAT_TYPES[name].itemsize
+            self.payload_size = layout.parameter_count * FLOAT_TYPES[name].itemsize
             return
         if name not in INTEGER_CODECS:
             raise ValueError(f"unknown gradient codec {name!r}")
         bit_count = float(name.removeprefix("int"))
-        self.packing = BlockPacking(
-            block_count=self._parameter_count // self._block_size,
-            block_size=math.ceil(self._block_size * min(bit_count, 1)),
-            bit_count=math.ceil(bit_count),
-        )
-        self._scale_type = np.dtype("<u1" if bit_count <= 2 else "<u2")
-        self._scales_size = OFFSET_SIZE + self.packing.block_count * self._scale_type.itemsize
+        self.code_count = math.ceil(self.block_size * min(bit_count, 1))
+        self._packing = BlockPacking(self.block_count, self.code_count, math.ceil(bit_count))
+        self._scales = ScaleCodec(self.block_count, code_size=1 if bit_count <= 2 else 2)
+        self._has_steps = bit_count > 1
+        self._codes_offset = self._scales.payload_size + self.block_count * self._has_steps
         self.relative_error = RELATIVE_ERRORS[name]
-        self.payload_size = self._scales_size + self.packing.packed_size
+        self.payload_size = self._codes_offset + self._packing.packed_size
 
     def encode(self, flat: Tensor, seed: int) -> bytes:
-        """Encode a float32 gradient. The decoder needs the same `seed`."""
-        if self.name in FLOAT_TYPES:
+        """Encode a float32 gradient on its own device. The decoder needs the same `seed`."""
+        if self.name == "float32":
             return encode_floats(flat, self.name)
-        values = flat.detach().cpu().contiguous().numpy().reshape(self._parameter_count)
-        packed, scales = quantize_blocks(values, self.packing, seed)
-        return _encode_scales(scales, self._scale_type, seed) + packed.data
+        rotation = BlockRotation(self.block_size, seed, flat.device)
+        if self.name == "bfloat16":
+            return b"".join(view_bytes(chunk.bfloat16()) for chunk in rotation.rotate_chunks(flat))
+        packed, scales, steps = quantize_blocks(flat, self._packing, rotation)
+        step_codes = encode_steps(steps) if self._has_steps else b""
+        return b"".join([self._scales.encode(scales, seed), step_codes, packed.data])
 
     def create_decoder(self, payload: Buffer, seed: int) -> GradientDecoder:
         """Accept any payload of `payload_size` bytes. The values can be non-finite."""
-        check_payload_size(f"the {self.name} gradient", len(payload), self.payload_size)
+        data = self._view_payload(payload)
+        if self.name == "bfloat16":
+            values = decode_floats(data, self.name)
+            BlockRotation(self.block_size, seed, values.device).invert_in_place(values)
+            data = view_bytes(values)
         if self.name in FLOAT_TYPES:
-            return create_float_decoder(payload, FLOAT_TYPES[self.name].itemsize)
-        scales = _decode_scales(memoryview(payload)[: self._scales_size], self._scale_type)
-        packed = memoryview(payload)[self._scales_size :]
-        return create_integer_decoder(packed, scales, self.packing, self._block_size, seed)
+            return create_float_decoder(data, 4)
+        packed, scales = data[self._codes_offset :], self._decode_scales(data)
+        return create_integer_decoder(packed, scales, self._packing, self.block_size, seed)
 
     def decode(self, payload: Buffer, seed: int) -> Tensor:
         """Decode a whole payload."""
-        decoder, size = self.create_decoder(payload, seed), self._block_size
-        output = allocate_floats(self._parameter_count)
+        decoder = self.create_decoder(payload, seed)
+        output = allocate_floats(self.block_count * self.block_size)
         values = output.numpy()
         map_index_ranges(
             lambda start, stop: decoder.decode_range(start, values[start:stop]),
             len(values),
-            alignment=size,
+            alignment=self.block_size,
         )
         return output
+
+    def measure_blocks(self, payload: Buffer) -> np.ndarray:
+        """Return float32 [block_count]: an estimate of the RMS of each block's exact values.
+
+        It is 0 for a block that decodes to zeros, and non-finite for one that can decode to
+        non-finite values.
+        """
+        data = self._view_payload(payload)
+        if self.name in FLOAT_TYPES:
+            blocks = decode_floats(data, self.name).view(-1, self.block_size)
+            chunks = blocks.split(CHUNK_BLOCK_COUNT)
+            rms = torch.cat([chunk.double().square_().mean(1) for chunk in chunks]).sqrt_()
+            return rms.masked_fill_(rms > MAX_SCALE, math.inf).float().numpy()
+        scale_per_rms = GAUSSIAN_STEPS[self._packing.bit_count] / 2 * (1 + self.relative_error**2)
+        return self._decode_scales(data) / np.float32(scale_per_rms)
+
+    def sample_coordinates(self, flat: Tensor, seed: int, indices: np.ndarray) -> np.ndarray:
+        """Return the float32 rotated coordinates `indices` of `flat`, a tensor on any device."""
+        return BlockRotation(self.block_size, seed, flat.device).sample_coordinates(flat, indices)
+
+    def find_mismatch(
+        self,
+        payload: Buffer,
+        seed: int,
+        indices: np.ndarray,
+        values: np.ndarray,
+        tolerances: np.ndarray,
+        whole_block_count: int,
+    ) -> str | None:
+        """Return why `payload` encodes no gradient within `tolerances` of `values`, or None.
+
+        The first `whole_block_count * block_size` of `indices` are whole blocks, whose scales and
+        steps are checked too. Each other index is among the first `code_count` of its block.
+        """
+        data = self._view_payload(payload)
+        claims = Intervals(values.astype(np.float64), tolerances.astype(np.float64))
+        indices = indices.astype(np.int64, copy=False)
+        with np.errstate(all="ignore"):
+            if self.name in FLOAT_TYPES:
+                mismatches = {"value": indices[~self._match_floats(data, seed, indices, claims)]}
+            else:
+                mismatches = self._compare_integers(data, seed, indices, claims, whole_block_count)
+        for field, coordinates in mismatches.items():
+            if len(coordinates):
+                return (
+                    f"the {self.name} payload's {field} at coordinate {coordinates[0]} does not "
+                    f"encode the claimed values (sampled {field}s that differ: {len(coordinates)})"
+                )
+        return None
+
+    def _match_floats(
+        self, data: memoryview, seed: int, indices: np.ndarray, claims: Intervals
+    ) -> np.ndarray:
+        stored = decode_floats(data, self.name)
+        if self.name == "float32":
+            centers = self.sample_coordinates(stored, seed, indices)
+            return np.abs(claims.values - centers) <= claims.tolerances
+        centers = stored.numpy()[indices]
+        distances = np.abs(claims.values - centers) - compute_bfloat16_radii(centers)
+        return distances <= claims.tolerances
+
+    def _compare_integers(
+        self,
+        data: memoryview,
+        seed: int,
+        indices: np.ndarray,
+        claims: Intervals,
+        whole_block_count: int,
+    ) -> dict[str, np.ndarray]:
+        """Return the mismatching coordinates for each field of the payload."""
+        size, scales = self.block_size, self._decode_scales(data)
+        step_codes = data[self._scales.payload_size : self._codes_offset]
+        # The two cells of a one-bit code do not depend on the step.
+        steps = decode_steps(step_codes, scales) if self._has_steps else scales
+        packed = np.frombuffer(data[self._codes_offset :], np.uint8)
+        blocks, columns = np.divmod(indices, size)
+        has_code = columns < self.code_count
+        levels = self._packing.gather_levels(packed, blocks * self.code_count + columns * has_code)
+        quantized = QuantizedBlocks(packed, scales, steps)
+        is_match = match_codes(claims, blocks, levels, quantized, self._packing)
+        is_constrained = has_code | (scales[blocks] == 0)
+        mismatches = {"code": indices[is_constrained & ~is_match | np.isnan(scales[blocks])]}
+
+        rows = np.arange(whole_block_count * size).reshape(-1, size)
+        rows = rows[scales[blocks[rows[:, 0]]] != 0]
+        blocks, levels = blocks[rows[:, 0]], levels[rows[:, : self.code_count]]
+        claims = Intervals(claims.values[rows], claims.tolerances[rows])
+        is_match = match_scales(claims, blocks, levels, scales[blocks], self._scales, seed)
+        mismatches["scale"] = blocks[~is_match] * size
+        if self._has_steps:
+            is_match = match_steps(claims, steps[blocks], self._packing.bit_count)
+            mismatches["step"] = blocks[~is_match] * size
+        return mismatches
+
+    def _view_payload(self, payload: Buffer) -> memoryview:
+        check_payload_size(f"the {self.name} gradient", len(payload), self.payload_size)
+        return memoryview(payload)
+
+    def _decode_scales(self, data: memoryview) -> np.ndarray:
+        return self._scales.decode(data[: self._scales.payload_size])

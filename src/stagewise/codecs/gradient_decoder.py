@@ -10,8 +10,7 @@ import torch
 from numba import types
 
 from stagewise.codecs.blocks import CHUNK_BLOCK_COUNT, GROUP_SIZE, BlockPacking, unpack_codes
-from stagewise.codecs.quantizer import ROTATION_NORM, TILE_BLOCK_COUNT, create_block_signs
-from stagewise.codecs.rotation import create_rotation
+from stagewise.codecs.rotation import create_block_signs, create_rotation
 from stagewise.jit import compile_kernel, create_input_type
 from stagewise.numerics.integer_matmul import (
     ROW_MULTIPLE,
@@ -21,6 +20,9 @@ from stagewise.numerics.integer_matmul import (
 )
 from stagewise.protocol.parts import Buffer
 
+TILE_BLOCK_COUNT = 32
+ROTATION_NORM = 2.0**15 - 1
+"""The norm of a row of the rotation as int16."""
 MAX_BYTE_PRODUCT_BITS = 2
 MAX_BYTE_ROTATION_NORM = 900.0
 """Times the norm of 128 codes of 2 bits, this fits in int16."""
@@ -141,7 +143,7 @@ def create_integer_decoder(
 ) -> GradientDecoder:
     """Decode the results of `quantize_blocks`. A block has `value_count` values."""
     data = np.frombuffer(memoryview(packed).toreadonly(), np.uint8)
-    signs = create_block_signs(value_count, seed)
+    signs = create_block_signs(value_count, seed, torch.int8, torch.device("cpu")).numpy()
     rotation = _round_rotation(packing, value_count, seed)
     operands = (data, packing.bit_count, packing.block_size, scales, signs, rotation)
     return GradientDecoder(operands, packing.block_count * value_count, value_count)

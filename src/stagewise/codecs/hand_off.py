@@ -15,7 +15,12 @@ from torch import Tensor
 from stagewise.codecs import hand_off_kernels as kernels
 from stagewise.codecs.blocks import select_block_size
 from stagewise.codecs.errors import check_payload_size
-from stagewise.codecs.floats import FLOAT_RELATIVE_ERRORS, FLOAT_TYPES, view_bytes
+from stagewise.codecs.floats import (
+    FLOAT_RELATIVE_ERRORS,
+    FLOAT_TYPES,
+    compute_bfloat16_radii,
+    view_bytes,
+)
 from stagewise.codecs.hand_off_kernels import MAX_BLOCK_SIZE, EncodedHandOffs
 
 HandOffs = Tensor | EncodedHandOffs
@@ -94,6 +99,20 @@ class HandOffCodec:
             shape = (len(payloads), *self._shape)
             return torch.from_numpy(np.ndarray(shape, np.float32, bytearray().join(payloads)))
         return torch.from_numpy(decode_hand_offs(self.view_payloads(payloads)))
+
+    def decode_cells(self, payloads: Sequence[bytes]) -> tuple[np.ndarray, np.ndarray]:
+        """Return the centers and radii of the quantization cells: float32 [batch, tokens, hidden].
+
+        Each value that `encode` saw is within its radius of its center. A sender cannot widen its
+        cells with an inflated scale or with other outliers. The result can be non-finite.
+        """
+        if self.name in FLOAT_TYPES:
+            centers = self.decode(payloads).numpy()
+            is_exact = self.name == "float32"
+            return centers, np.zeros_like(centers) if is_exact else compute_bfloat16_radii(centers)
+        centers, radii = (np.empty((len(payloads), *self._shape), np.float32) for _ in range(2))
+        kernels.decode_int8_cells(self.view_payloads(payloads), centers, radii)
+        return centers, radii
 
     def is_finite(self, payload: bytes) -> bool:
         """Return whether every float that `payload` stores is finite, without decoding it."""

@@ -21,6 +21,10 @@ PREFETCH_VALUE_COUNT = 8192
 ENCODED_TILE_BLOCK_COUNT = 64
 
 _MAGNITUDE_MASK = 0x7FFFFFFF
+_RADIUS_PER_STEP = 0.50002
+"""Half a step, and the rounding error of the encoder's division."""
+_MIN_RADIUS = 2.0**-126
+"""Covers subnormal scales, which are rounded up by more than one part in `MAX_LEVEL`."""
 
 
 class EncodedHandOffs(NamedTuple):
@@ -229,6 +233,34 @@ def decode_tile(hand_offs: EncodedHandOffs, index: int, first_token: int, tile: 
 def decode_batch(hand_offs: EncodedHandOffs, first_token: int, output: np.ndarray) -> None:
     for index in range(len(output)):
         decode_tile(hand_offs, index, first_token, output[index])
+
+
+@compile_kernel(types.void(Encoded, float32[:, :, ::1], float32[:, :, ::1]))
+def decode_int8_cells(hand_offs: EncodedHandOffs, centers: np.ndarray, radii: np.ndarray) -> None:
+    """Fill `centers` and `radii`, with no cell wider than `encode_int8` would make it.
+
+    In its payloads, each block has a level of at least `MAX_LEVEL - 1`, the outliers have distinct
+    indices, and no other value is larger than an outlier.
+    """
+    for index in range(len(centers)):
+        decode_tile(hand_offs, index, 0, centers[index])
+        indices, outliers, scales, levels = view_int8_tokens(hand_offs, index, 0, centers.shape[1])
+        values, value_radii = centers[index].reshape(-1), radii[index].reshape(-1)
+        limit = np.float32(np.inf)
+        for outlier in range(len(indices)):
+            is_duplicate = outlier > 0 and indices[outlier] == indices[outlier - 1]
+            limit = np.float32(0) if is_duplicate else min(limit, abs(outliers[outlier]))
+            values[indices[outlier]] = 0
+        maxima = find_block_maxima(values.reshape(levels.shape))
+        block_radii = value_radii.reshape(levels.shape)
+        for block in range(len(levels)):
+            scale = abs(np.uint32(scales[block] << 16).view(np.float32))
+            step = min(scale, min(maxima[block], limit) / np.float32(MAX_LEVEL - 1))
+            radius = np.float32(step * _RADIUS_PER_STEP + _MIN_RADIUS)
+            for column in range(levels.shape[1]):
+                block_radii[block, column] = radius
+        for outlier in range(len(indices)):
+            values[indices[outlier]], value_radii[indices[outlier]] = outliers[outlier], 0
 
 
 @compile_kernel(types.boolean(Payload))

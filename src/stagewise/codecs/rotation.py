@@ -6,12 +6,17 @@ Random bits come from SHAKE-128, so they do not depend on a library version or a
 import functools
 import hashlib
 import math
+from collections.abc import Iterator
 
 import numpy as np
 import torch
 from torch import Tensor
 
+from stagewise.codecs.blocks import CHUNK_BLOCK_COUNT
 from stagewise.numerics.torch_matmul import multiply_matrices
+
+ACCELERATOR_CHUNK_BLOCK_COUNT = 128 * CHUNK_BLOCK_COUNT
+"""A CPU's chunk fits its cache. An accelerator's chunk amortizes the kernel launches."""
 
 
 def create_signs(label: str, count: int) -> Tensor:
@@ -29,6 +34,7 @@ def _create_hartley_matrix(size: int) -> Tensor:
     return ((angles.cos() + angles.sin()) / math.sqrt(size)).float()
 
 
+@functools.lru_cache(maxsize=256)
 def create_rotation(size: int, seed: int) -> Tensor:
     """Return a [size, size] orthogonal matrix that approximates a uniformly random rotation.
 
@@ -38,3 +44,53 @@ def create_rotation(size: int, seed: int) -> Tensor:
     signs = create_signs(f"rotation {seed}", 3 * size).view(3, size, 1)
     first, second, third = signs * _create_hartley_matrix(size)
     return multiply_matrices(multiply_matrices(first, second), third)
+
+
+@functools.lru_cache(maxsize=16)
+def _create_sign_table(count: int, dtype: torch.dtype, device: torch.device) -> Tensor:
+    return create_signs("blocks", count).to(device, dtype)
+
+
+def create_block_signs(size: int, seed: int, dtype: torch.dtype, device: torch.device) -> Tensor:
+    """Return [CHUNK_BLOCK_COUNT, size] signs that decorrelate the errors of parallel blocks.
+
+    They depend on `seed`. With fixed signs, the errors of all uploads share a direction, which the
+    optimizer accumulates in the weights.
+    """
+    count = CHUNK_BLOCK_COUNT * size
+    start = seed % count
+    return _create_sign_table(2 * count, dtype, device)[start : start + count].view(-1, size)
+
+
+class BlockRotation:
+    """The seeded basis of a flat gradient: each block gets random signs and is then rotated."""
+
+    def __init__(self, block_size: int, seed: int, device: torch.device) -> None:
+        self._block_size = block_size
+        self._matrix = create_rotation(block_size, seed).to(device)
+        self._signs = create_block_signs(block_size, seed, torch.float32, device)
+        is_cpu = device.type == "cpu"
+        self._chunk_block_count = CHUNK_BLOCK_COUNT if is_cpu else ACCELERATOR_CHUNK_BLOCK_COUNT
+
+    def rotate_chunks(self, flat: Tensor) -> Iterator[Tensor]:
+        """Yield the rotated coordinates of `flat` as new [blocks, block_size] tensors."""
+        signs = self._signs.expand(self._chunk_block_count // CHUNK_BLOCK_COUNT, -1, -1)
+        signs = signs.flatten(0, 1)
+        for chunk in flat.detach().reshape(-1, self._block_size).split(self._chunk_block_count):
+            yield multiply_matrices(chunk * signs[: len(chunk)], self._matrix.T)
+
+    def invert_in_place(self, rotated: Tensor) -> None:
+        for chunk in rotated.view(-1, self._block_size).split(CHUNK_BLOCK_COUNT):
+            torch.mul(multiply_matrices(chunk, self._matrix), self._signs[: len(chunk)], out=chunk)
+
+    def sample_coordinates(self, flat: Tensor, indices: np.ndarray) -> np.ndarray:
+        """Return the rotated coordinates `indices` of `flat`."""
+        values = flat.detach().reshape(-1, self._block_size)
+        block_indices, column_indices = np.divmod(indices.astype(np.int64), self._block_size)
+        table = np.stack([block_indices, block_indices % CHUNK_BLOCK_COUNT, column_indices])
+        chunks = torch.from_numpy(table).to(flat.device).split(self._chunk_block_count // 4, 1)
+        coordinates = []
+        for blocks, sign_rows, columns in chunks:
+            terms = values.index_select(0, blocks).mul_(self._signs.index_select(0, sign_rows))
+            coordinates.append(terms.mul_(self._matrix.index_select(0, columns)).sum(1))
+        return torch.cat(coordinates).cpu().numpy()

@@ -7,6 +7,7 @@ A tensor that does not exist travels as an empty payload.
 
 from collections.abc import Sequence
 
+import numpy as np
 import torch
 from torch import Tensor
 
@@ -59,6 +60,15 @@ class StageCodecs:
         if self.layout.is_last:
             return self._loss.decode(payloads).squeeze(-1)
         return self.hand_off.decode(payloads)
+
+    def decode_output_cells(self, payloads: Sequence[bytes]) -> tuple[np.ndarray, np.ndarray]:
+        """See `HandOffCodec.decode_cells`. Losses have the shape [batch, tokens, 1]."""
+        return (self._loss if self.layout.is_last else self.hand_off).decode_cells(payloads)
+
+    def decode_input_gradient_cells(
+        self, payloads: Sequence[bytes]
+    ) -> tuple[np.ndarray, np.ndarray]:
+        return self.hand_off.decode_cells(payloads)
 
     def is_output_finite(self, payload: bytes) -> bool:
         return (self._loss if self.layout.is_last else self.hand_off).is_finite(payload)
