@@ -2,6 +2,7 @@
 
 from rich.console import Console
 
+from stagewise.protocol.eviction_text import describe_eviction
 from stagewise.protocol.status import Stall, WorkerStatus
 
 KERNEL_NOTICE = "Loading the kernels. The first start compiles them, which can take a minute."
@@ -25,9 +26,8 @@ def format_eviction(worker: WorkerStatus) -> str:
     name = f"{worker.name}, " if worker.name else ""
     text = f"evicted worker {worker.worker_id} ({name}stage {worker.stage_index})"
     text += f" at step {worker.evicted_step}"
-    if worker.evidence is not None:
-        text += f": {worker.evidence.check}: {worker.evidence.detail}"
-    return escape_text(text)
+    lines = describe_eviction(text, worker.evidence) if worker.evidence else (text,)
+    return "\n  ".join(map(escape_text, lines))
 
 
 def format_goodput(goodput: float | None) -> str:

@@ -19,6 +19,8 @@ from stagewise.deployment.volunteer import (
     get_default_state_directory,
     open_identity,
     read_invitation,
+    read_known_verifiers,
+    save_known_verifiers,
 )
 from stagewise.transport.link import LinkProfile
 from stagewise.transport.system import create_host, run_event_loop
@@ -35,7 +37,9 @@ def _convert_cap(context: click.Context, parameter: click.Parameter, mbit: float
 
 
 @click.command("worker", context_settings={"show_default": True})
-@click.argument("invitation_argument", metavar="INVITATION", envvar="STAGEWISE_INVITATION")
+@click.argument(
+    "invitation_argument", metavar="[INVITATION]", required=False, envvar="STAGEWISE_INVITATION"
+)
 @click.option(
     "--device",
     "device_name",
@@ -71,18 +75,21 @@ def _convert_cap(context: click.Context, parameter: click.Parameter, mbit: float
     "--name", default="", envvar="STAGEWISE_NAME", help="Shown with your contribution to the run."
 )
 def command(
-    invitation_argument: str,
+    invitation_argument: str | None,
     device_name: str,
     upload_cap: float,
     download_cap: float,
     state_directory: Path | None,
     name: str,
 ) -> None:
-    """Join a run. INVITATION is the line that you received, or a file that contains it.
+    """Join a run. INVITATION is a file with the line that you received.
+
+    Without it, the command asks for the line. The line itself also works as INVITATION, but other
+    users of the machine can then read it in the process list.
 
     Ctrl-C finishes the current work and exits. The same command rejoins as the same worker.
     """
-    invitation = read_invitation(invitation_argument)
+    invitation = read_invitation(invitation_argument or click.prompt("Paste your invitation"))
     state_directory = state_directory or get_default_state_directory(
         Path(click.get_app_dir("stagewise")), invitation
     )
@@ -108,11 +115,15 @@ def command(
             create_executor,
             name=name,
             download_rate=download_cap / 8,
+            known_verifiers=read_known_verifiers(state_directory, invitation.run_id),
+            on_admission=lambda admission: save_known_verifiers(
+                state_directory, invitation.run_id, admission.verifiers
+            ),
         )
         try:
             progress = run_event_loop(_run_with_display(console, run_node))
         except EvictedError as error:
-            click.echo(escape_text(str(error)), err=True)
+            click.echo("\n".join(map(escape_text, error.lines)), err=True)
             click.echo("An eviction is permanent. The operator has the same evidence.", err=True)
             raise SystemExit(EXIT_EVICTED) from None
         except WorkerError as error:

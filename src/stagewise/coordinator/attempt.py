@@ -18,9 +18,9 @@ from stagewise.protocol.records import (
     AttemptId,
     Commit,
     Conviction,
-    Eviction,
     Refusal,
     StepRoutes,
+    create_eviction,
 )
 from stagewise.protocol.status import Stall
 from stagewise.protocol.trusted import (
@@ -212,7 +212,7 @@ class Attempt:
             if conviction.worker_id not in self._ledger.state.evictions
         ]
         if convictions:
-            await self._ledger.append(Eviction(tuple(convictions)))
+            await self._ledger.append(create_eviction(convictions, self._host.get_unix_time()))
 
     def _check_admitted_count(self, seal: AttemptSeal) -> None:
         planned_count = len(self._sample_ids)

@@ -46,3 +46,13 @@ def create_identities(
         if len(identities) == MAX_ENROLMENT_SIZE:
             break
     return tuple(identities.values())
+
+
+def bind_invitations(applications: Iterable[Application], ledger: LedgerState) -> dict[str, int]:
+    """Return the worker ID for each unused invitation that an enrolled key has presented."""
+    return {
+        application.invitation_id: worker.worker_id
+        for application in applications
+        if (worker := ledger.workers_by_key.get(application.public_key))
+        and application.invitation_id not in ledger.used_invitation_ids
+    }

@@ -5,12 +5,12 @@ import logging
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.attempt import Attempt
-from stagewise.coordinator.enrolment import create_identities
+from stagewise.coordinator.enrolment import bind_invitations, create_identities
 from stagewise.coordinator.health import POLL_SECONDS, HealthMonitor
 from stagewise.coordinator.placement import place_stages
 from stagewise.coordinator.status import estimate_max_attempt_seconds
 from stagewise.data.sampler import Sampler
-from stagewise.protocol.records import Assignment, Enrolment, Placement
+from stagewise.protocol.records import Assignment, Enrolment, InvitationBinding, Placement
 from stagewise.protocol.status import RunState, Stall
 from stagewise.protocol.trusted import StageReport
 from stagewise.storage.ledger import Ledger
@@ -159,6 +159,8 @@ class Leader:
             state, generator = self._ledger.state, self._host.random
             if identities := create_identities(applications, state, live_counts, generator):
                 await self._ledger.append(Enrolment(identities))
+            if worker_ids := bind_invitations(applications, state):
+                await self._ledger.append(InvitationBinding(worker_ids))
 
     def _describe_activity(self) -> str:
         run_state = self.get_run_state()

@@ -9,8 +9,23 @@ from stagewise.coordinator.status import create_run_status
 from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Done, Message, RequestError
-from stagewise.protocol.records import OPERATOR_CHECK, Conviction, Eviction, Evidence, Pause, Record
-from stagewise.protocol.status import EvictWorker, GetStatus, RunStatus, SetPaused, Stall
+from stagewise.protocol.records import (
+    OPERATOR_CHECK,
+    Conviction,
+    Evidence,
+    Pause,
+    Record,
+    Revocation,
+    create_eviction,
+)
+from stagewise.protocol.status import (
+    EvictWorker,
+    GetStatus,
+    RevokeInvitations,
+    RunStatus,
+    SetPaused,
+    Stall,
+)
 from stagewise.storage.errors import LeadershipLostError, RecordError
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.log import LocalLog, Log
@@ -107,7 +122,10 @@ class Coordinator:
         if isinstance(message, EvictWorker):
             step = self._ledger.state.committed_step_count
             evidence = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, message.reason)
-            return self._append_record(Eviction((Conviction(message.worker_id, evidence),)))
+            convictions = [Conviction(message.worker_id, evidence)]
+            return self._append_record(create_eviction(convictions, self._host.get_unix_time()))
+        if isinstance(message, RevokeInvitations):
+            return self._append_record(Revocation(message.invitation_ids))
         raise RequestError("unexpected_message", f"a coordinator does not accept {type(message)}")
 
     async def _append_record(self, record: Record) -> Done:

@@ -5,7 +5,15 @@ from typing import Any
 
 import msgspec
 
-from stagewise.protocol.records import Commit, Enrolment, Eviction, Record, Refusal
+from stagewise.protocol.records import (
+    Commit,
+    Enrolment,
+    Eviction,
+    InvitationBinding,
+    Record,
+    Refusal,
+    Revocation,
+)
 
 Event = dict[str, Any]
 WriteEvent = Callable[[Event], None]
@@ -68,6 +76,10 @@ def _get_record_fields(record: Record) -> list[dict[str, Any]]:
                 {"worker_id": w.worker_id, "stage_index": w.stage_index, "name": w.name}
                 for w in record.workers
             ]
+        case InvitationBinding():
+            return [{"worker_id": worker_id} for worker_id in record.worker_ids.values()]
+        case Revocation():
+            return [{"invitation_count": len(record.invitation_ids)}]
         case Eviction():
             return [msgspec.to_builtins(conviction) for conviction in record.convictions]
     fields = msgspec.to_builtins(record)

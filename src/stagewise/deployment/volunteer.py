@@ -2,13 +2,17 @@
 
 import contextlib
 import hashlib
+import logging
 import os
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Literal
 
 import filelock
+import msgspec
 
 from stagewise.deployment.errors import DeploymentError
+from stagewise.files import write_json
 from stagewise.transport.identity import CredentialsError, WorkerKey
 from stagewise.transport.invitation import (
     MAX_INVITATION_LENGTH,
@@ -18,6 +22,15 @@ from stagewise.transport.invitation import (
 )
 
 KEY_FILE_NAME = "worker.key"
+VERIFIERS_FILE_NAME = "verifiers.json"
+
+logger = logging.getLogger(__name__)
+
+
+class _KnownVerifiers(msgspec.Struct, frozen=True):
+    run_id: str
+    addresses: dict[str, str]
+    format_version: Literal[1] = 1
 
 
 def read_invitation(argument: str) -> Invitation:
@@ -37,6 +50,25 @@ def read_invitation(argument: str) -> Invitation:
 def get_default_state_directory(base_directory: Path, invitation: Invitation) -> Path:
     """Each invitation has its own directory, so one machine can run a worker for each GPU."""
     return base_directory / invitation.run_id / hashlib.sha256(invitation.ticket).hexdigest()[:12]
+
+
+def read_known_verifiers(state_directory: Path, run_id: str) -> dict[str, str]:
+    """Return the verifiers' addresses as of the worker's last admission to the run, if any."""
+    try:
+        content = (state_directory / VERIFIERS_FILE_NAME).read_bytes()
+        known = msgspec.json.decode(content, type=_KnownVerifiers)
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        return {}
+    return known.addresses if known.run_id == run_id else {}
+
+
+def save_known_verifiers(state_directory: Path, run_id: str, addresses: dict[str, str]) -> None:
+    """Store `addresses` for the next start. A full disk does not stop the worker."""
+    try:
+        if addresses != read_known_verifiers(state_directory, run_id):
+            write_json(state_directory / VERIFIERS_FILE_NAME, _KnownVerifiers(run_id, addresses))
+    except OSError as error:
+        logger.warning("Cannot save the verifiers' addresses: %s", error)
 
 
 @contextlib.contextmanager

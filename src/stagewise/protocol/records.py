@@ -3,7 +3,7 @@
 Steps are numbered from 0: step `s` turns the weights of version `s` into version `s + 1`.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import pairwise
 
 import msgspec
@@ -40,6 +40,8 @@ class Evidence(msgspec.Struct, frozen=True):
     score: float
     threshold: float
     detail: str
+    unix_time: float | None = None
+    """When the eviction was recorded. `create_eviction` sets it."""
 
 
 class Conviction(msgspec.Struct, frozen=True):
@@ -118,10 +120,33 @@ class Enrolment(Record, frozen=True):
     workers: tuple[WorkerIdentity, ...]
 
 
+class InvitationBinding(Record, frozen=True):
+    """Workers that were already enrolled presented further invitations, which are now used."""
+
+    worker_ids: dict[str, int]
+    """By invitation ID."""
+
+
+class Revocation(Record, frozen=True):
+    """The operator withdrew invitations. It has no effect on one that is already used."""
+
+    invitation_ids: tuple[str, ...]
+
+
 class Eviction(Record, frozen=True):
     """Workers, their keys and their invitations are banned for the rest of the run."""
 
     convictions: tuple[Conviction, ...]
+
+
+def create_eviction(convictions: Iterable[Conviction], unix_time: float) -> Eviction:
+    """Return the record of `convictions`, with `unix_time` in the evidence of each."""
+    return Eviction(
+        tuple(
+            Conviction(item.worker_id, msgspec.structs.replace(item.evidence, unix_time=unix_time))
+            for item in convictions
+        )
+    )
 
 
 class Assignment(Record, frozen=True):
@@ -134,6 +159,13 @@ class Pause(Record, frozen=True):
     """The operator paused or resumed the run."""
 
     is_paused: bool
+
+
+class Restore(Record, frozen=True):
+    """The run continues from a backup of the records so far, without checkpoints and routes."""
+
+    backup_unix_time: float
+    unix_time: float
 
 
 class Commit(Record, frozen=True):
@@ -170,7 +202,19 @@ class Refusal(Record, frozen=True):
     unix_time: float
 
 
-AnyRecord = Genesis | Epoch | Enrolment | Eviction | Assignment | Pause | Commit | Refusal
+AnyRecord = (
+    Genesis
+    | Epoch
+    | Enrolment
+    | Eviction
+    | Assignment
+    | Pause
+    | Commit
+    | Refusal
+    | InvitationBinding
+    | Revocation
+    | Restore
+)
 
 
 class Hop(msgspec.Struct, frozen=True, array_like=True):

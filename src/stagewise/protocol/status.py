@@ -83,6 +83,12 @@ class SetPaused(Message, frozen=True):
     is_paused: bool
 
 
+class RevokeInvitations(Message, frozen=True):
+    """Operator to coordinator. The reply follows the durable `Revocation` record."""
+
+    invitation_ids: tuple[str, ...]
+
+
 class EvictWorker(Message, frozen=True):
     """Operator to coordinator. The reply follows the durable `Eviction` record."""
 

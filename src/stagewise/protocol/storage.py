@@ -101,5 +101,12 @@ class BlobChunk(Message, frozen=True):
     data: bytes
 
 
+class LeaseBlobs(Message, frozen=True):
+    """Operator to verifier: delete none of `blob_ids` for `seconds`. The reply is `Done`."""
+
+    blob_ids: tuple[BlobId, ...]
+    seconds: float
+
+
 MIRROR_REQUESTS = (GetMirrorStatus, RequestPromise, AppendEntries, ReadEntries, GetLedgerState)
-BLOB_REQUESTS = (StoreBlobs, ReadBlobChunk)
+BLOB_REQUESTS = (StoreBlobs, ReadBlobChunk, LeaseBlobs)

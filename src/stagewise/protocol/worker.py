@@ -51,6 +51,8 @@ class Join(Message, frozen=True):
     """The owner that the worker cannot reach. Another verifier delays its reply until the stage
     has left `lost_owner`, for at most `wait_seconds`."""
     wait_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_OWNER_WAIT_SECONDS)] = 0.0
+    is_enrolled: bool = False
+    """This run has admitted the key before, so a ledger that lacks it has lost records."""
 
 
 class Admission(Message, frozen=True):

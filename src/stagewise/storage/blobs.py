@@ -17,7 +17,7 @@ from stagewise.config import RunConfig
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import BlobId
-from stagewise.protocol.storage import BlobChunk, ReadBlobChunk, StoreBlobs
+from stagewise.protocol.storage import BlobChunk, LeaseBlobs, ReadBlobChunk, StoreBlobs
 from stagewise.storage.blob_buffer import BlobBuffer
 from stagewise.storage.blob_id import (
     BLOB_DIRECTORY,
@@ -61,6 +61,7 @@ class BlobStore:
         self._intact: set[BlobId] = set()
         self._outgoing: dict[BlobId, Buffer] = {}
         """New blobs that a backup may pull before they are on this disk."""
+        self._lease_deadlines: dict[BlobId, float] = {}
         self._loads: dict[BlobId, asyncio.Task[Buffer]] = {}
 
     async def handle_request(self, message: Message) -> Message:
@@ -72,6 +73,10 @@ class BlobStore:
                     return Done()
                 case ReadBlobChunk():
                     return await self._read_chunk(message)
+                case LeaseBlobs():
+                    deadline = asyncio.get_running_loop().time() + message.seconds
+                    self._lease_deadlines |= dict.fromkeys(message.blob_ids, deadline)
+                    return Done()
         except BlobUnavailableError as error:
             raise RequestError(BLOB_MISSING_CODE, str(error)) from None
         except OSError as error:
@@ -105,7 +110,9 @@ class BlobStore:
     async def collect_garbage(self, state: LedgerState) -> None:
         """Delete the blobs that `state` does not name and that no later record can introduce."""
         stored = await self._list_blobs()
-        live = state.get_live_blobs()
+        now, leases = asyncio.get_running_loop().time(), self._lease_deadlines.items()
+        self._lease_deadlines = {key: deadline for key, deadline in leases if deadline > now}
+        live = state.get_live_blobs().union(self._lease_deadlines)
         garbage = [
             blob_id
             for blob_id in stored

@@ -23,10 +23,13 @@ from stagewise.protocol.records import (
     Eviction,
     Evidence,
     Genesis,
+    InvitationBinding,
     Pause,
     Placement,
     Record,
     Refusal,
+    Restore,
+    Revocation,
     StageCommit,
     WorkerIdentity,
 )
@@ -71,10 +74,15 @@ class LedgerState(msgspec.Struct):
     committed_step_count: int = 0
     attempt_count: int = 0
     is_paused: bool = False
+    is_restored: bool = False
     placements: tuple[Placement, ...] = ()
     workers: dict[int, WorkerIdentity] = {}
     workers_by_key: dict[bytes, WorkerIdentity] = {}
     used_invitation_ids: set[str] = set()
+    """The invitations that admit no new key, including the revoked ones."""
+    revoked_invitation_ids: set[str] = set()
+    bound_invitations: dict[str, int] = {}
+    """Worker IDs, by the ID of an invitation that they presented after their enrolment."""
     eligible_worker_ids: list[set[int]] = []
     """By stage index, the workers that are enrolled and not evicted."""
     evictions: dict[int, EvictedWorker] = {}
@@ -116,6 +124,11 @@ class LedgerState(msgspec.Struct):
     def get_live_blobs(self) -> set[BlobId]:
         """Return the live blobs of all stages."""
         return set().union(*map(self.get_stage_blobs, range(len(self.stages))))
+
+    def get_invitation_workers(self) -> dict[str, int]:
+        """Return the ID of the worker that used each invitation, by invitation ID."""
+        enrolled = {worker.invitation_id: worker.worker_id for worker in self.workers.values()}
+        return self.bound_invitations | enrolled
 
     def validate(self, record: Record) -> None:
         """Raise `RecordError` unless `record` may be the next record."""
@@ -161,6 +174,14 @@ class LedgerState(msgspec.Struct):
                 self.placements = record.placements
             case Pause():
                 self.is_paused = record.is_paused
+            case InvitationBinding():
+                self.bound_invitations.update(record.worker_ids)
+                self.used_invitation_ids.update(record.worker_ids)
+            case Revocation():
+                self.revoked_invitation_ids |= {*record.invitation_ids} - self.used_invitation_ids
+                self.used_invitation_ids.update(record.invitation_ids)
+            case Restore():
+                self.is_restored, self.checkpoints, self.routes = True, {}, {}
         self.length += 1
         self.head_hash = entry_hash
 

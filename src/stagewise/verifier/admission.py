@@ -19,11 +19,12 @@ from stagewise.protocol.worker import (
     Ready,
     create_join_statement,
 )
+from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import LedgerMirror
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.identity import is_signature_valid
-from stagewise.transport.invitation import open_ticket
+from stagewise.transport.invitation import Ticket, open_ticket
 from stagewise.transport.peers import get_verifier_addresses
 from stagewise.verifier.hosting import HostedStage
 
@@ -107,33 +108,40 @@ class Admissions:
             await self._mirror.wait_until_current()
             while not self._mirror.state.placements:
                 await self._mirror.wait_for_length(self._mirror.state.length + 1)
-            return self._mirror.state.workers_by_key.get(
-                request.public_key
-            ) or await self._enrol_worker(request)
+            return await self._enrol_worker(request)
 
     async def _enrol_worker(self, request: Join) -> WorkerIdentity:
+        """Use up the invitation even if the key is enrolled, so that it admits no second key."""
         ticket = open_ticket(self._run_secret, request.ticket)
         if ticket is None:
             detail = "The invitation is not valid for this run. Ask the operator for a new one."
             raise RequestError("invalid_invitation", detail)
+        _check_ledger_continuity(self._mirror.state, request)
+        await self._redeem_ticket(ticket, request)
+        if (identity := self._mirror.state.workers_by_key.get(request.public_key)) is not None:
+            return identity
+        if ticket.invitation_id in self._mirror.state.revoked_invitation_ids:
+            detail = "The operator has revoked this invitation. Ask for a new one."
+            raise RequestError("invalid_invitation", detail)
+        raise RequestError(
+            "invitation_used",
+            "The invitation was already used with another key. Start the worker "
+            "with its original state directory, or ask for a new invitation.",
+        )
+
+    async def _redeem_ticket(self, ticket: Ticket, request: Join) -> None:
+        """Return once the ledger has the invitation as used, by any key."""
         name = "".join(filter(str.isprintable, request.name[:MAX_NAME_LENGTH]))
         application = Application(
             request.public_key, ticket.invitation_id, ticket.stage_index, name
         )
         try:
-            while (identity := self._mirror.state.workers_by_key.get(request.public_key)) is None:
-                if ticket.invitation_id in self._mirror.state.used_invitation_ids:
-                    raise RequestError(
-                        "invitation_used",
-                        "The invitation was already used with another key. Start the worker "
-                        "with its original state directory, or ask for a new invitation.",
-                    )
+            while ticket.invitation_id not in self._mirror.state.used_invitation_ids:
                 self.applications[ticket.invitation_id] = application
                 await self._mirror.wait_for_length(self._mirror.state.length + 1)
         finally:
             if self.applications.get(ticket.invitation_id) is application:
                 del self.applications[ticket.invitation_id]
-        return identity
 
     async def _wait_for_new_owner(self, stage_index: int, request: Join) -> None:
         if request.lost_owner in (None, self._name):
@@ -175,6 +183,17 @@ class Admissions:
             raise RequestError("unavailable", f"{self._name} does not serve this worker now")
         hosted.stage.workers.add_worker(identity.worker_id, connection, declared)
         return Done()
+
+
+def _check_ledger_continuity(ledger: LedgerState, request: Join) -> None:
+    """Keep the workers of a run from training it again from step 0 after a loss of all disks."""
+    is_known = request.public_key in ledger.workers_by_key
+    if request.is_enrolled and not is_known and not ledger.is_restored:
+        raise RequestError(
+            "ledger_lost",
+            "the run's ledger has lost this worker's enrolment; the operator must restore the "
+            "nodes' disks or a backup",
+        )
 
 
 def _check_version(protocol_version: int) -> None:

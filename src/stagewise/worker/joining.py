@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+from collections.abc import Mapping
 
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.worker import (
@@ -20,6 +21,7 @@ from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.invitation import Invitation
+from stagewise.worker.addresses import AddressBook
 from stagewise.worker.errors import EvictedError, WorkerError
 
 logger = logging.getLogger(__name__)
@@ -34,11 +36,18 @@ class Joiner:
     """Dials verifiers until one admits the worker to its stage."""
 
     def __init__(
-        self, host: Host, invitation: Invitation, key: WorkerKey, name: str, download_rate: float
+        self,
+        host: Host,
+        invitation: Invitation,
+        key: WorkerKey,
+        name: str,
+        download_rate: float,
+        known_verifiers: Mapping[str, str],
     ) -> None:
         self._host = host
         self._ticket = invitation.ticket
-        self._addresses = dict(invitation.entry_points)
+        self._addresses = AddressBook(known_verifiers, invitation.entry_points)
+        self._is_enrolled = bool(known_verifiers)
         self._key = key
         self._name = name[:MAX_NAME_LENGTH]
         self._download_rate = (
@@ -65,9 +74,11 @@ class Joiner:
                     verifier, timeout_seconds, wait_seconds
                 )
             except TimeoutError:
+                self._addresses.report_failure(verifier)
                 self.last_error = f"{verifier} did not answer in {timeout_seconds:.1f} s"
                 timeout_seconds = min(2 * timeout_seconds, MAX_JOIN_TIMEOUT_SECONDS)
             except (ConnectionError, RequestError) as error:
+                self._addresses.report_failure(verifier)
                 self.last_error = f"{verifier}: {error}"
             else:
                 if admission.owner == verifier:
@@ -100,8 +111,9 @@ class Joiner:
         return admission.owner
 
     def _draw_verifier(self, excluded: str | None) -> str:
-        others = [name for name in self._addresses if name != excluded]
-        return self._host.random.choice(others or list(self._addresses))
+        names = self._addresses.list_names()
+        others = [name for name in names if name != excluded]
+        return self._host.random.choice(others or names)
 
     async def _request_admission(
         self, verifier: str, timeout_seconds: float, wait_seconds: float
@@ -112,7 +124,8 @@ class Joiner:
             return await self._send_join(verifier, wait_seconds)
 
     async def _send_join(self, verifier: str, wait_seconds: float) -> tuple[Connection, Admission]:
-        connection = await self._host.network.connect(self._addresses[verifier], verifier)
+        address = self._addresses.get_address(verifier)
+        connection = await self._host.network.connect(address, verifier)
         try:
             challenge = await connection.call(Hello(PROTOCOL_VERSION), Challenge)
             signature = self._key.sign(create_join_statement(verifier, challenge.nonce))
@@ -124,6 +137,7 @@ class Joiner:
                 self._download_rate,
                 self._lost_owner,
                 wait_seconds,
+                self._is_enrolled,
             )
             admission = await connection.call(request, Admission)
             if admission.eviction is not None:
@@ -133,5 +147,5 @@ class Joiner:
             if isinstance(error, RequestError) and error.code in PERMANENT_REFUSALS:
                 raise WorkerError(error.detail) from error
             raise
-        self._addresses = admission.verifiers
+        self._addresses, self._is_enrolled = AddressBook(admission.verifiers), True
         return connection, admission

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from stagewise.model.layout import create_layout
 from stagewise.protocol.worker import Admission
@@ -27,17 +27,19 @@ async def run_worker(
     *,
     name: str = "",
     download_rate: float = math.inf,
+    known_verifiers: Mapping[str, str] | None = None,
     progress: WorkerProgress | None = None,
     on_admission: Callable[[Admission], None] | None = None,
     drain: asyncio.Event | None = None,
 ) -> None:
     """Work until `drain` is set and the current attempt ends. `download_rate` is in bytes/s.
 
+    `known_verifiers` are the addresses in the last `Admission` of an earlier process.
     Raises `EvictedError` after an eviction, and `WorkerError` on another permanent refusal.
     """
     progress = progress or WorkerProgress()
     drain = drain or asyncio.Event()
-    joiner = Joiner(host, invitation, key, name, download_rate)
+    joiner = Joiner(host, invitation, key, name, download_rate, known_verifiers or {})
     engine: Engine | None = None
     owner: str | None = None
     while not drain.is_set():

@@ -1,0 +1,39 @@
+"""Explains an eviction to a volunteer: one sentence, the time, and the statistics behind it."""
+
+from datetime import UTC, datetime
+
+from stagewise.protocol.records import OPERATOR_CHECK, Evidence
+
+_EXPLANATIONS = {
+    "audit": "Other workers repeatedly recomputed its weight updates and got different results.",
+    "review": "Its results looked unusual, and other workers who recomputed them disagreed.",
+    "violation": "Its results were repeatedly far from what a correct computation gives.",
+    "malformed": "It repeatedly sent results of the wrong size or with invalid numbers.",
+    OPERATOR_CHECK: "The operator of the run removed it.",
+}
+_DEFAULT_EXPLANATION = "Its results repeatedly failed the checks of the run."
+
+
+def explain_eviction(evidence: Evidence) -> str:
+    """Return one sentence that needs no knowledge of the detector."""
+    return _EXPLANATIONS.get(evidence.check, _DEFAULT_EXPLANATION)
+
+
+def describe_eviction(subject: str, evidence: Evidence) -> tuple[str, str]:
+    """Return two lines: `subject` with the time and the explanation, and the evidence."""
+    time = "" if evidence.unix_time is None else f" on {format_time(evidence.unix_time)}"
+    summary = f"{subject}{time}: {explain_eviction(evidence)}"
+    if evidence.check == OPERATOR_CHECK:
+        return summary, f"Reason: {evidence.detail}"
+    # In records without a time, `score` is not a count.
+    score_name = "score" if evidence.unix_time is None else "strike count"
+    return summary, (
+        f"Statistics: check {evidence.check!r}, steps {evidence.first_step} to "
+        f"{evidence.last_step}, {score_name} {evidence.score:.3g} (limit "
+        f"{evidence.threshold:.3g}); {evidence.detail}"
+    )
+
+
+def format_time(unix_time: float) -> str:
+    """Format in UTC, so that a volunteer and the operator read the same time."""
+    return f"{datetime.fromtimestamp(unix_time, UTC):%Y-%m-%d %H:%M:%S} UTC"

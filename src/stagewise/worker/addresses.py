@@ -1,0 +1,23 @@
+"""The addresses at which a worker looks for each verifier."""
+
+from collections import deque
+from collections.abc import Mapping
+
+
+class AddressBook:
+    """Any source may be the most recent one, so a failed address gives way to the next."""
+
+    def __init__(self, *sources: Mapping[str, str]) -> None:
+        self._candidates: dict[str, deque[str]] = {}
+        for source in sources:
+            for name, address in source.items():
+                self._candidates.setdefault(name, deque()).append(address)
+
+    def list_names(self) -> list[str]:
+        return list(self._candidates)
+
+    def get_address(self, name: str) -> str:
+        return self._candidates[name][0]
+
+    def report_failure(self, name: str) -> None:
+        self._candidates[name].rotate(-1)
