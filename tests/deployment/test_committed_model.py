@@ -12,13 +12,13 @@ from stagewise.codecs.replica import hash_weights
 from stagewise.config import DataConfig, DataSource
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.committed_model import open_committed_model
+from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.rendering import render_run_file
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.model.layout import create_layout
 from stagewise.protocol.records import Commit
 from stagewise.storage.blob_id import get_blob_path
-from stagewise.storage.files import read_records
 from tests.cluster import invoke_command, start_cluster
 
 CHECKPOINT_STEP = 5
@@ -57,8 +57,10 @@ def directory(tmp_path_factory):
 def test_exported_weights_have_the_hashes_of_one_commit(directory, name):
     step = json.loads((directory / name / "stagewise.json").read_text())["step"]
     assert step == CHECKPOINT_STEP if name == "retained" else step > CHECKPOINT_STEP
-    node_directory, state = read_longest_ledger(RunDirectory(directory / "run"))
-    commits = [record for record in read_records(node_directory) if isinstance(record, Commit)]
+    with open_ledger(RunDirectory(directory / "run")) as ledger:
+        state = ledger.get_current_state()
+        records = [entry.decode_record() for entry in ledger.iterate_entries()]
+    commits = [record for record in records if isinstance(record, Commit)]
     tensors = transformers.AutoModelForCausalLM.from_pretrained(directory / name).state_dict()
     for index, stage in enumerate(commits[step - 1].stages):
         weights = create_layout(state.model, index).flatten(tensors)

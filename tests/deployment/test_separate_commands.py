@@ -135,8 +135,9 @@ def test_verifier_without_the_checkpoint_exits_with_the_cause(tmp_path):
 
 
 def test_invitations_are_distinct_and_survive_a_text_editor(tmp_path):
-    initialize_run(tmp_path)
-    lines = invoke_command("invite", tmp_path, "--count=50").splitlines()
+    with contextlib.ExitStack() as stack:
+        initialize_run(tmp_path, "--coordinator", *reserve_addresses([], 1, stack))
+        lines = invoke_command("invite", tmp_path, "--count=50").splitlines()
     assert len({read_invitation(line).ticket for line in lines}) == 50
     (tmp_path / "saved.txt").write_text(f"{lines[0][:60]}\r\n{lines[0][60:]}\r\n", "utf-8-sig")
     assert read_invitation(str(tmp_path / "saved.txt")) == read_invitation(lines[0])
@@ -154,7 +155,8 @@ def test_state_directory_keeps_its_key_and_admits_one_worker(tmp_path):
 
 def test_status_imports_no_numerical_library(tmp_path):
     with contextlib.ExitStack() as stack:
-        initialize_run(tmp_path, "--coordinator", *reserve_addresses([], 1, stack))
+        coordinator, verifier = reserve_addresses([], 2, stack)
+        initialize_run(tmp_path, "--coordinator", coordinator, "--verifier", verifier)
         command = [sys.executable, "-X", "importtime", "-m", "stagewise", "status", tmp_path]
         result = subprocess.run(command, capture_output=True, text=True, check=True)
     modules = {line.rpartition("|")[2].strip() for line in result.stderr.splitlines()}

@@ -165,4 +165,6 @@ def _find_weight_violation(
         actual, expected = getattr(rebuilt, field_name), getattr(stage, field_name)
         if actual != expected:
             return f"the stored state has {field_name} {actual}, and the ledger has {expected}"
+    if not rebuilt.weights.isfinite().all():
+        return f"version {stage.version} has non-finite weights"
     return None

@@ -1,19 +1,15 @@
 """`stagewise contributions`."""
 
 import json
-from collections.abc import Iterator, Sequence
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Sequence
 from itertools import groupby
 
 import click
 
 from stagewise.cli.options import pass_run_directory
-from stagewise.deployment.remote_ledger import open_remote_ledger
+from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.stored_status import read_longest_ledger
-from stagewise.protocol.records import AnyRecord, Commit
-from stagewise.storage.files import read_records
-from stagewise.storage.ledger_state import LedgerState
+from stagewise.protocol.records import Commit
 
 
 @click.command("contributions")
@@ -21,19 +17,16 @@ from stagewise.storage.ledger_state import LedgerState
 @click.option("--json", "is_json", is_flag=True, help="Print one JSON object.")
 @pass_run_directory
 def command(run_directory: RunDirectory, worker_id: int, is_json: bool) -> None:
-    """List the committed steps that a worker contributed to. `status` lists the worker IDs.
-
-    If DIR has no ledger, it is downloaded from a verifier with the operator's credentials.
-    """
-    with _open_ledger(run_directory) as (state, records):
+    """List the committed steps that a worker contributed to. `status` lists the worker IDs."""
+    with open_ledger(run_directory) as ledger:
+        state = ledger.get_current_state()
         if worker_id not in state.workers:
             raise click.ClickException(f"worker {worker_id} is not enrolled in this run")
         stage_index = state.workers[worker_id].stage_index
         steps = [
             record.attempt.step
-            for record in records
-            if isinstance(record, Commit)
-            and record.attempt.step < state.committed_step_count
+            for entry in ledger.iterate_entries()
+            if isinstance(record := entry.decode_record(), Commit)
             and worker_id in record.stages[stage_index].contributors
         ]
     eviction = state.evictions.get(worker_id)
@@ -47,15 +40,6 @@ def command(run_directory: RunDirectory, worker_id: int, is_json: bool) -> None:
     )
     if eviction is not None:
         click.echo(f"It was evicted at step {eviction.step} ({eviction.evidence.check}).")
-
-
-def _open_ledger(
-    run_directory: RunDirectory,
-) -> AbstractContextManager[tuple[LedgerState, Iterator[AnyRecord]]]:
-    directory, state = read_longest_ledger(run_directory)
-    if directory is None or state.length == 0:
-        return open_remote_ledger(run_directory)
-    return nullcontext((state, read_records(directory)))
 
 
 def format_ranges(numbers: Sequence[int]) -> str:

@@ -1,7 +1,6 @@
 """`stagewise evaluate`: computes the held-out loss of a committed step."""
 
 import json
-import math
 
 import click
 
@@ -48,7 +47,8 @@ def command(
         result = {"step": model.step, "sample_count": sample_count, "validation_loss": loss}
         click.echo(json.dumps(result))
     else:
+        perplexity = torch.tensor(loss, dtype=torch.float64).exp().item()  # May overflow to inf.
         click.echo(
             f"After {model.step:,} steps: validation loss {loss:.4f}, perplexity "
-            f"{math.exp(loss):,.2f}, on {sample_count:,} held-out samples."
+            f"{perplexity:,.2f}, on {sample_count:,} held-out samples."
         )

@@ -3,6 +3,7 @@
 import click
 
 from stagewise.cli.options import pass_run_directory
+from stagewise.deployment.control import detect_start
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.transport.invitation import create_invitation, format_invitation
 
@@ -23,5 +24,6 @@ def command(run_directory: RunDirectory, count: int, stage_index: int | None) ->
         message = f"{stage_index} is not below model.stage_count = {config.model.stage_count}."
         raise click.BadParameter(message, param_hint="--stage")
     credentials = run_directory.load_credentials(OPERATOR_NAME)
+    detect_start(run_directory)
     for _ in range(count):
         click.echo(format_invitation(create_invitation(credentials, config.cluster, stage_index)))

@@ -26,7 +26,7 @@ RECENT_EVICTION_COUNT = 10
 @click.option("--workers", "show_workers", is_flag=True, help="List every worker and eviction.")
 @pass_run_directory
 def command(run_directory: RunDirectory, as_json: bool, show_workers: bool) -> None:
-    """Show the progress of a run. If no coordinator leads, read the ledger in DIR instead."""
+    """Show the progress of a run. If no coordinator leads, read the stored ledgers instead."""
     status = get_run_status(run_directory)
     if as_json:
         click.echo(msgspec.json.encode(msgspec.structs.asdict(status)))
@@ -35,6 +35,8 @@ def command(run_directory: RunDirectory, as_json: bool, show_workers: bool) -> N
     click.echo(_format_overview(status))
     for stall in status.stalls:
         console.print(f"{status.state}: {format_stall(stall)}", style="bold red", soft_wrap=True)
+    for warning in status.warnings:
+        console.print(f"warning: {escape_text(warning)}", style="bold yellow", soft_wrap=True)
     console.print(_create_stage_table(status))
     evicted = [worker for worker in status.workers if worker.state == "evicted"]
     evicted.sort(key=lambda worker: worker.evicted_step or 0)
@@ -50,10 +52,11 @@ def command(run_directory: RunDirectory, as_json: bool, show_workers: bool) -> N
 def _format_overview(status: RunStatus) -> str:
     state_counts = collections.Counter(worker.state for worker in status.workers)
     workers = ", ".join(f"{count} {state}" for state, count in sorted(state_counts.items()))
+    bound = "" if status.is_current else "at least "
     rows = {
         "run": f"{status.run_id}, {status.state}",
         "leader": f"{status.leader or 'none'}, epoch {status.epoch}",
-        "steps": f"{status.committed_step_count} of {status.target_step_count} committed, "
+        "steps": f"{bound}{status.committed_step_count} of {status.target_step_count} committed, "
         f"{status.refused_attempt_count} attempts refused",
         "loss": f"{status.recent_steps[-1].loss:.4f}" if status.recent_steps else "-",
         "goodput": format_goodput(status.goodput),

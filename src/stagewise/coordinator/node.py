@@ -3,6 +3,8 @@
 import logging
 from collections.abc import Awaitable, Callable
 
+from msgspec.structs import replace
+
 from stagewise.config import RunConfig
 from stagewise.coordinator.leader import Leader
 from stagewise.coordinator.status import create_run_status
@@ -100,11 +102,13 @@ class Coordinator:
             if self._ledger.stall_cause is None:
                 return None
             stalls = [Stall(None, self._ledger.stall_cause)]
-            return create_run_status(state, step_count, "stalled", stalls)
+            status = create_run_status(state, step_count, "stalled", stalls)
+            return replace(status, is_current=False)
         run_state = leader.get_run_state()
         stalls = leader.find_stalls() if run_state in ("starting", "stalled") else []
         reports = [leader.get_stage_report(index) for index in range(len(state.stages))]
-        return create_run_status(state, step_count, run_state, stalls, reports)
+        status = create_run_status(state, step_count, run_state, stalls, reports)
+        return replace(status, warnings=self._ledger.list_conflicts() + status.warnings)
 
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer_name == "operator":

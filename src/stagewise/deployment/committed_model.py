@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import json
 import logging
+import math
 import os
 import tempfile
 from collections.abc import Iterator
@@ -23,8 +24,8 @@ from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
 from stagewise.data.tokenizer import Tokenizer
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.remote_ledger import NoVerifierError
-from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.deployment.quorum_read import open_ledger
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.weight_sources import (
     StagedWeights,
     StageUnavailableError,
@@ -53,7 +54,13 @@ class CommittedModel:
 
     def load_stage_weights(self, stage_index: int) -> Tensor:
         """Returns the stage's flat float32 weights, checked against the hash in the ledger."""
-        return self._weights.load_stage(stage_index)
+        weights = self._weights.load_stage(stage_index)
+        if not weights.isfinite().all():
+            raise DeploymentError(
+                f"stage {stage_index} has non-finite weights after {self.step:,} steps: the "
+                "training has diverged. Pass --step with an earlier checkpoint."
+            )
+        return weights
 
     @torch.no_grad()
     def compute_validation_loss(
@@ -72,7 +79,13 @@ class CommittedModel:
                 inputs, labels = outputs[index].to(device), batch[:, 1:].to(device)
                 outputs[index] = run_stage(layout, parameters, inputs, labels).cpu()
             del parameters  # Frees this stage before the next one is loaded.
-        return (torch.cat(outputs).mean(1) * counts).sum().item() / sample_count
+        loss = (torch.cat(outputs).mean(1) * counts).sum().item() / sample_count
+        if not math.isfinite(loss):
+            raise DeploymentError(
+                f"the validation loss after {self.step:,} steps is {loss}: the training has "
+                "diverged. Pass --step with an earlier checkpoint."
+            )
+        return loss
 
     def export(
         self,
@@ -150,12 +163,13 @@ def open_committed_model(
 def _stage_weights(
     run_directory: RunDirectory, config: RunConfig, step: int | None, staging: Path
 ) -> StagedWeights:
-    local_count = len(run_directory.list_node_directories("verifier"))
-    is_operator = run_directory.get_credentials_directory(OPERATOR_NAME).is_dir()
-    if local_count < len(config.cluster.verifiers) and (is_operator or not local_count):
-        try:
-            return asyncio.run(download_weights(run_directory, config, step, staging))
-        except NoVerifierError:
-            if not local_count:
-                raise
-    return link_weights(run_directory, step, staging)
+    with open_ledger(run_directory) as ledger:
+        step_count = ledger.state.committed_step_count
+        if step is None or step > step_count or ledger.conflict:
+            ledger.get_current_state(f"Or pass --step {step_count}." if step_count else "")
+    try:
+        return link_weights(run_directory, ledger.state, step, staging)
+    except StageUnavailableError:
+        if not ledger.running_names:
+            raise
+    return asyncio.run(download_weights(run_directory, config, ledger, step, staging))

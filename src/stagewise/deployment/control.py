@@ -1,13 +1,14 @@
 """The operator's requests to the leading coordinator."""
 
 import asyncio
+import contextlib
 from typing import cast
 
 import msgspec
 
 from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, OPERATOR_NAME, RunDirectory
 from stagewise.deployment.stored_status import read_stored_status
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.status import GetStatus, RunStatus, Stall
@@ -41,9 +42,20 @@ def call_leader(
     cluster = (config or run_directory.read_config()).cluster
     host = create_host(run_directory.path, run_directory.load_credentials(OPERATOR_NAME))
     names = list(get_coordinator_addresses(cluster))
+    peers = Peers(host, cluster)
     return asyncio.run(
-        _call_coordinators(Peers(host, cluster), names, request, reply_type, timeout_seconds)
+        _call_coordinators(run_directory, peers, names, request, reply_type, timeout_seconds)
     )
+
+
+def detect_start(run_directory: RunDirectory) -> bool:
+    """Return whether the run has a ledger. Until that is known, ask the coordinators."""
+    bundle_marker = run_directory.get_bundle(FIRST_COORDINATOR_NAME).new_run_marker
+    if bundle_marker.exists():
+        with contextlib.suppress(NoLeaderError):
+            call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS)
+    is_new = bundle_marker.exists() or run_directory.new_run_marker.exists()
+    return bool(run_directory.list_credential_names()) and not is_new
 
 
 def get_run_status(run_directory: RunDirectory) -> RunStatus:
@@ -59,6 +71,7 @@ def get_run_status(run_directory: RunDirectory) -> RunStatus:
 
 
 async def _call_coordinators(
+    run_directory: RunDirectory,
     peers: Peers,
     names: list[str],
     request: Message,
@@ -70,7 +83,7 @@ async def _call_coordinators(
 
     async def call_coordinator(name: str) -> Reply | None:
         try:
-            return await peers.call(name, request, reply_type)
+            reply = await peers.call(name, request, reply_type)
         except ConnectionError as error:
             causes[name] = str(error)
             unreachable_names.add(name)
@@ -78,6 +91,11 @@ async def _call_coordinators(
             if error.code != "not_leader":
                 raise DeploymentError(f"{name}: {error.detail}") from error
             causes[name] = error.detail
+        else:
+            # The first coordinator creates the ledger before it listens.
+            if name == FIRST_COORDINATOR_NAME or not isinstance(reply, RunStatus) or reply.epoch:
+                run_directory.mark_started()
+            return reply
         return None
 
     calls = [asyncio.create_task(call_coordinator(name)) for name in names]

@@ -2,12 +2,10 @@
 
 from stagewise.config import RunConfig
 from stagewise.deployment.rendering import render_run_file, update_run_file
-from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, OPERATOR_NAME, RunDirectory
 from stagewise.files import replace_file
 from stagewise.transport.identity import Credentials
 from stagewise.transport.peers import get_coordinator_addresses, get_node_addresses
-
-FIRST_COORDINATOR_NAME = "coordinator-0"
 
 
 def provision_run(run_directory: RunDirectory, config: RunConfig) -> Credentials:

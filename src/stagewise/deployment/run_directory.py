@@ -5,12 +5,14 @@
     nodes/NAME/         the data directory of one node: its ledger or mirror, and its blobs
     bundles/NAME/       `init` only: a run directory for the machine of one trusted node
     new-run             present until the first coordinator has created the ledger
+    invitations/        the IDs of the invitations that each `invite` created
     logs/NAME/          a coordinator's event log and other monitoring output
     logs/NAME.log       `local` only, as are `nodes.json`, `summary.json` and `launcher/`
 
 Credentials are outside `nodes/`, so a node whose data directory is lost can restart and catch up.
 """
 
+import contextlib
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,10 +20,12 @@ from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_file import read_settings
 from stagewise.deployment.settings import convert_settings
+from stagewise.files import sync_directory
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME
 from stagewise.transport.identity import Credentials, CredentialsError
 
 OPERATOR_NAME = "operator"
+FIRST_COORDINATOR_NAME = "coordinator-0"
 
 
 @dataclass(frozen=True)
@@ -51,6 +55,18 @@ class RunDirectory:
         """Permits `coordinator-0` to create the ledger, once. Any other empty disk is a loss."""
         return self.path / "new-run"
 
+    @property
+    def invitations_directory(self) -> Path:
+        return self.path / "invitations"
+
+    def mark_started(self) -> None:
+        """Delete the marker from the operator's bundle, so that a new copy creates no ledger."""
+        bundle = self.get_bundle(FIRST_COORDINATOR_NAME)
+        # The marker is usually gone already, and a reader may lack write access.
+        with contextlib.suppress(OSError):
+            bundle.new_run_marker.unlink()
+            sync_directory(bundle.path)
+
     def get_credentials_directory(self, name: str) -> Path:
         return self.path / "credentials" / name
 
@@ -79,6 +95,11 @@ class RunDirectory:
             return Credentials.load(self.get_credentials_directory(name))
         except CredentialsError as error:
             raise DeploymentError(f"the credentials of {name} are required: {error}") from error
+
+    def load_any_credentials(self) -> Credentials:
+        """Return the operator's credentials or a node's. Verifiers let either read the run."""
+        names = self.list_credential_names() or [OPERATOR_NAME]
+        return self.load_credentials(OPERATOR_NAME if OPERATOR_NAME in names else names[0])
 
     def has_ledger(self) -> bool:
         return any(self.path.glob(f"nodes/*/{LEDGER_FILE_NAME}"))

@@ -1,10 +1,13 @@
-"""Reads the state of a run from the ledgers on this machine."""
+"""Reads the state of a run without a leading coordinator."""
 
 import contextlib
 from pathlib import Path
 
+import msgspec
+
 from stagewise.coordinator.status import create_run_status
-from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.deployment.quorum_read import open_ledger
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Genesis
 from stagewise.protocol.status import RunState, RunStatus
 from stagewise.storage.errors import LogDamagedError
@@ -33,9 +36,13 @@ def read_longest_ledger(run_directory: RunDirectory) -> tuple[Path | None, Ledge
 
 def read_stored_status(run_directory: RunDirectory) -> RunStatus:
     config = run_directory.read_config()
-    _, state = read_longest_ledger(run_directory)
+    with open_ledger(run_directory) as ledger:
+        state, uncertainty = ledger.state, ledger.describe_uncertainty()
     if state.length == 0:
-        state.apply(Genesis(run_directory.load_credentials(OPERATOR_NAME).run_id, config.model))
+        state.apply(Genesis(run_directory.load_any_credentials().run_id, config.model))
     is_finished = state.committed_step_count >= config.training.step_count
     run_state: RunState = "finished" if is_finished else "stopped"
-    return create_run_status(state, config.training.step_count, run_state)
+    status = create_run_status(state, config.training.step_count, run_state)
+    if uncertainty is None:
+        return status
+    return msgspec.structs.replace(status, warnings=(uncertainty,), is_current=False)

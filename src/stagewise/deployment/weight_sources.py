@@ -17,9 +17,8 @@ from torch import Tensor
 from stagewise.codecs.floats import decode_floats
 from stagewise.config import ModelConfig, RunConfig
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.remote_ledger import request_ledger_state
+from stagewise.deployment.quorum_read import LedgerView
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
-from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.model.layout import create_layout
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.export import ExportedWeights, ExportWeights
@@ -66,9 +65,10 @@ def select_stages(state: LedgerState, step: int | None) -> list[StoredStage]:
     return state.checkpoints[step]
 
 
-def link_weights(run_directory: RunDirectory, step: int | None, staging: Path) -> StagedWeights:
+def link_weights(
+    run_directory: RunDirectory, state: LedgerState, step: int | None, staging: Path
+) -> StagedWeights:
     """Uses the node directories on this machine. Hard links keep the files while a run goes on."""
-    _, state = read_longest_ledger(run_directory)
     stages = select_stages(state, step)
     node_directories = run_directory.list_node_directories("verifier")
     link_directories = _link_blobs(node_directories, stages, staging)
@@ -104,10 +104,16 @@ def link_weights(run_directory: RunDirectory, step: int | None, staging: Path) -
 
 
 async def download_weights(
-    run_directory: RunDirectory, config: RunConfig, step: int | None, staging: Path
+    run_directory: RunDirectory,
+    config: RunConfig,
+    ledger: LedgerView,
+    step: int | None,
+    staging: Path,
 ) -> StagedWeights:
-    """Uses the operator's credentials. Raises `NoVerifierError` if no verifier answers."""
-    host = create_host(staging, run_directory.load_credentials(OPERATOR_NAME))
+    """Uses the verifiers that answered for `ledger`."""
+    names, state = ledger.running_names, ledger.state
+    stages = select_stages(state, step)
+    host = create_host(staging, run_directory.load_any_credentials())
     peers = Peers(host, config.cluster)
     store = BlobStore(host, peers, OPERATOR_NAME, config)
     download_slots = asyncio.Semaphore(DOWNLOAD_CONCURRENCY)
@@ -132,8 +138,6 @@ async def download_weights(
         )
 
     try:
-        names, state = await request_ledger_state(peers, config.cluster)
-        stages = select_stages(state, step)
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(download_stage(*item)) for item in enumerate(stages)]
     except ExceptionGroup as errors:

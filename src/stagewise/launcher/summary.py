@@ -7,12 +7,11 @@ import msgspec
 
 from stagewise.coordinator.status import compute_goodput
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.launcher.attackers import read_attack_plan, read_first_attack
 from stagewise.protocol.records import Commit
 from stagewise.protocol.status import StepSummary
-from stagewise.storage.files import read_records
 from stagewise.storage.ledger_state import LedgerState
 
 logger = logging.getLogger(__name__)
@@ -51,21 +50,21 @@ class Summary(msgspec.Struct, frozen=True):
 
 def create_summary(run_directory: RunDirectory) -> Summary:
     """Summarize a run whose nodes have stopped."""
-    directory, state = read_longest_ledger(run_directory)
-    records = read_records(directory, 0) if directory else []
     steps, dropped_count = [], 0
-    for record in records:
-        if isinstance(record, Commit):
-            steps.append(
-                StepSummary(
-                    record.attempt.step,
-                    record.loss,
-                    record.admitted_count,
-                    record.unix_time,
-                    record.phase_seconds,
+    with open_ledger(run_directory) as ledger:
+        state = ledger.state
+        for entry in ledger.iterate_entries():
+            if isinstance(record := entry.decode_record(), Commit):
+                steps.append(
+                    StepSummary(
+                        record.attempt.step,
+                        record.loss,
+                        record.admitted_count,
+                        record.unix_time,
+                        record.phase_seconds,
+                    )
                 )
-            )
-            dropped_count += record.planned_count - record.admitted_count
+                dropped_count += record.planned_count - record.admitted_count
     step_seconds = [sum(step.phase_seconds.values()) for step in steps[:1]]
     step_seconds += [end.unix_time - start.unix_time for start, end in itertools.pairwise(steps)]
     return Summary(

@@ -71,6 +71,10 @@ class RunStatus(Message, frozen=True):
     stages: tuple[StageStatus, ...]
     workers: tuple[WorkerStatus, ...]
     recent_steps: tuple[StepSummary, ...]
+    warnings: tuple[str, ...] = ()
+    """Faults that need the operator, whether or not steps commit."""
+    is_current: bool = True
+    """False if no quorum vouches for the ledger, so that later steps may have been committed."""
 
 
 class GetStatus(Message, frozen=True):

@@ -72,6 +72,10 @@ class Ledger:
             return self._replicator.get_stall_cause()
         return self._election_stall_cause
 
+    def list_conflicts(self) -> tuple[str, ...]:
+        """Describe each mirror whose confirmed records contradict those of this leader."""
+        return self._replicator.list_conflicts() if self._replicator else ()
+
     async def acquire_leadership(self) -> None:
         """Follow the ledger until this coordinator is elected and its `Epoch` is confirmed.
 

@@ -53,6 +53,7 @@ class _Follower:
     restart_round: int = 0
     restart_time: float = 0.0
     error: str | None = None
+    has_conflict: bool = False
 
 
 class Replicator:
@@ -146,6 +147,13 @@ class Replicator:
             cause = self._quorum.describe_uncertainty(replies) or cause
         return f"{cause} ({'; '.join(problems)})"
 
+    def list_conflicts(self) -> tuple[str, ...]:
+        return tuple(
+            f"ledger conflict with {item.name}: {item.error}"
+            for item in self._followers
+            if item.has_conflict
+        )
+
     def _describe_problem(self, follower: _Follower) -> str | None:
         return self._describe_failure(follower) or (None if follower.is_current else "catching up")
 
@@ -236,6 +244,9 @@ class Replicator:
                 if isinstance(error, RequestError) and error.code == STALE_EPOCH_CODE:
                     raise LeadershipLostError(f"{follower.name} replied that {error}") from None
                 follower.error = str(error)
+                follower.has_conflict = (
+                    isinstance(error, RequestError) and error.code == "ledger_conflict"
+                )
                 await asyncio.sleep(RETRY_FACTOR * self._failover_seconds)
                 continue
             follower.sent_confirmed_length = request.confirmed_length
@@ -277,7 +288,7 @@ class Replicator:
     def _process_result(self, follower: _Follower, result: AppendResult, round_number: int) -> None:
         follower.next_index = follower.matched_length = result.matched_length
         follower.is_voter, follower.is_current = result.is_voter, result.is_current
-        follower.acknowledged_round = round_number
+        follower.acknowledged_round, follower.has_conflict = round_number, False
         follower.reply_time, follower.error = self._loop.time(), None
         if result.incarnation != follower.incarnation:
             self._round += 1

@@ -1,0 +1,107 @@
+"""Collects the copies of the ledger that a command can reach: by network, or on this machine."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import closing
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.storage import (
+    EncodedLedgerState,
+    Entries,
+    GetLedgerState,
+    GetMirrorStatus,
+    MirrorStatus,
+    ReadEntries,
+)
+from stagewise.storage.entry import Entry, parse_entries
+from stagewise.storage.errors import LogDamagedError
+from stagewise.storage.files import iterate_entries, read_state
+from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.log import MAX_BATCH_COUNT
+from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
+from stagewise.transport.peers import Peers
+
+REPLY_TIMEOUT_SECONDS = 5.0
+
+
+@dataclass(frozen=True)
+class LedgerCopy:
+    """The ledger of one node at one moment."""
+
+    name: str
+    state: LedgerState
+    """The records that the node knows to be confirmed."""
+    tail: list[Entry]
+    """The entries after `state`, which a leader may or may not have confirmed."""
+    read_batch: Callable[[int], Awaitable[Sequence[bytes]]]
+    is_running: bool = False
+    is_current: bool = False
+    """A leader has accepted the running node, so its disk is not an old copy."""
+
+    def get_position(self) -> tuple[int, int]:
+        """Return (last epoch, length), by which an election ranks logs."""
+        epoch = self.tail[-1].epoch if self.tail else self.state.epoch
+        return epoch, self.state.length + len(self.tail)
+
+
+async def collect_copies(
+    run_directory: RunDirectory, peers: Peers, verifier_names: list[str]
+) -> tuple[list[LedgerCopy], dict[str, str]]:
+    """Return the copies, and by name the reason why a node's copy is not among them."""
+    copies: dict[str, LedgerCopy] = {}
+    errors: dict[str, str] = {}
+
+    async def request_copy(name: str) -> bool:
+        """Return whether the request timed out."""
+        try:
+            async with asyncio.timeout(REPLY_TIMEOUT_SECONDS) as timeout:
+                copies[name] = await _download_copy(peers, name)
+        except (OSError, RequestError) as error:
+            errors[name] = str(error) or f"no reply within {REPLY_TIMEOUT_SECONDS:g} s"
+        return timeout.expired()
+
+    if any(await asyncio.gather(*map(request_copy, verifier_names))):
+        # The verifiers may have deleted the blobs that their first replies name.
+        await asyncio.gather(*map(request_copy, list(copies)))
+    for role in ("verifier", "coordinator"):
+        for directory in run_directory.list_node_directories(role):
+            if directory.name not in copies and (directory / LEDGER_FILE_NAME).exists():
+                try:
+                    copies[directory.name] = _read_copy(directory)
+                except LogDamagedError as error:
+                    errors[directory.name] = str(error)
+    return list(copies.values()), {name: errors[name] for name in sorted(errors.keys() - copies)}
+
+
+async def _download_copy(peers: Peers, name: str) -> LedgerCopy:
+    async def read_batch(start: int) -> Sequence[bytes]:
+        try:
+            return (await peers.call(name, ReadEntries(start), Entries)).entries
+        except RequestError as error:
+            raise ConnectionError(f"{name} cannot read its ledger: {error}") from error
+
+    status = await peers.call(name, GetMirrorStatus(), MirrorStatus)
+    if status.length < status.confirmed_length:
+        raise ConnectionError("its ledger is being refilled")
+    reply = await peers.call(name, GetLedgerState(), EncodedLedgerState)
+    state = msgspec.msgpack.decode(reply.data, type=LedgerState)
+    # An entry that arrived after the first reply was not reported before this command started.
+    tail = await read_batch(state.length) if status.length > state.length else ()
+    entries = parse_entries(state.length, tail)
+    return LedgerCopy(name, state, entries, read_batch, True, status.is_current)
+
+
+def _read_copy(directory: Path) -> LedgerCopy:
+    async def read_batch(start: int) -> Sequence[bytes]:
+        with closing(LedgerFile(directory, is_read_only=True)) as file:
+            return file.read(start, MAX_BATCH_COUNT)
+
+    state = read_state(directory)
+    with closing(LedgerFile(directory, is_read_only=True)) as file:
+        tail = list(iterate_entries(file, state.length, file.get_length()))
+    return LedgerCopy(directory.name, state, tail, read_batch)

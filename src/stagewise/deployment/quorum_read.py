@@ -1,0 +1,164 @@
+"""Reads the ledger for a command, and decides whether it has every record that was reported.
+
+    with open_ledger(run_directory) as ledger:
+        print(ledger.get_current_state().committed_step_count)
+
+A record is reported after a majority of the verifiers and the leader have stored it. The copies
+that a command reaches must include one of those holders, even if one disk is old or empty. A
+verifier learns of a confirmation later, and forgets it in a power loss, so the entries beyond its
+confirmed length count too.
+"""
+
+import asyncio
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from itertools import pairwise
+
+from stagewise.config import ClusterConfig
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.ledger_copies import LedgerCopy, collect_copies
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.storage.entry import Entry, parse_entries
+from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.quorum import Quorum
+from stagewise.transport.peers import Peers, get_coordinator_addresses
+from stagewise.transport.system import create_host
+
+READ_ATTEMPT_COUNT = 5
+RETRY_SECONDS = 0.05
+
+
+class LedgerView:
+    """The longest history that `copies` show to be confirmed."""
+
+    def __init__(
+        self,
+        runner: asyncio.Runner,
+        cluster: ClusterConfig,
+        copies: list[LedgerCopy],
+        errors: dict[str, str],
+    ) -> None:
+        self._runner = runner
+        self._quorum = Quorum(cluster)
+        self._coordinator_names = set(get_coordinator_addresses(cluster))
+        self._copies = sorted(copies, key=lambda copy: (-copy.state.length, copy.is_running))
+        self._errors = errors
+        self._confirmed_tail: list[Entry] = []
+        self.running_names = [copy.name for copy in self._copies if copy.is_running]
+        """The verifiers that answered, the most recent first."""
+        self.state = self._copies[0].state if copies else LedgerState()
+        """Confirmed, but possibly old. See `get_current_state`."""
+        self.conflict = self._find_conflict()
+        self.is_tail_decided = self.conflict is not None or self._apply_tail()
+
+    def describe_uncertainty(self) -> str | None:
+        """Return why `state` may lack a reported record, or None if it cannot."""
+        if self.conflict or (self.is_tail_decided and self._include_holder(self._copies)):
+            return self.conflict
+        names = ", ".join(sorted(copy.name for copy in self._copies if copy.state.length))
+        finding = (
+            f"the ledger on {names} has {self.state.committed_step_count:,} committed steps, but "
+            "these copies are too few to rule out later ones"
+            if names
+            else "no reachable node has a ledger"
+        )
+        causes = "; ".join(f"{name}: {cause}" for name, cause in self._errors.items())
+        return f"the last committed step is unknown: {finding}" + (causes and f" ({causes})")
+
+    def get_current_state(self, alternative: str = "") -> LedgerState:
+        """Return `state` if it is certain. Otherwise raise an error that ends in `alternative`."""
+        if self.conflict is not None:
+            raise DeploymentError(self.conflict)
+        if (uncertainty := self.describe_uncertainty()) is not None:
+            remedy = "Start the verifiers, or copy their nodes/ directories into the run directory."
+            raise DeploymentError(f"{uncertainty}. {remedy} {alternative}".rstrip())
+        return self.state
+
+    def iterate_entries(self) -> Iterator[Entry]:
+        """Yield every entry of `state`."""
+        start, stop = 0, self.state.length - len(self._confirmed_tail)
+        while start < stop:
+            entries = self._read_entries(start)[: stop - start]
+            yield from entries
+            start += len(entries)
+        yield from self._confirmed_tail
+
+    def _read_entries(self, start: int) -> list[Entry]:
+        async def read_batch() -> Sequence[bytes]:
+            return await self._copies[0].read_batch(start)
+
+        if not (entries := parse_entries(start, self._runner.run(read_batch()))):
+            raise DeploymentError(f"{self._copies[0].name} is refilling its ledger. Try again.")
+        return entries
+
+    def _find_conflict(self) -> str | None:
+        hashes = {0: "", self.state.length: self.state.head_hash}
+        for copy in self._copies:
+            if (length := copy.state.length) not in hashes:
+                hashes[length] = self._read_entries(length - 1)[0].hash
+            if hashes[length] != copy.state.head_hash:
+                return (
+                    f"the ledgers of {self._copies[0].name} ({self.state.committed_step_count:,} "
+                    f"steps) and {copy.name} ({copy.state.committed_step_count:,} steps) are in "
+                    "conflict. Stop the node with the wrong one, and move its nodes/ away."
+                )
+        return None
+
+    def _apply_tail(self) -> bool:
+        """Apply the confirmed entries after `state`. Return False if one cannot be decided."""
+        tail = max(self._copies, key=LedgerCopy.get_position).tail if self._copies else []
+        # A leader appends an entry only after it has confirmed its previous one.
+        inferred_length = max((b.index for a, b in pairwise(tail) if a.epoch == b.epoch), default=0)
+        for entry in tail:
+            if entry.previous_hash != self.state.head_hash:
+                continue
+            holders = {copy.name for copy in self._copies if entry in copy.tail}
+            holder_count = len(holders.intersection(self._quorum.names))
+            if entry.index >= inferred_length and holder_count < self._quorum.majority:
+                return self._is_unreported(entry, holders)
+            self.state.apply(entry.decode_record(), entry.hash)
+            self._confirmed_tail.append(entry)
+        return True
+
+    def _is_unreported(self, entry: Entry, holders: set[str]) -> bool:
+        """A coordinator stores a confirmation before it reports it, and none has this one."""
+        witnesses = [
+            copy
+            for copy in self._copies
+            if copy.name in self._coordinator_names or copy.name not in holders
+        ]
+        recent_names = {copy.name for copy in witnesses if copy.get_position()[1] >= entry.index}
+        return self._coordinator_names <= recent_names or self._include_holder(witnesses)
+
+    def _include_holder(self, copies: list[LedgerCopy]) -> bool:
+        """Return whether each reported record is in `copies`, even if one is from an old disk."""
+        if sum(copy.is_current for copy in copies) >= self._quorum.read_count:
+            return True
+        names = {copy.name for copy in copies if copy.state.length}
+        min_holder_count = self._quorum.majority - len(set(self._quorum.names) - names)
+        return min_holder_count + (self._coordinator_names <= names) >= 2
+
+
+@contextmanager
+def open_ledger(run_directory: RunDirectory) -> Iterator[LedgerView]:
+    """Read the running verifiers, and the files in `run_directory` of all other nodes."""
+    cluster = run_directory.read_config().cluster
+    peers = Peers(create_host(run_directory.path, run_directory.load_any_credentials()), cluster)
+
+    async def close_peers() -> None:
+        peers.close()
+
+    with asyncio.Runner() as runner:
+        try:
+            # In a live run, an undecided entry is on its way to the other verifiers.
+            for _ in range(READ_ATTEMPT_COUNT):
+                result = runner.run(collect_copies(run_directory, peers, Quorum(cluster).names))
+                ledger = LedgerView(runner, cluster, *result)
+                if ledger.is_tail_decided or not ledger.running_names:
+                    break
+                runner.run(asyncio.sleep(RETRY_SECONDS))
+            if ledger.state.length:
+                run_directory.mark_started()
+            yield ledger
+        finally:
+            runner.run(close_peers())
