@@ -13,12 +13,13 @@ from typing import NamedTuple
 import numpy as np
 from torch import Tensor
 
+from stagewise.codecs.gradient import INTEGER_CODECS, RELATIVE_ERRORS
 from stagewise.codecs.gradient_decoder import GradientDecoder
 from stagewise.codecs.hand_off import INT8_RELATIVE_ERROR
 from stagewise.codecs.stage import StageCodecs
 from stagewise.codecs.tokens import decode_tokens
 from stagewise.detection.hand_offs.observation import Flag
-from stagewise.model.layout import EMBEDDING_NAME, OUTPUT_SUFFIXES
+from stagewise.model.layout import EMBEDDING_NAME, OUTPUT_SUFFIXES, StageLayout
 
 CHANNEL_COUNT = 64
 CHUNK_VALUE_COUNT = 1 << 18
@@ -31,6 +32,9 @@ SLOPE_TOLERANCE = 0.2
 """An upload is confirmed if its slope's distance from 1 and both of its errors are below this."""
 VIOLATION_DEVIATION, VIOLATION_ERROR_COUNT = 0.5, 5.0
 """An upload is refuted if its slope is this distance plus this many errors from 1."""
+MAX_ERROR_PER_CHANNEL, LAST_STAGE_NOISE_FACTOR = 0.024, 4
+"""Of a gradient codec. At the last stage, the head's and the layers' terms cancel, but their noise
+adds."""
 
 
 class SlopeFit(NamedTuple):
@@ -39,10 +43,8 @@ class SlopeFit(NamedTuple):
     slope: float
     standard_error: float
     """Estimated from the residual, which is mostly the gradient codec's noise."""
-    rounding_error: float
-    """The expected relative error of the hand-offs' side, which biases the slope."""
-    relative_size: float
-    """The RMS of the upload's terms over that of the hand-offs' side."""
+    rounding_bias: float
+    """The fraction of the hand-offs' side that is rounding noise, which lowers the slope."""
 
 
 class _Side(NamedTuple):
@@ -53,15 +55,27 @@ class _Side(NamedTuple):
     """Of the noise in a column of `product`."""
 
 
+def list_checkable_codecs(layout: StageLayout) -> tuple[str, ...]:
+    """Return the integer codecs whose noise does not hide a doubled gradient, smallest first."""
+    noise_factor = LAST_STAGE_NOISE_FACTOR if layout.is_last else 1
+    max_error = MAX_ERROR_PER_CHANNEL * _get_channel_count(layout) / noise_factor
+    return tuple(name for name in INTEGER_CODECS if RELATIVE_ERRORS[name] <= max_error)
+
+
+def _get_channel_count(layout: StageLayout) -> int:
+    """The count doubles where noise is high: at the last stage, and under massive activations."""
+    hidden_size = layout.model.hidden_size
+    is_noisy = layout.is_last or hidden_size >= 8 * CHANNEL_COUNT
+    return min(CHANNEL_COUNT * (2 if is_noisy else 1), hidden_size)
+
+
 class UploadChecksum:
     """Checks the uploads of one attempt. Instances are immutable and thread-safe."""
 
     def __init__(self, codecs: StageCodecs, replica: Tensor, seed: int) -> None:
         """`seed` selects the channels, and must be unknown to the workers."""
         self._codecs, self._layout, self._replica = codecs, codecs.layout, replica.detach().numpy()
-        hidden_size = self._layout.model.hidden_size
-        # At the last stage, the terms of the head and of the layers cancel, but their noise adds.
-        count = min(CHANNEL_COUNT * (2 if self._layout.is_last else 1), hidden_size)
+        hidden_size, count = self._layout.model.hidden_size, _get_channel_count(self._layout)
         start = int(np.random.default_rng(seed).integers(hidden_size - count + 1))
         self._channel_count, self._channels = count, slice(start, start + count)
 
@@ -78,7 +92,7 @@ class UploadChecksum:
         if self._layout.is_first and self._has_unused_embedding_rows(inputs, decoder):
             return Flag(True, "an embedding row is not zero, but its token is not in the share")
         fit = self.fit_slope(inputs, outputs, output_gradients, input_gradients, decoder)
-        deviation, error = abs(fit.slope - 1), math.hypot(fit.standard_error, fit.rounding_error)
+        deviation, error = abs(fit.slope - 1), math.hypot(fit.standard_error, fit.rounding_bias)
         if deviation < SLOPE_TOLERANCE and error < SLOPE_TOLERANCE:
             return None
         return Flag(
@@ -100,7 +114,7 @@ class UploadChecksum:
         upload, is_usable = self._sum_upload(decoder)
         matrices = np.array([*hand_offs, *upload])[:, is_usable][:, :, is_usable]
         if not np.isfinite(matrices).all():
-            return SlopeFit(math.nan, math.nan, math.nan, math.nan)
+            return SlopeFit(math.nan, math.nan, math.nan)
         expected, rounding_covariance, actual, codec_covariance = matrices
         # In this basis, the entries of the antisymmetric noise are uncorrelated.
         eigenvalues, basis = np.linalg.eigh(rounding_covariance + codec_covariance)
@@ -116,8 +130,7 @@ class UploadChecksum:
         return SlopeFit(
             float(slope),
             float(np.sqrt(2 * np.vdot(residual, residual) / residual.size / energy)),
-            float(np.sqrt(2 * (rounding_variances @ np.square(weights)).sum() / energy)),
-            float(np.sqrt(residual.size / energy)),
+            float(2 * (rounding_variances @ np.square(weights)).sum() / energy),
         )
 
     def _sum_hand_offs(
