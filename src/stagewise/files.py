@@ -46,7 +46,7 @@ def write_and_rename(
             file.write(content)
             if is_durable:
                 file.flush()
-                os.fsync(file.fileno())
+                sync_descriptor(file.fileno())
         os.replace(temporary_path, path)
     except OSError:
         with contextlib.suppress(FileNotFoundError):
@@ -62,11 +62,21 @@ def create_directory(directory: Path) -> None:
         sync_directory(directory.parent)
 
 
+def sync_descriptor(descriptor: int) -> None:
+    """Make an open file durable. On macOS, `fsync` leaves the data in the drive's cache."""
+    if sys.platform == "darwin":
+        import fcntl
+
+        fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
+    else:
+        os.fsync(descriptor)
+
+
 def sync_directory(directory: Path) -> None:
     """Make the entries of `directory` durable. Windows has no such call."""
     if sys.platform != "win32":
         descriptor = os.open(directory, os.O_RDONLY)
         try:
-            os.fsync(descriptor)
+            sync_descriptor(descriptor)
         finally:
             os.close(descriptor)
