@@ -1,9 +1,9 @@
 import pytest
 
 from stagewise.codecs.stage import StageCodecs
-from stagewise.deployment.requirements import estimate_payload_bytes
 from stagewise.deployment.run_file import load_config
 from stagewise.model.layout import create_layout
+from stagewise.storage.footprint import estimate_payload_bytes
 
 
 def test_estimates_are_near_the_sizes_of_the_codecs():

@@ -3,11 +3,11 @@
 import asyncio
 import statistics
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import TypeVar
 
-from stagewise.coordinator.placement import choose_excluded_verifiers
+from stagewise.coordinator.placement import ClusterView, choose_excluded_verifiers
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.trusted import Poll, VerifierReport
 from stagewise.transport.peers import Peers
@@ -28,6 +28,8 @@ class _VerifierHealth:
     silent_seconds: float = 0.0
     responsive_seconds: float = 0.0
     """The time since the verifier was last silent for half of the timeout."""
+    catch_up_seconds: float = 0.0
+    """The time for which the verifier has reported a ledger that is not current."""
     healthy_seconds: float = 0.0
     latencies: deque[float] = field(default_factory=lambda: deque(maxlen=LATENCY_SAMPLE_COUNT))
 
@@ -89,9 +91,21 @@ class HealthMonitor:
     def get_healthy(self) -> list[str]:
         return [name for name in self._verifiers if self.find_fault(name) is None]
 
-    def get_stable(self) -> list[str]:
-        limit = STABLE_TIMEOUT_COUNT * self._failover_seconds
-        return [name for name, health in self._verifiers.items() if health.healthy_seconds > limit]
+    def get_view(self, machines: Mapping[str, str]) -> ClusterView:
+        """Return the input of `place_stages`. `machines` has the host of each verifier."""
+        reports = {name: self.get_report(name) for name in self.get_healthy()}
+        stable_seconds = STABLE_TIMEOUT_COUNT * self._failover_seconds
+        return ClusterView(
+            machines,
+            capacities={
+                name: report.capacity if report and report.is_current else None
+                for name, report in reports.items()
+            },
+            stable=[
+                name for name in reports if self._verifiers[name].healthy_seconds > stable_seconds
+            ],
+            declined_stages={name: item.declined_stages for name, item in reports.items() if item},
+        )
 
     def _find_machine_fault(self, name: str) -> str | None:
         health = self._verifiers.get(name)
@@ -101,6 +115,10 @@ class HealthMonitor:
             return f"{name} has not answered for {health.silent_seconds:.0f} s"
         if health.report is not None and health.report.disk_error is not None:
             return f"{name} cannot write to its disk: {health.report.disk_error}"
+        if health.report is not None and health.report.ledger_error is not None:
+            return f"{name} cannot write its ledger: {health.report.ledger_error}"
+        if health.catch_up_seconds > self._timeout_seconds:
+            return f"{name} has not caught up with the ledger in {health.catch_up_seconds:.0f} s"
         return None
 
     def _exclude_for_failed_links(self) -> None:
@@ -145,6 +163,9 @@ class HealthMonitor:
             else:
                 health.responsive_seconds = 0.0
             health.silent_seconds += POLL_SECONDS
+            if health.report is not None:
+                catch_up_seconds = health.catch_up_seconds + POLL_SECONDS
+                health.catch_up_seconds = 0.0 if health.report.is_current else catch_up_seconds
         self._adopt_reported_silence()
         self._exclude_for_failed_links()
         for name, health in self._verifiers.items():

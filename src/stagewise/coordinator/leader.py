@@ -7,12 +7,13 @@ from stagewise.config import RunConfig
 from stagewise.coordinator.attempt import Attempt
 from stagewise.coordinator.enrolment import bind_invitations, create_identities
 from stagewise.coordinator.health import POLL_SECONDS, HealthMonitor
-from stagewise.coordinator.placement import place_stages
+from stagewise.coordinator.placement import PlacementPlan, place_stages
 from stagewise.coordinator.status import estimate_max_attempt_seconds
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.records import Assignment, Enrolment, InvitationBinding, Placement
 from stagewise.protocol.status import RunState, Stall
 from stagewise.protocol.trusted import StageReport
+from stagewise.storage.footprint import estimate_current_footprints
 from stagewise.storage.ledger import Ledger
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers, get_verifier_addresses, parse_address
@@ -69,7 +70,7 @@ class Leader:
         # Within a healthy step of minutes, a worker or a verifier can be silent for seconds.
         if self._attempt and not self._refusal and now < self._overdue_time:
             return []
-        stalls = self._find_unready_stages()
+        stalls = self._add_shortages(self._find_unready_stages())
         if self._ledger.stall_cause is not None:
             # It comes first, because no stage can move or be served without the ledger.
             stalls.insert(0, Stall(None, self._ledger.stall_cause))
@@ -110,12 +111,14 @@ class Leader:
             await self._ledger.append(Assignment(placements))
             self._required_ledger_length = self._ledger.state.length
 
+    def _plan_placements(self) -> PlacementPlan:
+        state = self._ledger.state
+        footprints = estimate_current_footprints(self._config, state)
+        return place_stages(state.placements, footprints, self._health.get_view(self._machines))
+
     def _find_new_placements(self) -> tuple[Placement, ...] | None:
-        current = self._ledger.state.placements
-        healthy, stable = self._health.get_healthy(), self._health.get_stable()
-        stage_count = self._config.model.stage_count
-        placements = place_stages(stage_count, current, self._machines, healthy, stable)
-        return None if placements == current else placements
+        placements = self._plan_placements().placements
+        return None if placements == self._ledger.state.placements else placements
 
     def _is_ready(self) -> bool:
         state = self._ledger.state
@@ -139,11 +142,22 @@ class Leader:
             if placement.backup and (fault := self._health.find_fault(placement.backup))
         ]
 
+    def _add_shortages(self, stalls: list[Stall]) -> list[Stall]:
+        shortages = self._plan_placements().shortages if stalls else {}
+        return [
+            Stall(index, f"{stall.cause}; no verifier can take over: {shortages[index]}")
+            if (index := stall.stage_index) is not None and index in shortages
+            else stall
+            for stall in stalls
+        ]
+
     def _find_stall_cause(self, stage_index: int, placement: Placement) -> str | None:
         if (silence := self._health.describe_silence(placement.owner)) is not None:
             return silence
         if (report := self.get_stage_report(stage_index)) is None:
-            return f"its verifier, {placement.owner}, is not serving it yet"
+            owner_report = self._health.get_report(placement.owner)
+            shortage = owner_report and owner_report.declined_stages.get(stage_index)
+            return f"its verifier, {placement.owner}, {shortage or 'is not serving it yet'}"
         return report.stall_cause
 
     async def _enrol_workers(self) -> None:

@@ -1,46 +1,140 @@
 """Decides which verifier runs each stage, and which keeps the second copy. Pure."""
 
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from stagewise.protocol.records import Placement
+from stagewise.protocol.trusted import Capacity
+from stagewise.storage.footprint import Footprint, find_disk_shortage, find_memory_shortage
+
+_UNMEASURED_CAUSE = "has not reported its capacity"
+
+
+@dataclass(frozen=True)
+class ClusterView:
+    """What the leader knows of the verifiers."""
+
+    machines: Mapping[str, str]
+    """The host of every verifier, in configured order."""
+    capacities: Mapping[str, Capacity | None]
+    """Of the healthy verifiers. One with None keeps its stages, and gets no further one."""
+    stable: Collection[str]
+    """The verifiers that have been healthy for long enough to get their stages back."""
+    declined_stages: Mapping[str, Collection[int]] = field(default_factory=dict)
+    """By verifier, the assigned stages that it does not load."""
+
+
+class PlacementPlan(NamedTuple):
+    """A stage for which no verifier has the capacity keeps its failed owner or backup."""
+
+    placements: tuple[Placement, ...]
+    shortages: dict[int, str]
+    """For each such stage, what the preferred candidate lacks."""
 
 
 def place_stages(
-    stage_count: int,
-    current: Sequence[Placement],
-    machines: Mapping[str, str],
-    healthy: Collection[str],
-    stable: Collection[str],
-) -> tuple[Placement, ...] | None:
-    """Return the placements, or None if the healthy verifiers cannot keep two copies.
+    current: Sequence[Placement], footprints: Sequence[Footprint], cluster: ClusterView
+) -> PlacementPlan:
+    """Move stages off unhealthy verifiers at once, and back to their home once that is stable.
 
-    `machines` maps every verifier, in configured order, to its host. A stage leaves an unhealthy
-    owner at once, and returns to its home verifier only when that is `stable` again.
+    Nothing moves if the healthy verifiers cannot keep two copies.
     """
-    verifiers = list(machines)
-    candidates = [name for name in verifiers if name in healthy]
-    if len(candidates) < min(2, len(verifiers)):
+    names = list(cluster.machines)
+    is_measured = bool(current) or None not in cluster.capacities.values()
+    if len(cluster.capacities) < min(2, len(names)) or not is_measured:
+        return PlacementPlan(tuple(current), {})
+    homes = [names[index % len(names)] for index in range(len(footprints))]
+    previous = current or [Placement(home, None) for home in homes]
+    return _Planner(previous, footprints, cluster).create_plan(homes)
+
+
+class _Planner:
+    def __init__(
+        self, previous: Sequence[Placement], footprints: Sequence[Footprint], cluster: ClusterView
+    ) -> None:
+        self._previous = previous
+        self._footprints = footprints
+        self._cluster = cluster
+        self._owners = [placement.owner for placement in previous]
+        self._backups = [placement.backup for placement in previous]
+        self._shortages: dict[int, str] = {}
+
+    def create_plan(self, homes: Sequence[str]) -> PlacementPlan:
+        cluster = self._cluster
+        for stage_index, home in enumerate(homes):
+            if home in cluster.stable and self._find_owner_shortage(stage_index, home) is None:
+                self._owners[stage_index] = home
+        for stage_index, owner in enumerate(self._owners):
+            is_declined = stage_index in cluster.declined_stages.get(owner, ())
+            if is_declined or owner not in cluster.capacities:
+                self._replace_owner(stage_index, homes[stage_index])
+        for stage_index in range(len(homes)):
+            self._choose_backup(stage_index)
+        return PlacementPlan(tuple(map(Placement, self._owners, self._backups)), self._shortages)
+
+    def _replace_owner(self, stage_index: int, home: str) -> None:
+        """The least loaded verifier is a standby if there is one. The backup has the state."""
+        loads, backup = Counter(self._owners), self._backups[stage_index]
+        candidates = sorted(
+            (name for name in self._cluster.capacities if name != self._owners[stage_index]),
+            key=lambda name: (name != home, loads[name], name != backup),
+        )
+        if owner := self._select_candidate(stage_index, candidates, self._find_owner_shortage):
+            self._owners[stage_index] = owner
+
+    def _choose_backup(self, stage_index: int) -> None:
+        """Prefer another machine, then a stable verifier, then the owner's nearest successor."""
+        cluster, names = self._cluster, list(self._cluster.machines)
+        owner, previous = self._owners[stage_index], self._previous[stage_index]
+        start = names.index(owner)
+        candidates = sorted(
+            (name for name in (*names[start + 1 :], *names[:start]) if name in cluster.capacities),
+            key=lambda name: (
+                cluster.machines[name] == cluster.machines[owner],
+                name not in cluster.stable and name != previous.backup,
+            ),
+        )
+        if backup := self._select_candidate(stage_index, candidates, self._find_holder_shortage):
+            self._backups[stage_index] = backup
+        elif candidates:
+            holders = (previous.backup, previous.owner, candidates[0])
+            self._backups[stage_index] = next(name for name in holders if name not in (None, owner))
+
+    def _select_candidate(
+        self,
+        stage_index: int,
+        candidates: Sequence[str],
+        find_shortage: Callable[[int, str], str | None],
+    ) -> str | None:
+        for name in candidates:
+            if find_shortage(stage_index, name) is None:
+                return name
+        if candidates:
+            shortage = f"{candidates[0]} {find_shortage(stage_index, candidates[0])}"
+            self._shortages.setdefault(stage_index, shortage)
         return None
-    owners: list[str | None] = []
-    for stage_index in range(stage_count):
-        home = verifiers[stage_index % len(verifiers)]
-        previous = current[stage_index].owner if current else home
-        if home in stable and home in healthy:
-            owners.append(home)
-        else:
-            owners.append(next((name for name in (previous, home) if name in healthy), None))
-    loads = Counter(owners)
-    placements = []
-    for stage_index, owner in enumerate(owners):
-        previous_backup = current[stage_index].backup if current else None
-        if owner is None:
-            # The least loaded verifier is a standby if there is one. The backup has the state.
-            owner = min(candidates, key=lambda name: (loads[name], name != previous_backup))
-            loads[owner] += 1
-        backup = _choose_backup(owner, previous_backup, machines, candidates, stable)
-        placements.append(Placement(owner, backup))
-    return tuple(placements)
+
+    def _find_owner_shortage(self, stage_index: int, name: str) -> str | None:
+        if (capacity := self._cluster.capacities.get(name)) is None:
+            return _UNMEASURED_CAUSE
+        owned = {stage_index, *_find_indices(self._owners, name)}
+        memory_shortage = find_memory_shortage(capacity, self._footprints, owned)
+        return memory_shortage or self._find_holder_shortage(stage_index, name)
+
+    def _find_holder_shortage(self, stage_index: int, name: str) -> str | None:
+        """A verifier that already stores the stage continues for as long as it is healthy."""
+        if name in (self._previous[stage_index].owner, self._previous[stage_index].backup):
+            return None
+        if (capacity := self._cluster.capacities.get(name)) is None:
+            return _UNMEASURED_CAUSE
+        stored = {*_find_indices(self._owners, name), *_find_indices(self._backups, name)}
+        return find_disk_shortage(capacity, self._footprints, {stage_index, *stored})
+
+
+def _find_indices(holders: Sequence[str | None], name: str) -> list[int]:
+    return [stage_index for stage_index, holder in enumerate(holders) if holder == name]
 
 
 def choose_excluded_verifiers(
@@ -60,23 +154,3 @@ def choose_excluded_verifiers(
         name = max(remaining, key=lambda name: link_counts[name])
         excluded[name] = next(peer for peer in remaining if frozenset((name, peer)) in links)
     return excluded
-
-
-def _choose_backup(
-    owner: str,
-    previous: str | None,
-    machines: Mapping[str, str],
-    candidates: Sequence[str],
-    stable: Collection[str],
-) -> str | None:
-    """Prefer another machine, then a settled verifier, then the owner's nearest successor."""
-    start = candidates.index(owner)
-    successors = [*candidates[start + 1 :], *candidates[:start]]
-    return min(
-        successors,
-        key=lambda name: (
-            machines[name] == machines[owner],
-            name not in stable and name != previous,
-        ),
-        default=None,
-    )

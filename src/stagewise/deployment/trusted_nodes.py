@@ -19,12 +19,21 @@ from stagewise.deployment.provisioning import FIRST_COORDINATOR_NAME
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import sync_directory, write_json
 from stagewise.protocol.records import Genesis
+from stagewise.protocol.trusted import Capacity
+from stagewise.storage.blob_id import BLOB_DIRECTORY
 from stagewise.storage.etcd_log import open_shared_log
 from stagewise.storage.files import create_ledger, open_local_log, read_state
+from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.identity import Credentials
 from stagewise.transport.link import LinkProfile
 from stagewise.transport.peers import get_node_addresses
 from stagewise.transport.system import create_host, run_event_loop
+from stagewise.verifier.resources import (
+    NO_LIMITS,
+    ResourceLimits,
+    find_initial_shortage,
+    measure_capacity,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -88,18 +97,29 @@ async def serve_verifier(
     name: str,
     link: LinkProfile | None = None,
     listen_address: str | None = None,
+    limits: ResourceLimits = NO_LIMITS,
 ) -> None:
     """Run until cancelled."""
     config, credentials = _load_node(run_directory, name)
+    directory = run_directory.get_node_directory(name)
+    _check_origin(run_directory, name, _Origin(credentials.run_id, config))
+    host = create_host(directory, credentials, link)
+    # The run may depend on stored blobs, so their verifier starts, and declines stages instead.
+    if not await host.disk.list_files(BLOB_DIRECTORY):
+        _check_capacity(config, name, await measure_capacity(host, limits, LedgerState()))
     # PyTorch and the kernels take seconds to load, and a coordinator needs neither.
     from stagewise.verifier.node import run_verifier
 
-    directory = run_directory.get_node_directory(name)
-    _check_origin(run_directory, name, _Origin(credentials.run_id, config))
-    host, local_log = create_host(directory, credentials, link), open_local_log(directory)
+    local_log = open_local_log(directory)
     try:
         await run_verifier(
-            host, config, name, credentials.run_secret, local_log, listen_address=listen_address
+            host,
+            config,
+            name,
+            credentials.run_secret,
+            local_log,
+            listen_address=listen_address,
+            limits=limits,
         )
     finally:
         await local_log.close()
@@ -126,6 +146,21 @@ def _load_node(run_directory: RunDirectory, name: str) -> tuple[RunConfig, Crede
         raise DeploymentError(f"[cluster] in {run_directory.run_file} has no address for {name}.")
     logger.info("starting %s of run %s at %s", name, credentials.run_id, addresses[name])
     return config, credentials
+
+
+def _check_capacity(config: RunConfig, name: str, capacity: Capacity) -> None:
+    """Refuse a machine that is too small for the first steps, and warn of a later shortage."""
+    if shortage := find_initial_shortage(config, name, capacity, checkpoint_count=0):
+        raise DeploymentError(
+            f"{name} {shortage}. Use a larger machine, or more verifiers. `stagewise init` prints "
+            "the needs of each role."
+        )
+    storage = config.storage
+    checkpoint_count = min(
+        storage.checkpoint_count, config.training.step_count // storage.checkpoint_interval_steps
+    )
+    if shortage := find_initial_shortage(config, name, capacity, checkpoint_count):
+        logger.warning("To retain %d checkpoints, %s %s.", checkpoint_count, name, shortage)
 
 
 def _check_origin(run_directory: RunDirectory, name: str, current: _Origin) -> None:

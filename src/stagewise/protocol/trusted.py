@@ -157,6 +157,16 @@ class StageReport(msgspec.Struct, frozen=True):
     second_opinion_count: int = 0
 
 
+class Capacity(msgspec.Struct, frozen=True):
+    """The memory and the disk space of one verifier."""
+
+    memory_bytes: int
+    """What the process holds plus what it can still obtain."""
+    free_disk_bytes: int
+    stored_bytes: dict[int, int]
+    """By stage index, the size of the live blobs that the disk already has."""
+
+
 class VerifierReport(Message, frozen=True):
     """The reply to `Poll`."""
 
@@ -166,3 +176,10 @@ class VerifierReport(Message, frozen=True):
     applications: list[Application]
     peer_silent_seconds: dict[str, float] = msgspec.field(default_factory=dict)
     """By verifier, how long it has left this verifier's probes unanswered."""
+    is_current: bool = True
+    """False until the ledger mirror has caught up after a start or after damage."""
+    ledger_error: str | None = None
+    capacity: Capacity | None = None
+    """None until the first measurement."""
+    declined_stages: dict[int, str] = msgspec.field(default_factory=dict)
+    """By stage index, why the verifier does not load a stage that is assigned to it."""

@@ -64,7 +64,8 @@ class LedgerMirror:
         self._lock = asyncio.Lock()
         self._changed = asyncio.Event()
         self._reported = (0, False)
-        self._last_failure = ""
+        self.error: str | None = None
+        """Why a request failed, until the mirror has stored all of the leader's entries again."""
 
     @property
     def state(self) -> LedgerState:
@@ -74,7 +75,12 @@ class LedgerMirror:
     @property
     def has_live_leader(self) -> bool:
         """Whether the mirror has followed a leader within `failover_seconds`."""
-        return self._get_live_leader() is not None
+        return self.error is None and self._get_live_leader() is not None
+
+    @property
+    def is_current(self) -> bool:
+        """Whether `state` has reached that of a leader that a quorum still followed."""
+        return self._is_current and self.state.epoch >= self._accepted_epoch
 
     async def open(self) -> None:
         """Load the log. A damaged log is set aside; an unusable disk is retried on each request."""
@@ -93,7 +99,7 @@ class LedgerMirror:
 
     async def wait_until_current(self) -> None:
         """Return once `state` is as recent as that of a leader that a quorum still follows."""
-        while not self._is_current or self.state.epoch < self._accepted_epoch:
+        while not self.is_current:
             await self._changed.wait()
 
     async def handle_request(self, message: Message) -> Message:
@@ -197,6 +203,7 @@ class LedgerMirror:
             has_caught_up = matched_length >= max(request.leader_length, self.state.length)
             if has_caught_up and request.accepted_incarnation == self._incarnation:
                 await self._become_current()
+                self.error = None
         if not request.entries:  # No confirmation waits for this reply.
             await self._chain.scrub_when_due()
         self._leader = request.coordinator
@@ -219,7 +226,7 @@ class LedgerMirror:
             self.on_change()
 
     def _report_failure(self, code: str, error: Exception) -> RequestError:
-        if str(error) != self._last_failure:
-            self._last_failure = str(error)
+        if str(error) != self.error:
+            self.error = str(error)
             logger.error("The ledger mirror refuses a request: %s", error)
         return RequestError(code, str(error))

@@ -16,11 +16,13 @@ LEDGER_FILE_NAME = "ledger.sqlite"
 
 # SQLITE_ERROR is the code for a missing table or column.
 _DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+_WRITE_VERSION_OFFSET = 18
+_MAX_WRITE_VERSION = 2
 _SCHEMA = """
 PRAGMA journal_mode = WAL;
 PRAGMA journal_size_limit = 8388608;
 PRAGMA fullfsync = ON;
-BEGIN;
+BEGIN IMMEDIATE;
 CREATE TABLE IF NOT EXISTS entries (entry_index INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS metadata (key TEXT PRIMARY KEY, value BLOB NOT NULL);
 COMMIT;
@@ -109,7 +111,19 @@ class LedgerFile:
         except sqlite3.Error as error:
             if getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF in _DAMAGE_CODES:
                 raise LogDamagedError(f"{self.path} is damaged: {error}") from None
+            # SQLite opens an unwritable file read-only, so only a new connection sees a repair.
+            self.close()
+            if error.sqlite_errorcode == sqlite3.SQLITE_READONLY:
+                self._check_write_version()
             raise OSError(f"{self.path}: {error}") from None
+
+    def _check_write_version(self) -> None:
+        """SQLite treats a file with an unknown write version in its header as read-only."""
+        with self.path.open("rb") as file:
+            file.seek(_WRITE_VERSION_OFFSET)
+            version = int.from_bytes(file.read(1))
+        if version > _MAX_WRITE_VERSION:
+            raise LogDamagedError(f"{self.path} is damaged: its write version is {version}")
 
     def _open_connection(self) -> sqlite3.Connection:
         if self._is_read_only:

@@ -40,8 +40,14 @@ class SystemDisk:
         return await asyncio.wrap_future(self._executor.submit(_read_file, path, offset, size))
 
     async def list_files(self, directory: str) -> list[str]:
+        return sorted(await self.measure_files(directory))
+
+    async def measure_files(self, directory: str) -> dict[str, int]:
         path = self._get_path(directory)
-        return await asyncio.wrap_future(self._executor.submit(_list_files, path))
+        return await asyncio.wrap_future(self._executor.submit(_measure_files, path))
+
+    async def measure_free_space(self) -> int:
+        return await asyncio.wrap_future(self._executor.submit(self._measure_free_space))
 
     async def delete_files(self, names: Iterable[str]) -> None:
         paths = [self._get_path(name) for name in names]
@@ -52,6 +58,10 @@ class SystemDisk:
         if not path.startswith(os.path.join(self._directory, "")):
             raise ValueError(f"file name {name!r} is outside the node's directory")
         return path
+
+    def _measure_free_space(self) -> int:
+        create_directory(self._directory)
+        return shutil.disk_usage(self._directory).free
 
     def _write_files(self, files: dict[str, Buffer]) -> None:
         directories = {Path(os.path.dirname(path)) for path in files}
@@ -74,12 +84,13 @@ def _read_file(path: str, offset: int, size: int | None) -> bytes | None:
         return None
 
 
-def _list_files(directory: str) -> list[str]:
-    try:
-        with os.scandir(directory) as entries:
-            return sorted(entry.name for entry in entries if entry.is_file())
-    except FileNotFoundError:
-        return []
+def _measure_files(directory: str) -> dict[str, int]:
+    sizes = {}
+    with contextlib.suppress(FileNotFoundError), os.scandir(directory) as entries:
+        for entry in filter(os.DirEntry.is_file, entries):
+            with contextlib.suppress(FileNotFoundError):
+                sizes[entry.name] = entry.stat().st_size
+    return sizes
 
 
 def _delete_files(paths: list[str]) -> None:

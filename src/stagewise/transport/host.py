@@ -52,6 +52,12 @@ class Disk(Protocol):
     async def list_files(self, directory: str) -> list[str]:
         """Return the sorted base names of the files in `directory`, which need not exist."""
 
+    async def measure_files(self, directory: str) -> dict[str, int]:
+        """Return the size of each file in `directory`, which need not exist, by base name."""
+
+    async def measure_free_space(self) -> int:
+        """Return the bytes that can still be written."""
+
     async def delete_files(self, names: Iterable[str]) -> None:
         """Delete the files that exist. A deleted file may reappear after a power loss."""
 
@@ -71,6 +77,9 @@ class Host(Protocol):
 
     def get_unix_time(self) -> float:
         """Return the wall clock. It may be wrong or jump, so use it for display only."""
+
+    def measure_usable_memory(self) -> int:
+        """Return the bytes that this process holds plus those that it can still obtain."""
 
     async def run_blocking(
         self, function: Callable[[*Arguments], Result], *args: *Arguments

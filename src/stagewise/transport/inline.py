@@ -20,6 +20,9 @@ class _InlineHost:
     def get_unix_time(self) -> float:
         return self._host.get_unix_time()
 
+    def measure_usable_memory(self) -> int:
+        return self._host.measure_usable_memory()
+
     async def run_blocking(
         self, function: Callable[[*Arguments], Result], *args: *Arguments
     ) -> Result:

@@ -16,6 +16,7 @@ from stagewise.transport.disk import SystemDisk
 from stagewise.transport.host import Arguments, Result
 from stagewise.transport.identity import Credentials
 from stagewise.transport.link import Link, LinkProfile
+from stagewise.transport.memory import measure_usable_memory
 from stagewise.transport.tls import TlsNetwork
 
 # Long calls, such as the encoding of a snapshot, must leave threads for the others.
@@ -38,6 +39,9 @@ class SystemHost:
 
     def get_unix_time(self) -> float:
         return time.time()
+
+    def measure_usable_memory(self) -> int:
+        return measure_usable_memory()
 
     async def run_blocking(
         self, function: Callable[[*Arguments], Result], *args: *Arguments

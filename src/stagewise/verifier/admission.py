@@ -177,7 +177,7 @@ class Admissions:
         hosted = self._stages.get(identity.stage_index)
         if hosted is not None:
             async with asyncio.timeout(JOIN_TIMEOUT_SECONDS):
-                await hosted.is_loaded.wait()
+                await hosted.has_finished_loading.wait()
         is_evicted = identity.worker_id in self._mirror.state.evictions
         if hosted is None or hosted.stage is None or is_evicted or connection.is_closed:
             raise RequestError("unavailable", f"{self._name} does not serve this worker now")

@@ -54,7 +54,8 @@ class HostedStage:
         self._inbox: tuple[AttemptId, Inbox] | None = None
         self._serving: asyncio.Task[None] | None = None
         self.stage: Stage | None = None
-        self.is_loaded = asyncio.Event()
+        self.has_finished_loading = asyncio.Event()
+        """Set while `stage` is loaded, and for good once the stage has moved away."""
 
     @property
     def _ledger(self) -> LedgerState:
@@ -76,9 +77,10 @@ class HostedStage:
                     async with asyncio.TaskGroup() as group:
                         self.stage = stage
                         self._serving = group.create_task(self._serve_stage(stage, storage))
-                        self.is_loaded.set()
+                        self.has_finished_loading.set()
         finally:
             self._unload_stage()
+            self.has_finished_loading.set()
 
     def follow_ledger(self) -> None:
         if self._operation is not None and self._operation_attempt != get_next_attempt(
@@ -162,7 +164,7 @@ class HostedStage:
         if self.stage is not None:
             self.stage.close_attempt()
         self.stage, self._load_status = None, "loading the stage's state"
-        self.is_loaded.clear()
+        self.has_finished_loading.clear()
         for task in (self._operation, self._serving):
             if task is not None:
                 task.cancel()

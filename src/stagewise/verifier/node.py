@@ -10,6 +10,7 @@ from stagewise.protocol.export import ExportWeights
 from stagewise.protocol.records import Placement
 from stagewise.protocol.storage import BLOB_REQUESTS, MIRROR_REQUESTS
 from stagewise.protocol.trusted import (
+    Capacity,
     HandOff,
     Plan,
     Poll,
@@ -19,6 +20,7 @@ from stagewise.protocol.trusted import (
     VerifierReport,
 )
 from stagewise.storage.blobs import BlobStore
+from stagewise.storage.footprint import estimate_current_footprints, find_memory_shortage
 from stagewise.storage.log import LocalLog
 from stagewise.storage.mirror import LedgerMirror
 from stagewise.transport.connection import Connection
@@ -29,6 +31,7 @@ from stagewise.verifier.export import WeightExporter
 from stagewise.verifier.flow import Sender
 from stagewise.verifier.hosting import HostedStage
 from stagewise.verifier.reachability import LinkProber
+from stagewise.verifier.resources import NO_LIMITS, ResourceLimits, measure_capacity, probe_disk
 
 logger = logging.getLogger(__name__)
 
@@ -36,8 +39,6 @@ LEDGER_TIMEOUT_SECONDS = 10.0
 DISK_CHECK_SECONDS = 1.0
 # The probe can wait behind the sync of a snapshot of several gigabytes.
 DISK_TIMEOUT_SECONDS = 120.0
-DISK_PROBE_NAME = "probe"
-DISK_PROBE_SIZE = 64 * 1024
 SCRUB_SECONDS = 600.0
 
 
@@ -49,9 +50,10 @@ async def run_verifier(
     local_log: LocalLog,
     *,
     listen_address: str | None = None,
+    limits: ResourceLimits = NO_LIMITS,
 ) -> None:
     """Run until cancelled. `listen_address` defaults to the address in `config.cluster`."""
-    verifier = Verifier(host, config, name, run_secret, local_log)
+    verifier = Verifier(host, config, name, run_secret, local_log, limits)
     await verifier.run(listen_address or get_node_addresses(config.cluster)[name])
 
 
@@ -59,7 +61,13 @@ class Verifier:
     """Dispatches each message to the mirror, the blob store or a hosted stage."""
 
     def __init__(
-        self, host: Host, config: RunConfig, name: str, run_secret: bytes, local_log: LocalLog
+        self,
+        host: Host,
+        config: RunConfig,
+        name: str,
+        run_secret: bytes,
+        local_log: LocalLog,
+        limits: ResourceLimits = NO_LIMITS,
     ) -> None:
         self._host = host
         self._config = config
@@ -75,6 +83,9 @@ class Verifier:
         # A connection that outlived a partition stays silent until TCP's backoff has passed.
         self._prober = LinkProber(host, config.cluster, name, on_recovery=self._peers.disconnect)
         self._group = asyncio.TaskGroup()
+        self._limits = limits
+        self._capacity: Capacity | None = None
+        self._declined_stages: dict[int, str] = {}
         self._disk_error: str | None = None
         self._placements: tuple[Placement, ...] = ()
 
@@ -87,9 +98,10 @@ class Verifier:
                 self._group.create_task(self._prober.run())
                 # An old ledger could assign stages that have moved, and admit evicted workers.
                 await self._mirror.wait_until_current()
+                await self._check_resources()
                 self._mirror.on_change = self._follow_ledger
                 self._follow_ledger()
-                await self._maintain_disk()
+                await self._monitor_resources()
         finally:
             self._mirror.on_change = lambda: None
             listener.close()
@@ -125,25 +137,36 @@ class Verifier:
             self._disconnect_returned_holders(placements)
             self._prober.set_placements(placements)
             self._placements = placements
-        for stage_index, placement in enumerate(placements):
-            is_owner, is_hosted = placement.owner == self._name, stage_index in self._stages
-            if is_owner and is_hosted:
-                self._stages[stage_index].follow_ledger()
-            elif is_owner:
-                logger.info("taking over stage %d", stage_index)
-                hosted = self._stages[stage_index] = HostedStage(
-                    self._host,
-                    self._config,
-                    stage_index,
-                    self._run_secret,
-                    self._mirror,
-                    self._blobs,
-                )
-                self._stage_tasks[stage_index] = self._group.create_task(hosted.run())
-            elif is_hosted:
-                logger.info("stage %d moved to %s", stage_index, placement.owner)
+        for stage_index, hosted in list(self._stages.items()):
+            if (owner := placements[stage_index].owner) == self._name:
+                hosted.follow_ledger()
+            else:
+                logger.info("stage %d moved to %s", stage_index, owner)
                 del self._stages[stage_index]
                 self._stage_tasks.pop(stage_index).cancel()
+        self._start_assigned_stages()
+
+    def _start_assigned_stages(self) -> None:
+        """Decline a stage that would exhaust the memory, and so end the other stages as well."""
+        self._declined_stages = {}
+        for stage_index, placement in enumerate(self._placements):
+            if placement.owner != self._name or stage_index in self._stages:
+                continue
+            footprints = estimate_current_footprints(self._config, self._mirror.state)
+            stage_indices = [*self._stages, stage_index]
+            if self._capacity is None:
+                self._declined_stages[stage_index] = f"cannot use its disk: {self._disk_error}"
+            elif shortage := find_memory_shortage(self._capacity, footprints, stage_indices):
+                self._declined_stages[stage_index] = shortage
+            else:
+                self._start_stage(stage_index)
+
+    def _start_stage(self, stage_index: int) -> None:
+        logger.info("taking over stage %d", stage_index)
+        hosted = self._stages[stage_index] = HostedStage(
+            self._host, self._config, stage_index, self._run_secret, self._mirror, self._blobs
+        )
+        self._stage_tasks[stage_index] = self._group.create_task(hosted.run())
 
     def _disconnect_returned_holders(self, placements: tuple[Placement, ...]) -> None:
         """A link that no placement used was not probed, and may have been partitioned."""
@@ -165,6 +188,10 @@ class Verifier:
             },
             applications=list(self._admissions.applications.values()),
             peer_silent_seconds=self._prober.get_silent_seconds(),
+            is_current=self._mirror.is_current,
+            ledger_error=self._mirror.error,
+            capacity=self._capacity,
+            declined_stages=self._declined_stages,
         )
 
     def _get_hosted_stage(self, stage_index: int) -> HostedStage:
@@ -218,19 +245,25 @@ class Verifier:
 
         return send_message
 
-    async def _maintain_disk(self) -> None:
-        """Delete garbage, and report a disk that cannot be written, so that the stages move."""
+    async def _monitor_resources(self) -> None:
         while True:
-            try:
-                async with asyncio.timeout(DISK_TIMEOUT_SECONDS):
-                    await self._blobs.collect_garbage(self._mirror.state)
-                    await self._host.disk.write_files({DISK_PROBE_NAME: bytes(DISK_PROBE_SIZE)})
-                self._disk_error = None
-            except TimeoutError:
-                self._disk_error = f"a write has not finished in {DISK_TIMEOUT_SECONDS:g} s"
-            except OSError as error:
-                self._disk_error = str(error)
             await asyncio.sleep(DISK_CHECK_SECONDS)
+            await self._check_resources()
+            self._start_assigned_stages()
+
+    async def _check_resources(self) -> None:
+        """Delete garbage, and report a disk that cannot be written, so that the stages move."""
+        try:
+            async with asyncio.timeout(DISK_TIMEOUT_SECONDS):
+                await self._blobs.collect_garbage(self._mirror.state)
+                capacity = await measure_capacity(self._host, self._limits, self._mirror.state)
+                self._capacity = capacity
+                await probe_disk(self._host, self._config, capacity)
+            self._disk_error = None
+        except TimeoutError:
+            self._disk_error = f"a write has not finished in {DISK_TIMEOUT_SECONDS:g} s"
+        except OSError as error:
+            self._disk_error = str(error)
 
     async def _scrub_disk(self) -> None:
         while True:

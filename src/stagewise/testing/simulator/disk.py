@@ -57,7 +57,9 @@ class FakeDisk:
     def __init__(self, world: World) -> None:
         self.world = world
         self.latency_seconds = 0.003
+        self.size_bytes = 2**50
         self.is_full = False
+        self.is_log_writable = True
         self.restore_image(DiskImage())
 
     def get_durable_image(self) -> DiskImage:
@@ -109,8 +111,11 @@ class FakeDisk:
         ]
         self.restore_image(DiskImage(files, generator.choice(damaged_logs)))
 
-    def check_free_space(self) -> None:
-        if self.is_full:
+    def get_free_bytes(self) -> int:
+        return 0 if self.is_full else max(0, self.size_bytes - sum(map(len, self.files.values())))
+
+    def check_free_space(self, size: int = 0) -> None:
+        if self.is_full or size > self.get_free_bytes():
             raise OSError(errno.ENOSPC, "No space left on device")
 
     def _sync_entry(self, name: str) -> None:
@@ -160,8 +165,18 @@ class FakeFiles(_DiskClient):
         return None if data is None else data[offset:][:size]
 
     async def list_files(self, directory: str) -> list[str]:
-        paths = await self._run_operation(lambda: list(map(posixpath.split, self._disk.files)))
-        return sorted(name for parent, name in paths if parent == directory)
+        return sorted(await self.measure_files(directory))
+
+    async def measure_files(self, directory: str) -> dict[str, int]:
+        files = await self._run_operation(lambda: dict(self._disk.files))
+        return {
+            posixpath.basename(name): len(data)
+            for name, data in files.items()
+            if posixpath.dirname(name) == directory
+        }
+
+    async def measure_free_space(self) -> int:
+        return await self._run_operation(self._disk.get_free_bytes)
 
     async def delete_files(self, names: Iterable[str]) -> None:
         await self._run_operation(functools.partial(self._delete_files, list(names)))
@@ -171,7 +186,7 @@ class FakeFiles(_DiskClient):
 
     def _write_files(self, files: dict[str, Buffer]) -> None:
         for name, data in files.items():
-            self._disk.check_free_space()
+            self._disk.check_free_space(len(data))
             if self._world.allow_effect(self._process, f"write {posixpath.dirname(name)}"):
                 self._disk.files[name] = bytes(data)
         for directory in sorted(set(map(posixpath.dirname, files))):
@@ -235,6 +250,8 @@ class FakeLocalLog(_DiskClient):
         self, label: str, update_image: Callable[[LogImage], LogImage], is_durable: bool
     ) -> asyncio.Future[LogImage]:
         def write_image() -> LogImage:
+            if not self._disk.is_log_writable:
+                raise OSError("attempt to write a readonly database")
             # A write that reports a full disk may still have landed.
             if self._world.random.random() < 0.9:
                 self._disk.check_free_space()

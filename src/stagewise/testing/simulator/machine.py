@@ -29,6 +29,9 @@ class FakeHost:
     def get_unix_time(self) -> float:
         return 2e9 + self._machine.world.loop.time()
 
+    def measure_usable_memory(self) -> int:
+        return self._machine.memory_bytes
+
     async def run_blocking(
         self, function: Callable[[*Arguments], Result], *args: *Arguments
     ) -> Result:
@@ -55,6 +58,7 @@ class Machine:
         self.name = name
         self.is_trusted = is_trusted
         self.disk = FakeDisk(self.world)
+        self.memory_bytes = 2**40
         self.compute_seconds = 0.002 if is_trusted else self.world.random.uniform(0.002, 0.01)
         self.process: Process | None = None
         self._run_node = run_node

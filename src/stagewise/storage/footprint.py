@@ -1,0 +1,122 @@
+"""The memory and the disk space that stages need on a verifier, and whether it has them. Pure.
+
+`stagewise init`, a starting verifier and the placement of stages all use these estimates. The
+codecs are not imported, because their first import compiles kernels for over 10 s.
+"""
+
+import functools
+import string
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
+
+from rich.filesize import decimal as format_bytes
+
+from stagewise.config import RunConfig
+from stagewise.model.layout import create_layout
+from stagewise.protocol.trusted import Capacity
+from stagewise.storage.ledger_state import LedgerState
+
+PROCESS_BYTES = 400_000_000
+"""An interpreter with PyTorch loaded."""
+SCALE_OVERHEAD = 1 / 16
+"""The size of an integer code's scales, relative to its values."""
+FLOAT32_BYTES = 4
+STATE_TENSOR_COUNT = 4
+
+
+class StageSizes(NamedTuple):
+    """The bytes of each object that one stage stores or transfers."""
+
+    tensor: float
+    """One float32 value for each parameter."""
+    snapshot: float
+    update: float
+    upload: float
+    delta: float
+    hand_offs: float
+    """The activations and input gradients that the stage produces in one step."""
+
+
+class Footprint(NamedTuple):
+    """What one stage needs: memory on its owner, and disk space on its owner and its backup."""
+
+    memory_bytes: int
+    disk_bytes: int
+
+
+def estimate_payload_bytes(codec_name: str, value_count: int) -> float:
+    """A codec's name ends in its bits for each value."""
+    overhead = SCALE_OVERHEAD if codec_name.startswith("int") else 0
+    return (1 + overhead) * value_count * float(codec_name.lstrip(string.ascii_letters)) / 8
+
+
+def estimate_stage_sizes(config: RunConfig, stage_index: int) -> StageSizes:
+    """With `compression.weight_gradient = "auto"`, an upload counts at the most precise code."""
+    model, compression = config.model, config.compression
+    parameter_count = create_layout(model, stage_index).parameter_count
+    codec_name = "int8" if compression.weight_gradient == "auto" else compression.weight_gradient
+    tensor = FLOAT32_BYTES * parameter_count
+    delta = estimate_payload_bytes(compression.weights, parameter_count)
+    gradient = tensor if codec_name == "float32" else tensor / 2
+    value_count = 2 * config.training.microbatch_count * model.sequence_length * model.hidden_size
+    return StageSizes(
+        tensor=tensor,
+        snapshot=STATE_TENSOR_COUNT * tensor,
+        update=gradient + (0 if compression.weights == "float32" else delta),
+        upload=estimate_payload_bytes(codec_name, parameter_count),
+        delta=delta,
+        hand_offs=estimate_payload_bytes(compression.hand_off, value_count),
+    )
+
+
+@functools.lru_cache(maxsize=1024)  # The leader evaluates the placements after every poll.
+def estimate_footprint(
+    config: RunConfig, stage_index: int, worker_count: int, checkpoint_count: int
+) -> Footprint:
+    """Return the peak of a stage that has `worker_count` workers and retains `checkpoint_count`."""
+    sizes = estimate_stage_sizes(config, stage_index)
+    # The current state, the prepared state, the state of a running snapshot, and the gradient sum.
+    memory = 3 * sizes.snapshot + sizes.tensor + 2 * sizes.hand_offs + worker_count * sizes.upload
+    update_count = min(config.storage.snapshot_interval_steps, config.training.step_count)
+    retained_step = sizes.snapshot + update_count * sizes.update
+    # The next snapshot is complete before the previous one is deleted.
+    return Footprint(round(memory), round((checkpoint_count + 1) * retained_step + sizes.snapshot))
+
+
+def estimate_current_footprints(config: RunConfig, ledger: LedgerState) -> list[Footprint]:
+    """Return the footprints by stage index, for the workers and the checkpoints of `ledger`."""
+    return [
+        estimate_footprint(config, stage_index, len(worker_ids), len(ledger.checkpoints))
+        for stage_index, worker_ids in enumerate(ledger.eligible_worker_ids)
+    ]
+
+
+def find_memory_shortage(
+    capacity: Capacity, footprints: Sequence[Footprint], stage_indices: Collection[int]
+) -> str | None:
+    """Return why a verifier with `capacity` cannot own all of `stage_indices`, or None."""
+    required = PROCESS_BYTES + sum(footprints[index].memory_bytes for index in stage_indices)
+    return _describe_shortage("memory", required, capacity.memory_bytes, stage_indices)
+
+
+def find_disk_shortage(
+    capacity: Capacity, footprints: Sequence[Footprint], stage_indices: Collection[int]
+) -> str | None:
+    """Return why a verifier with `capacity` cannot store all of `stage_indices`, or None."""
+    required = sum(
+        max(0, footprints[index].disk_bytes - capacity.stored_bytes.get(index, 0))
+        for index in stage_indices
+    )
+    return _describe_shortage("free disk space", required, capacity.free_disk_bytes, stage_indices)
+
+
+def _describe_shortage(
+    resource: str, required_bytes: int, available_bytes: int, stage_indices: Collection[int]
+) -> str | None:
+    if required_bytes <= available_bytes:
+        return None
+    noun = "stage" if len(stage_indices) == 1 else "stages"
+    return (
+        f"needs {format_bytes(required_bytes)} of {resource} for {noun} "
+        f"{', '.join(map(str, sorted(stage_indices)))} and has {format_bytes(available_bytes)}"
+    )

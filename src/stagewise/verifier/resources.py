@@ -1,0 +1,75 @@
+"""Measures a verifier's memory and disk, which decide the stages that it may hold."""
+
+import math
+from typing import NamedTuple
+
+from rich.filesize import decimal as format_bytes
+
+from stagewise.config import RunConfig
+from stagewise.protocol.trusted import Capacity
+from stagewise.storage.blob_id import BLOB_DIRECTORY
+from stagewise.storage.footprint import (
+    estimate_footprint,
+    estimate_stage_sizes,
+    find_disk_shortage,
+    find_memory_shortage,
+)
+from stagewise.storage.ledger_state import LedgerState
+from stagewise.transport.host import Host
+from stagewise.transport.peers import get_verifier_addresses
+
+DISK_PROBE_NAME = "probe"
+DISK_PROBE_SIZE = 64 * 1024
+
+
+class ResourceLimits(NamedTuple):
+    """The operator's limits for a verifier that shares its machine."""
+
+    memory_bytes: float = math.inf
+    disk_bytes: float = math.inf
+
+
+NO_LIMITS = ResourceLimits()
+
+
+async def measure_capacity(host: Host, limits: ResourceLimits, ledger: LedgerState) -> Capacity:
+    file_sizes = await host.disk.measure_files(BLOB_DIRECTORY)
+    free_bytes = await host.disk.measure_free_space()
+    quota_bytes = max(0, limits.disk_bytes - sum(file_sizes.values()))
+    return Capacity(
+        memory_bytes=int(min(host.measure_usable_memory(), limits.memory_bytes)),
+        free_disk_bytes=int(min(free_bytes, quota_bytes)),
+        stored_bytes={
+            index: sum(file_sizes.get(blob_id, 0) for blob_id in ledger.get_stage_blobs(index))
+            for index in range(len(ledger.stages))
+        },
+    )
+
+
+async def probe_disk(host: Host, config: RunConfig, capacity: Capacity) -> None:
+    """Raise `OSError` unless the disk accepts a write and has space for the update of one step."""
+    await host.disk.write_files({DISK_PROBE_NAME: bytes(DISK_PROBE_SIZE)})
+    # The last stage is the largest.
+    update_bytes = round(estimate_stage_sizes(config, config.model.stage_count - 1).update)
+    if capacity.free_disk_bytes < update_bytes:
+        free_space = format_bytes(capacity.free_disk_bytes)
+        raise OSError(f"a step needs {format_bytes(update_bytes)}, and {free_space} are free")
+
+
+def find_initial_shortage(
+    config: RunConfig, name: str, capacity: Capacity, checkpoint_count: int
+) -> str | None:
+    """Return why verifier `name` cannot hold the stages that it has while no verifier is lost."""
+    names, stage_count = list(get_verifier_addresses(config.cluster)), config.model.stage_count
+    worker_count = config.scheduling.min_workers_per_stage
+    footprints = [
+        estimate_footprint(config, index, worker_count, checkpoint_count)
+        for index in range(stage_count)
+    ]
+    verifier_index = names.index(name)
+    # A standby must be able to take over a stage.
+    owned = range(verifier_index, stage_count, len(names)) or [stage_count - 1]
+    backed_up = range((verifier_index - 1) % len(names), stage_count, len(names))
+    return find_memory_shortage(capacity, footprints, owned) or find_disk_shortage(
+        capacity, footprints, {*owned, *backed_up}
+    )
