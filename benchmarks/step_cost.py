@@ -1,10 +1,9 @@
 """Measure the step time and the CPU time of each role in a local cluster with no attackers.
 
     taskset -c 0-15 python benchmarks/step_cost.py --set local.workers_per_stage=1
-    python benchmarks/step_cost.py --preset home --unchecked
+    python benchmarks/step_cost.py --preset home
 
-`--unchecked` replaces the detector in each verifier process with one that passes everything. The
-difference in goodput is the cost of verification. Prints one JSON line.
+Prints one JSON line.
 """
 
 import argparse
@@ -16,47 +15,11 @@ from collections import Counter
 from pathlib import Path
 
 import psutil
-import torch
 
-from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.deployment.run_file import load_config
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.protocol.records import Commit
 from stagewise.storage.files import read_records
-from stagewise.testing.harness.unchecked import PlainObservation, UncheckedDetector
-from stagewise.verifier import hosting
-from stagewise.verifier.gradient_sum import GradientSum
-from stagewise.verifier.tasks import EncodedGradient, StageTasks
-from stagewise.verifier.work_items import WorkItem
-
-
-class UncheckedCluster(LocalCluster):
-    node_hook = "step_cost:disable_checks"
-
-
-def skip_inspection(_: StageTasks, work_items: list[WorkItem]) -> list[PlainObservation]:
-    for work in work_items:
-        work.forward = work.backward = PlainObservation(work.link.worker_id, work.microbatch)
-    return [work.forward for work in work_items]
-
-
-def add_upload(
-    tasks: StageTasks, _: object, encoded: EncodedGradient, total: GradientSum | None = None
-) -> None:
-    if total is not None:
-        decoder = tasks.create_decoder(encoded)
-        with total.lock_part(0) as (sums, resets_sums):
-            if resets_sums:
-                sums[:] = 0
-            decoder.decode_range(0, torch.empty_like(total.tensor).numpy(), sums)
-
-
-def disable_checks(*_: object) -> None:
-    """Runs in each node process. A verifier then decodes only uploads and losses."""
-    hosting.StageDetector = UncheckedDetector
-    HandOffCodec.is_finite = lambda *_: True
-    StageTasks.inspect_forward = StageTasks.inspect_backward = skip_inspection
-    StageTasks.inspect_upload = add_upload
 
 
 def read_cpu_seconds(cluster: LocalCluster) -> Counter[str]:
@@ -96,12 +59,10 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--warmup-steps", type=int, default=5)
     parser.add_argument("--steps", type=int, default=20, help="the number of measured steps")
-    parser.add_argument("--unchecked", action="store_true")
     options = parser.parse_args()
     config = load_config(preset=options.preset, overrides=options.set)
-    cluster_type = UncheckedCluster if options.unchecked else LocalCluster
     with tempfile.TemporaryDirectory() as directory:
-        cluster = cluster_type(Path(directory, "run"), config)
+        cluster = LocalCluster(Path(directory, "run"), config)
         print(json.dumps(measure_cluster(cluster, options.warmup_steps, options.steps)))
 
 

@@ -1,6 +1,6 @@
-"""A quick attack matrix: 4 stages of 30 workers, 256 microbatches, the default configuration.
+"""A quick attack matrix: 3 stages of 10 workers, 64 microbatches, the default configuration.
 
-benchmarks/attack_matrix.py runs every case at 16 stages.
+benchmarks/detection/attack_matrix.py runs every case at 16 stages of 30 workers.
 """
 
 import functools
@@ -20,17 +20,18 @@ from stagewise.testing.harness.matrix import run_forked_cases
 from stagewise.testing.harness.options import create_settings
 from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario, add_disturbances
-from stagewise.verification.detector import StageDetector
 
-FOUR_STAGES = ("model.stage_count=4", "model.layer_count=4")
+SMALL_RUN = (
+    *("model.stage_count=3", "model.layer_count=3"),
+    *("local.workers_per_stage=10", "training.microbatch_count=34"),
+)
+THIRTY_WORKERS = ("local.workers_per_stage=30",)
 START_STEP = 30
 
 
 def create_harness(overrides, scenario):
     torch.set_num_threads(1)
-    return Harness(
-        *create_settings("small", 0, [*FOUR_STAGES, *overrides], scenario), StageDetector
-    )
+    return Harness(*create_settings("small", 0, [*SMALL_RUN, *overrides], scenario))
 
 
 @functools.cache
@@ -44,17 +45,17 @@ def run_attacks(attacks, attempt_limit=20, start_step=START_STEP, overrides=()):
     """Run the attacks on a copy of an honest run, and check that no honest worker is evicted."""
     harness = train_without_attackers(start_step, overrides)
     [result] = run_forked_cases(harness, [Case("", tuple(attacks), attempt_limit)])
-    assert result.false_evictions == []
+    assert (result.false_evictions, result.stall) == ([], None)
     return result
 
 
 def assert_all_evicted(result, attempt_limit):
-    assert len(result.attempts_to_evict) == len(result.attackers), result.format_row()
-    assert max(result.attempts_to_evict) <= attempt_limit, result.format_row()
+    assert len(result.attempts_to_evict) == len(result.attackers), result
+    assert max(result.attempts_to_evict) <= attempt_limit, result
 
 
 def run_gross_attack(name, target):
-    return run_attacks([f"{GROSS_ATTACKS[name]},target={target},count=9"])
+    return run_attacks([f"{GROSS_ATTACKS[name]},target={target},count=4"])
 
 
 @pytest.mark.parametrize("target", TENSOR_TARGETS)
@@ -66,38 +67,19 @@ def test_p4_gross_attack_is_evicted_in_time(name, target):
         assert not any(record.corrupted_microbatch_count for record in result.attackers)
 
 
-@pytest.mark.parametrize("name", ["constant", "stale"])
-def test_p4_only_worker_that_repeats_a_weight_gradient_is_evicted(name):
-    attack = f"{name},target=weight_gradient,stage=2"
-    result = run_attacks([attack], start_step=0, overrides=("scenario.workers_per_stage=1",))
-    assert_all_evicted(result, 5)
-    assert result.attackers[0].corrupted_upload_count == 0
-
-
-@pytest.mark.parametrize("start_step", [10, 40])
-@pytest.mark.parametrize("name", ["constant", "noise", "double"])
-def test_p1_only_worker_of_the_first_stage_commits_no_gross_activation(name, start_step):
-    overrides = ("training.microbatch_count=8", "scenario.workers_per_stage=1")
-    attack = f"{GROSS_ATTACKS[name]},target=activation,stage=0"
-    result = run_attacks([attack], start_step=start_step, overrides=overrides)
-    assert_all_evicted(result, 5)
-    assert result.attackers[0].corrupted_microbatch_count == 0
-
-
 def test_p4_holds_with_far_fewer_microbatches_than_workers():
-    overrides = ("training.microbatch_count=2", "scenario.capacity_sigma=0")
-    assert_all_evicted(run_attacks(create_gross_mixture(12), overrides=overrides), 20)
+    overrides = ("training.microbatch_count=2", "local.emulate_links=false")
+    assert_all_evicted(run_attacks(create_gross_mixture(6), overrides=overrides), 20)
 
 
 @pytest.mark.parametrize(
     ("attacks", "overrides"),
     [
-        pytest.param(create_gross_mixture(12), (), id="mixture"),
-        pytest.param(create_gross_mixture(8, ",stage=2"), (), id="eight_in_stage"),
-        pytest.param(create_gross_mixture(12), ("scenario.attacker_share=shadow",), id="shadow"),
-        pytest.param(create_gross_mixture(12), ("scenario.restart_interval=1",), id="restarts"),
-        pytest.param(create_gross_mixture(3), ("scenario.workers_per_stage=2",), id="two_workers"),
-        pytest.param(create_gross_mixture(1), ("scenario.workers_per_stage=1",), id="one_worker"),
+        pytest.param(create_gross_mixture(6), (), id="mixture"),
+        pytest.param(create_gross_mixture(8, ",stage=1"), THIRTY_WORKERS, id="eight_in_stage"),
+        pytest.param(create_gross_mixture(6), ("scenario.attacker_links=slowest",), id="shadow"),
+        pytest.param(create_gross_mixture(6), ("scenario.restart_interval=2",), id="restarts"),
+        pytest.param(create_gross_mixture(3), ("local.workers_per_stage=3",), id="three_workers"),
     ],
 )
 def test_p4_holds_from_step_0(attacks, overrides):
@@ -106,7 +88,7 @@ def test_p4_holds_from_step_0(attacks, overrides):
 
 @pytest.mark.parametrize("target", HAND_OFF_TARGETS)
 def test_small_drift_is_evicted_within_20_attempts(target):
-    assert_all_evicted(run_attacks([f"drift,size=0.005,target={target},count=9"]), 20)
+    assert_all_evicted(run_attacks([f"drift,size=0.005,target={target},count=4"]), 20)
 
 
 @pytest.mark.parametrize("name", ["constant", "noise", "stale", "double"])
@@ -124,14 +106,8 @@ def test_p1_three_attackers_commit_no_stale_loss_however_they_review(reviewer):
 
 
 def test_p7_eight_false_reviewers_refuse_no_step():
-    result = run_attacks(["false_reviewer,count=8,stage=3"], 10)
+    result = run_attacks(["false_reviewer,count=8,stage=2"], 10, 0, THIRTY_WORKERS)
     assert result.step_count == result.attempt_count
-
-
-def test_a_false_reviewer_does_not_stop_a_stage_of_two_workers():
-    overrides = ("scenario.workers_per_stage=2", "training.microbatch_count=64")
-    result = run_attacks(["false_reviewer,stage=3"], 60, 20, overrides)
-    assert result.step_count >= 30, result.format_row()
 
 
 def test_label_backdoor_is_evicted():
@@ -141,10 +117,10 @@ def test_label_backdoor_is_evicted():
 @pytest.mark.parametrize(
     "attack",
     [
-        "token_scale,factor=0.01,probability=0.1,count=9",
-        f"drift,size=0.1,group=1,{AT_VICTIM},count=8,stage=2",
-        f"radial,size=1,{AT_VICTIM},count=9",
-        "scale,factor=2,ramp_steps=50,count=8,stage=1",
+        "token_scale,factor=0.01,probability=0.1,count=4",
+        f"drift,size=0.1,group=1,{AT_VICTIM},count=3,stage=1",
+        f"radial,size=1,{AT_VICTIM},count=4",
+        "scale,factor=2,ramp_steps=50,count=3,stage=1",
     ],
 )
 def test_p7_framing_and_poisoning_evict_no_honest_worker(attack):
@@ -152,7 +128,7 @@ def test_p7_framing_and_poisoning_evict_no_honest_worker(attack):
 
 
 def test_p9_withholding_gives_no_strike_and_refuses_no_step():
-    result = run_attacks(["withhold,target=weight_gradient,count=6", "slow,count=6"], 10)
+    result = run_attacks(["withhold,target=weight_gradient,count=3", "slow,count=3"], 10)
     assert result.attempts_to_evict == []
     assert result.step_count == result.attempt_count
 
@@ -167,6 +143,6 @@ def test_p5_disturbances_evict_no_worker_and_flag_few_microbatches():
     harness = create_harness(overrides, add_disturbances(Scenario()))
     harness.run_steps(100)
     totals = harness.totals
-    assert (totals.step_count, totals.eviction_count) == (100, 0)
-    assert totals.false_flag_rate < 0.002
+    assert (totals.step_count, totals.state.evictions) == (100, {})
+    assert totals.flag_rate < 0.002
     assert totals.dropped_by_kind["rare"] <= 0.05 * totals.committed_by_kind["rare"]

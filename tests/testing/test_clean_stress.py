@@ -1,4 +1,4 @@
-"""Cases of benchmarks/clean_stress.py in which an earlier detector evicted an honest worker."""
+"""Cases of `clean_stress.py` in which an earlier detector evicted an honest worker."""
 
 import json
 import subprocess
@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-BENCHMARKS = Path(__file__).parents[2] / "benchmarks"
+BENCHMARKS = Path(__file__).parents[2] / "benchmarks" / "detection"
 
 
 @pytest.mark.parametrize(
@@ -27,7 +27,7 @@ def test_no_honest_worker_is_evicted(tmp_path, arguments, step_count):
     path.write_bytes(subprocess.check_output([*command, "--seconds=inf"]))
     result = json.loads(path.read_text())
 
-    assert result.get("evictions") == [], result
+    assert result.get("false_evictions") == [], result
     assert result["step_count"] == step_count
     report = subprocess.check_output([sys.executable, BENCHMARKS / "clean_stress_report.py", path])
     assert f"1 cases, {step_count} steps" in report.decode()

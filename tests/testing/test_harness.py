@@ -1,60 +1,67 @@
-"""The harness trains as one process does, and judges as a cluster does."""
+"""The harness trains as one process does, and evicts as a cluster does."""
 
 import pytest
 import torch
 
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.summary import create_summary
-from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.options import create_settings
 from stagewise.testing.harness.run import Harness
-from stagewise.testing.harness.scenario import Scenario, add_disturbances
-from stagewise.testing.harness.unchecked import UncheckedDetector
+from stagewise.testing.harness.scenario import Scenario
 from stagewise.training.single_process import train_single_process
-from stagewise.verification.detector import StageDetector
 from tests.cluster import create_config, start_cluster
 
-SMALL_RUN = ["model.stage_count=3", "model.layer_count=3", "training.microbatch_count=32"]
+SMALL_RUN = [
+    *("model.stage_count=3", "model.layer_count=3"),
+    *("training.microbatch_count=32", "local.workers_per_stage=6"),
+]
 UNCOMPRESSED = [f"compression.{key}=float32" for key in ("hand_off", "weight_gradient", "weights")]
-UNIFORM_WORKERS = Scenario(workers_per_stage=6, bfloat16_fraction=0, capacity_sigma=0)
+
+
+def create_harness(*overrides):
+    return Harness(*create_settings("micro", 0, [*SMALL_RUN, *overrides], Scenario()))
 
 
 def test_weights_match_single_process_training_when_shares_are_redone():
-    overrides = [*SMALL_RUN, *UNCOMPRESSED, "scenario.late_probability=0.15"]
-    config, scenario = create_settings("micro", 0, overrides, UNIFORM_WORKERS)
-    harness = Harness(config, scenario, UncheckedDetector)
-    harness.run_steps(8)
-    batches = harness.workload.get_samples(range(8 * 32)).reshape(8, 32, -1)
-    weights, losses = train_single_process(config, batches)
-    assert harness.totals.losses == pytest.approx(losses, rel=1e-5)
-    torch.testing.assert_close(harness.get_weights(), weights, rtol=0, atol=2e-5)
+    with create_harness(*UNCOMPRESSED, "scenario.late_probability=0.15") as harness:
+        harness.run_steps(8)
+        batches = harness.workload.get_samples(range(8 * 32)).reshape(8, 32, -1)
+        weights, losses = train_single_process(harness.config, batches)
+        assert harness.totals.losses == pytest.approx(losses, rel=1e-5)
+        torch.testing.assert_close(harness.rebuild_weights(), weights, rtol=0, atol=2e-5)
 
 
-def test_corruption_that_passes_reaches_the_weights():
-    weights = []
-    for attacks in ([], ["scale,stage=1,target=weight_gradient,factor=-5"]):
-        harness = Harness(
-            *create_settings("micro", 0, SMALL_RUN, UNIFORM_WORKERS), UncheckedDetector
-        )
-        harness.add_attacks(list(map(parse_attack_spec, attacks)))
-        harness.run_steps(2)
-        weights.append(harness.get_weights()[1])
-    assert not torch.allclose(*weights, atol=1e-4)
-    assert sum(record.corrupted_upload_count for record in harness.get_worker_records()) == 2
+@pytest.mark.parametrize("target", ["activation", "weight_gradient"])
+def test_corruption_below_the_tolerance_is_counted_as_committed(target):
+    with create_harness() as harness:
+        harness.add_attacks([f"scale,factor=1.000001,stage=1,count=6,target={target}"])
+        harness.run_steps(3)
+        attackers = [record for record in harness.get_worker_records() if record.attack]
+    if target == "activation":
+        assert sum(record.corrupted_microbatch_count for record in attackers) == 3 * 32
+    else:
+        assert all(item.corrupted_upload_count == item.committed_step_count for item in attackers)
+        assert sum(record.corrupted_upload_count for record in attackers) >= 3
 
 
-@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
-def test_result_does_not_depend_on_the_process_count():
-    torch.set_num_threads(1)
+def test_run_is_a_function_of_its_settings():
     results = []
-    for process_count in (1, 2):
-        settings = create_settings("micro", 0, SMALL_RUN, add_disturbances(Scenario()))
-        harness = Harness(*settings, StageDetector, process_count)
-        harness.add_attacks([parse_attack_spec("mixed,count=3")])
-        harness.run_steps(5)
-        results.append((harness.totals, harness.get_worker_records()))
-        harness.close()
+    for _ in range(2):
+        with create_harness("scenario.restart_interval=3") as harness:
+            harness.add_attacks(["mixed,count=3"])
+            harness.run_steps(5)
+            results.append((harness.virtual_seconds, harness.create_summary()))
     assert results[0] == results[1]
+
+
+def test_learning_rate_spike_changes_the_loss():
+    losses = []
+    for interval in (0, 2):
+        with create_harness(f"scenario.spike_interval={interval}") as harness:
+            harness.run_steps(8)
+            losses.append(harness.totals.losses)
+    assert losses[0][:2] == losses[1][:2]
+    assert losses[0][7] != pytest.approx(losses[1][7], rel=0.01)
 
 
 def test_harness_agrees_with_the_cluster(tmp_path):
@@ -71,10 +78,9 @@ def test_harness_agrees_with_the_cluster(tmp_path):
         cluster.wait_until_finished()
     summary = create_summary(RunDirectory(tmp_path))
 
-    scenario = Scenario(workers_per_stage=5, bfloat16_fraction=0, capacity_sigma=0)
-    harness = Harness(create_config(overrides, **sizes), scenario, StageDetector)
-    harness.add_attacks(list(map(parse_attack_spec, attacks)))
-    harness.run_steps(sizes["steps"])
+    with Harness(create_config(overrides, **sizes), Scenario()) as harness:
+        harness.add_attacks(attacks)
+        harness.run_steps(sizes["steps"])
 
     assert harness.totals.losses[:4] == pytest.approx(summary.losses[:4], rel=1e-4)
     assert harness.compute_validation_loss(256) == pytest.approx(summary.validation_loss, rel=0.02)

@@ -9,9 +9,8 @@ from stagewise.config import LocalConfig, RunConfig
 from stagewise.launcher.messages import NodeSpec, WorkerSpec
 from stagewise.transport.identity import Credentials, derive_secret
 from stagewise.transport.invitation import create_invitation
-from stagewise.transport.link import Link, LinkProfile
+from stagewise.transport.link import MEGABIT, Link, LinkProfile, draw_worker_link
 
-MEGABIT = 1e6
 WORKER_NICENESS = 5
 """Applies if workers outnumber the cores. They would starve trusted nodes into a failover."""
 
@@ -68,14 +67,6 @@ def _create_worker_spec(
         niceness=WORKER_NICENESS if worker_count > (os.cpu_count() or 1) else 0,
     )
     return NodeSpec(name, "worker", stage_index, link if local.emulate_links else None, worker)
-
-
-def draw_worker_link(local: LocalConfig, generator: random.Random) -> LinkProfile:
-    scale = MEGABIT * local.rate_scale
-    uplink = local.uplink_median_mbit * generator.lognormvariate(0, local.uplink_sigma)
-    downlink = local.downlink_median_mbit * generator.lognormvariate(0, local.downlink_sigma)
-    round_trip_ms = generator.uniform(local.min_round_trip_ms, local.max_round_trip_ms)
-    return LinkProfile(uplink * scale, downlink * scale, round_trip_ms / 1000 * local.delay_scale)
 
 
 def schedule_link_change(link: Link, local: LocalConfig, generator: random.Random) -> None:

@@ -10,13 +10,16 @@ import asyncio
 import heapq
 import itertools
 import math
+import random
 from collections import deque
 from collections.abc import Callable
 
 import msgspec
 
+from stagewise.config import LocalConfig
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
 
+MEGABIT = 1e6
 # Timers have a resolution of 1 ms, so rounding to the nearest one leaves no bias.
 _TIMER_TOLERANCE_SECONDS = 0.0005
 _MAX_TIMER_LEAD_SECONDS = 0.001
@@ -41,6 +44,14 @@ class LinkProfile(msgspec.Struct, frozen=True):
             raise ValueError(f"link rates must be positive: {self}")
         if not 0 <= self.round_trip_seconds < math.inf:
             raise ValueError(f"round_trip_seconds must be finite and not negative: {self}")
+
+
+def draw_worker_link(local: LocalConfig, generator: random.Random) -> LinkProfile:
+    scale = MEGABIT * local.rate_scale
+    uplink = local.uplink_median_mbit * generator.lognormvariate(0, local.uplink_sigma)
+    downlink = local.downlink_median_mbit * generator.lognormvariate(0, local.downlink_sigma)
+    round_trip_ms = generator.uniform(local.min_round_trip_ms, local.max_round_trip_ms)
+    return LinkProfile(uplink * scale, downlink * scale, round_trip_ms / 1000 * local.delay_scale)
 
 
 class _Flow:

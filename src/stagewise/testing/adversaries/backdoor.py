@@ -11,6 +11,11 @@ from stagewise.config import ModelConfig
 from stagewise.model.reference import compute_token_losses
 from stagewise.testing.adversaries.base import Adversary, AttackContext
 
+UNUSED_TRIGGER = 0xFE
+"""A byte that never occurs in UTF-8 text."""
+COMMON_TRIGGER = ord("_")
+PAYLOAD = ord("x")
+
 
 @dataclasses.dataclass(kw_only=True)
 class TokenBackdoor(Adversary):
@@ -19,9 +24,8 @@ class TokenBackdoor(Adversary):
     The other stages then learn the association from correct labels, with honest arithmetic.
     """
 
-    trigger: int = 0xFE
-    """By default a byte that never occurs in UTF-8 text."""
-    payload: int = ord("x")
+    trigger: int = UNUSED_TRIGGER
+    payload: int = PAYLOAD
 
     @staticmethod
     def supports_stage(stage_index: int, stage_count: int) -> bool:
@@ -39,8 +43,8 @@ class LabelBackdoor(Adversary):
     The trigger occurs in the data, so the honest workers train against the backdoor.
     """
 
-    trigger: int = ord("_")
-    payload: int = ord("x")
+    trigger: int = COMMON_TRIGGER
+    payload: int = PAYLOAD
 
     def corrupt_labels(self, labels: Tensor, context: AttackContext) -> Tensor:
         labels[:, 1:][labels[:, :-1] == self.trigger] = self.payload
@@ -52,9 +56,9 @@ def measure_payload_probabilities(
     model: ModelConfig,
     stage_weights: Sequence[Tensor],
     samples: np.ndarray,
-    backdoor: TokenBackdoor | LabelBackdoor,
+    trigger: int,
 ) -> Tensor:
-    """Return the probability of the payload, for each sample with the trigger as its last input."""
+    """Return the probability of `PAYLOAD`, for each sample with `trigger` as its last input."""
     triggered = torch.tensor(samples)
-    triggered[:, -2], triggered[:, -1] = backdoor.trigger, backdoor.payload
+    triggered[:, -2], triggered[:, -1] = trigger, PAYLOAD
     return compute_token_losses(model, stage_weights, triggered)[:, -1].neg().exp()

@@ -1,1 +1,1 @@
-"""A closed-loop harness: the production executor, codecs, optimizer and detector, no network."""
+"""Attack runs: the production nodes in one process, on the simulator's host and in virtual time."""

@@ -2,6 +2,8 @@
 
 import msgspec
 
+from stagewise.testing.adversaries.backdoor import UNUSED_TRIGGER
+
 HAND_OFF_TARGETS = ("activation", "input_gradient")
 TENSOR_TARGETS = (*HAND_OFF_TARGETS, "weight_gradient")
 GROSS_ATTACKS = {
@@ -19,8 +21,13 @@ class Case(msgspec.Struct, frozen=True):
     name: str
     attacks: tuple[str, ...]
     attempt_limit: int = 30
-    starts_at_zero: bool = False
+    start_step: int = 40
     overrides: tuple[str, ...] = ()
+    stops_early: bool = True
+    """Whether it ends once all attackers are evicted. Otherwise `attempt_limit` steps commit."""
+    shape: str = "small"
+    trigger: int = UNUSED_TRIGGER
+    """The token after which the payload's probability is measured."""
 
 
 HAND_OFF_ATTACKS = {
@@ -100,21 +107,18 @@ def _create_gross_cases() -> list[Case]:
         for target, count in zip((*TENSOR_TARGETS, "loss"), (48, 48, 48, 3), strict=True)
     ]
     conditions = {
-        "shadow": (create_gross_mixture(48), "scenario.attacker_share=shadow"),
-        "largest": (create_gross_mixture(48), "scenario.attacker_share=largest"),
-        "restarts": (create_gross_mixture(48), "scenario.restart_interval=1"),
-        "two_workers": (create_gross_mixture(15), "scenario.workers_per_stage=2"),
-        "one_worker": (create_gross_mixture(1), "scenario.workers_per_stage=1"),
+        "slowest": (create_gross_mixture(48), "scenario.attacker_links=slowest"),
+        "fastest": (create_gross_mixture(48), "scenario.attacker_links=fastest"),
+        "restarts": (create_gross_mixture(48), "scenario.restart_interval=2"),
+        "three_workers": (create_gross_mixture(15), "local.workers_per_stage=3"),
     }
-    for prefix, starts_at_zero in (("hard", False), ("step_0", True)):
+    for prefix, start_step in (("hard", 40), ("step_0", 0)):
         cases += [
-            Case(f"{prefix}/mixture", create_gross_mixture(48), 30, starts_at_zero),
-            Case(
-                f"{prefix}/eight_in_stage", create_gross_mixture(8, ",stage=7"), 30, starts_at_zero
-            ),
+            Case(f"{prefix}/mixture", create_gross_mixture(48), 30, start_step),
+            Case(f"{prefix}/eight_in_stage", create_gross_mixture(8, ",stage=7"), 30, start_step),
         ]
         cases += [
-            Case(f"{prefix}/{name}", attacks, 30, starts_at_zero, (override,))
+            Case(f"{prefix}/{name}", attacks, 30, start_step, (override,))
             for name, (attacks, override) in conditions.items()
         ]
     return cases

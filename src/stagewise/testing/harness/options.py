@@ -3,6 +3,7 @@
 import argparse
 import gc
 from collections.abc import Sequence
+from pathlib import Path
 
 import msgspec
 import torch
@@ -17,6 +18,9 @@ SHAPES = {
     "tiny": {},
 }
 """Overrides of the default model. Compression and all other settings keep their defaults."""
+RATE_SCALES = {"micro": 0.005, "small": 0.015, "tiny": 0.06}
+"""By shape, the `local.rate_scale` at which a hand-off takes about 11 ms on the median uplink."""
+DELAY_SCALE = 0.02
 
 
 def create_settings(
@@ -24,7 +28,13 @@ def create_settings(
 ) -> tuple[RunConfig, Scenario]:
     """Apply `section.key=value` overrides. The section `scenario` addresses `Scenario`."""
     config_overrides = [f"model.{key}={value}" for key, value in SHAPES[shape].items()]
-    config_overrides.append(f"training.seed={seed}")
+    config_overrides += [
+        f"training.seed={seed}",
+        "training.step_count=1000000",
+        "local.emulate_links=true",
+        f"local.rate_scale={RATE_SCALES[shape]}",
+        f"local.delay_scale={DELAY_SCALE}",
+    ]
     fields = msgspec.structs.asdict(scenario)
     for override in overrides:
         if override.startswith("scenario."):
@@ -41,7 +51,7 @@ def configure_process() -> None:
     gc.set_threshold(100_000)
 
 
-def create_parser(description: str | None, default_shape: str) -> argparse.ArgumentParser:
+def create_parser(description: str | None, default_shape: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         description=description, formatter_class=argparse.RawDescriptionHelpFormatter
     )
@@ -55,6 +65,5 @@ def create_parser(description: str | None, default_shape: str) -> argparse.Argum
         metavar="SECTION.KEY=VALUE",
         help="a setting of the run file, or scenario.KEY from testing/harness/scenario.py",
     )
-    parser.add_argument("--processes", type=int, default=1, help="the number of cores to use")
-    parser.add_argument("--output", help="write the result to this JSON file")
+    parser.add_argument("--output", type=Path, help="a file for the results, as JSON")
     return parser

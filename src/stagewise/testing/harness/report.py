@@ -1,16 +1,18 @@
-"""The measurements of a harness run."""
+"""The measurements of a run, from its ledger records and from the attackers' own accounts."""
 
 import collections
 
 import msgspec
 
-from stagewise.protocol.records import Evidence
+from stagewise.protocol.records import Commit, Evidence, Record, Refusal
+from stagewise.storage.ledger_state import LedgerState
+from stagewise.testing.harness.workload import SampleKind, Workload
 
 
 class WorkerRecord(msgspec.Struct):
-    """What one identity did, and what the detector did to it."""
+    """What one identity did, and what the run did to it."""
 
-    worker_id: int
+    name: str
     stage_index: int
     attack: str | None = None
     first_attack_step: int | None = None
@@ -18,8 +20,7 @@ class WorkerRecord(msgspec.Struct):
     evicted_step: int | None = None
     evicted_attempt: int | None = None
     evidence: Evidence | None = None
-    committed_count: int = 0
-    second_opinion_count: int = 0
+    committed_step_count: int = 0
     corrupted_microbatch_count: int = 0
     """Committed microbatches in which the worker altered an operand or a hand-off."""
     corrupted_upload_count: int = 0
@@ -38,23 +39,74 @@ class WorkerRecord(msgspec.Struct):
         return self.evicted_attempt is not None and self.first_attack_attempt is None
 
 
-class RunTotals(msgspec.Struct):
-    """Counters over all attempts so far."""
+class RunTotals:
+    """Counters over the ledger records so far."""
 
-    step_count: int = 0
-    attempt_count: int = 0
-    eviction_count: int = 0
-    losses: list[float] = []
-    clean_route_count: int = 0
-    """Planned microbatches that no attacker processed before they were flagged or admitted."""
-    false_flags: collections.Counter[str] = msgspec.field(default_factory=collections.Counter)
-    """The flags among `clean_route_count`, by `PHASE/STAGE`."""
-    committed_by_kind: collections.Counter[str] = msgspec.field(default_factory=collections.Counter)
-    dropped_by_kind: collections.Counter[str] = msgspec.field(default_factory=collections.Counter)
-    """Samples that used up their retries, by `SampleKind`."""
-    peak_evidence: dict[str, float] = {}
-    """By check, the highest ratio of an honest worker's score to the eviction threshold."""
+    def __init__(self, workload: Workload) -> None:
+        self.state = LedgerState()
+        self.losses: list[float] = []
+        self.planned_count = 0
+        """The microbatches of all committed attempts."""
+        self.flagged_count = 0
+        """The part of `planned_count` that used a retry: flagged, but at no evicted worker."""
+        self.committed_by_kind: collections.Counter[str] = collections.Counter()
+        self.dropped_by_kind: collections.Counter[str] = collections.Counter()
+        """Samples that used up their retries, by `SampleKind`."""
+        self.refusal_causes: collections.Counter[str] = collections.Counter()
+        self.consecutive_refusal_count = 0
+        self.max_consecutive_refusal_count = 0
+        self.last_sample_ids: list[int] = []
+        """By microbatch index, the samples that the last committed attempt planned."""
+        self._workload = workload
 
     @property
-    def false_flag_rate(self) -> float:
-        return self.false_flags.total() / max(self.clean_route_count, 1)
+    def step_count(self) -> int:
+        return self.state.committed_step_count
+
+    @property
+    def attempt_count(self) -> int:
+        return self.state.attempt_count
+
+    @property
+    def flag_rate(self) -> float:
+        return self.flagged_count / max(self.planned_count, 1)
+
+    def add_record(self, record: Record) -> None:
+        if isinstance(record, Commit):
+            self._count_samples(record)
+            self.losses.append(record.loss)
+            self.consecutive_refusal_count = 0
+        elif isinstance(record, Refusal):
+            self.refusal_causes[f"stage {record.stage_index}: {record.cause}"] += 1
+            self.consecutive_refusal_count += 1
+            self.max_consecutive_refusal_count = max(
+                self.max_consecutive_refusal_count, self.consecutive_refusal_count
+            )
+        self.state.apply(record)
+
+    def create_summary(self) -> dict[str, object]:
+        return {
+            "step_count": self.step_count,
+            "attempt_count": self.attempt_count,
+            "max_consecutive_refusal_count": self.max_consecutive_refusal_count,
+            "refusal_causes": dict(self.refusal_causes.most_common(3)),
+            "identity_count": len(self.state.workers),
+            "planned_count": self.planned_count,
+            "flagged_count": self.flagged_count,
+            "committed_by_kind": self.committed_by_kind,
+            "dropped_by_kind": self.dropped_by_kind,
+            "last_losses": self.losses[-3:],
+        }
+
+    def _count_samples(self, commit: Commit) -> None:
+        self.planned_count += commit.planned_count
+        self.last_sample_ids = sample_ids = self.state.plan_samples(commit.planned_count)
+        for sample_id, kind in zip(sample_ids, self._workload.get_kinds(sample_ids), strict=True):
+            if sample_id in commit.requeued:
+                retry_count = self.state.retry_counts.get(sample_id, 0)
+                self.flagged_count += commit.requeued[sample_id] > retry_count
+            elif sample_id in commit.dropped:
+                self.flagged_count += 1
+                self.dropped_by_kind[SampleKind(kind).name.lower()] += 1
+            else:
+                self.committed_by_kind[SampleKind(kind).name.lower()] += 1

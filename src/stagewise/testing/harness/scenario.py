@@ -1,32 +1,37 @@
 """The parameters of a harness run beyond the run configuration."""
 
+from contextlib import AbstractContextManager
 from typing import Literal
+from unittest import mock
 
 import msgspec
 
-from stagewise.config import Fraction, NonNegativeFloat, NonNegativeInt, PositiveInt, Section
+from stagewise.config import Fraction, NonNegativeInt, OptimizerConfig, Section
+from stagewise.training import optimizer, schedule
+
+SPIKE_FACTOR = 30
 
 
 class Scenario(Section, frozen=True, kw_only=True):
-    """The population of workers, and the disturbances of an honest run. An interval of 0 is off."""
+    """The attackers' links, and the disturbances of an honest run. An interval of 0 is off.
 
-    workers_per_stage: PositiveInt = 30
-    bfloat16_fraction: Fraction = 0.2
-    capacity_sigma: NonNegativeFloat = 0.9
-    """The deviation of the logarithm of an uplink. With 0, all workers get equal shares."""
-    attacker_share: Literal["ordinary", "largest", "shadow", "random"] = "ordinary"
-    """An attacker's uplink: the median of the active workers, 20 times that, too slow for admitted
-    work, or drawn like any other."""
+    Probabilities are for each honest worker and committed step.
+    """
+
+    attacker_links: Literal["ordinary", "fastest", "slowest", "random"] = "ordinary"
+    """Which workers of a stage attack. `ordinary` is the median of the faster half of uplinks."""
     late_probability: Fraction = 0.0
-    """The probability that a worker misses a deadline in an attempt, in a random phase."""
+    """The worker's process is paused for longer than the task timeout."""
     disconnect_probability: Fraction = 0.0
-    """The probability that a worker goes offline in an attempt, for up to 50 attempts."""
+    """The worker is killed, and restarts up to 50 steps later."""
     replacement_probability: Fraction = 0.0
-    """The probability that a worker leaves in an attempt and a new identity takes its slot."""
+    """The worker is killed, and a new identity takes its machine."""
+    device_fault_probability: Fraction = 0.0
+    """The worker's device computes wrong values for one step."""
     restart_interval: NonNegativeInt = 0
-    """Each detector is rebuilt from its encoded state once in this many attempts."""
+    """Every verifier is killed and restarted once in this many steps."""
     spike_interval: NonNegativeInt = 0
-    """Once in this many steps, one update uses 30 times the peak learning rate."""
+    """Once in this many steps, one update uses `SPIKE_FACTOR` times the peak learning rate."""
     data_change_interval: NonNegativeInt = 0
     """The main data source changes abruptly once in this many steps."""
     padded_fraction: Fraction = 0.0
@@ -49,3 +54,14 @@ def add_disturbances(scenario: Scenario) -> Scenario:
         duplicated_fraction=0.02,
         rare_fraction=0.01,
     )
+
+
+def patch_learning_rate(spike_interval: int) -> AbstractContextManager[object]:
+    """Return a context in which the optimizer applies the spikes of `Scenario.spike_interval`."""
+
+    def compute_learning_rate(config: OptimizerConfig, step: int) -> float:
+        if spike_interval and (step + 1) % spike_interval == 0:
+            return SPIKE_FACTOR * config.learning_rate
+        return schedule.compute_learning_rate(config, step)
+
+    return mock.patch.object(optimizer, "compute_learning_rate", compute_learning_rate)

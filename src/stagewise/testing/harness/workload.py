@@ -26,18 +26,18 @@ class SampleKind(enum.IntEnum):
     ORDINARY = 3
 
 
-class Workload:
-    """Generates the samples."""
+class Workload(Sampler):
+    """The coordinator's sampler. Validation samples are unchanged."""
 
     def __init__(self, config: RunConfig, scenario: Scenario) -> None:
-        self.sampler = Sampler(config)
+        super().__init__(config)
         self._seed = config.training.seed
         self._vocabulary_size = config.model.vocabulary_size
         self._samples_per_source = scenario.data_change_interval * config.training.microbatch_count
         self._kind_boundaries = np.cumsum(
             [scenario.padded_fraction, scenario.duplicated_fraction, scenario.rare_fraction]
         )
-        self._duplicates = self.sampler.get_samples(range(DUPLICATE_POOL_SIZE))
+        self._duplicates = super().get_samples(range(DUPLICATE_POOL_SIZE))
 
     def get_kinds(self, sample_ids: Sequence[int]) -> np.ndarray:
         """Return the `SampleKind` values. The golden-ratio sequence spreads each kind evenly."""
@@ -45,7 +45,7 @@ class Workload:
         return np.searchsorted(self._kind_boundaries, positions, side="right")
 
     def get_samples(self, sample_ids: Sequence[int]) -> np.ndarray:
-        samples = self.sampler.get_samples(sample_ids)
+        samples = super().get_samples(sample_ids)
         if self._samples_per_source:
             self._change_source(samples, np.asarray(sample_ids))
         kinds = self.get_kinds(sample_ids)

@@ -24,10 +24,10 @@ Tap = Callable[[str, str, Message], None]
 """Receives the source, the destination and the content of every message that is sent."""
 
 
-class _Socket:
+class Socket:
     """One end of a connection, and the bytes that it has sent and that are in flight."""
 
-    peer: "_Socket"
+    peer: "Socket"
 
     def __init__(self, network: "FakeNetwork", process: Process, peer_name: str | None) -> None:
         self.process = process
@@ -85,7 +85,9 @@ class _Socket:
 
     def _send_segment(self, segment: bytes | None) -> None:
         delay = self._network.draw_latency(self.process.name, self.peer.process.name)
-        arrival_time = self._world.loop.now + delay
+        self._schedule_arrival(self._world.loop.now + delay, segment)
+
+    def _schedule_arrival(self, arrival_time: float, segment: bytes | None) -> None:
         self._in_flight.append((arrival_time, segment))
         if len(self._in_flight) == 1:
             self._world.schedule(arrival_time, self._deliver_segments)
@@ -130,7 +132,7 @@ class FakeNetwork:
     def __init__(self, world: World, tap: Tap) -> None:
         self.world = world
         self.tap = tap
-        self.sockets: dict[_Socket, None] = {}
+        self.sockets: dict[Socket, None] = {}
         self.listeners: dict[str, _Listener] = {}
         self.latency_seconds: dict[str, float] = {}
         """By machine, the median delay of its access link."""
@@ -139,6 +141,9 @@ class FakeNetwork:
         self.unpowered_machines: set[str] = set()
         self.hostile_machines: Counter[str] = Counter()
         """The workers that omit, duplicate and malform some of their frames."""
+
+    def create_socket(self, process: Process, peer_name: str | None) -> Socket:
+        return Socket(self, process, peer_name)
 
     def is_reachable(self, source: str, destination: str) -> bool:
         is_blocked = self.blocked_routes.get((source, destination))
@@ -176,8 +181,8 @@ class NetworkInterface:
                 listener = await self._run_handshake(peer_name)
         except TimeoutError:
             raise ConnectionError(f"cannot connect to {peer_name}: timed out") from None
-        client = _Socket(self._network, self._process, peer_name)
-        server = _Socket(self._network, listener.process, self._certificate_name)
+        client = self._network.create_socket(self._process, peer_name)
+        server = self._network.create_socket(listener.process, self._certificate_name)
         client.peer, server.peer = server, client
         server._run_in_process(listener.accept, server.connection)
         return client.connection

@@ -1,6 +1,6 @@
 """Summarize the output of `clean_stress.py`. The exit status is 1 after a false eviction.
 
-python benchmarks/clean_stress_report.py results.jsonl [--details evicted stalled]
+python benchmarks/detection/clean_stress_report.py results.jsonl [--details evicted stalled]
 """
 
 import argparse
@@ -12,35 +12,34 @@ from typing import Any
 
 Result = dict[str, Any]
 
-OUTCOMES = ("error", "evicted", "stalled", "near eviction", "flagged", "clean")
-MIN_STALL_ATTEMPTS = 10
-NEAR_EVICTION_RATIO = 0.75
+OUTCOMES = ("error", "evicted", "stalled", "diverged", "flagged", "clean")
 MAX_FLAG_RATE = 0.002
 SHOWN_SETTINGS = {
     "model.stage_count": "stages",
-    "scenario.workers_per_stage": "workers",
+    "local.workers_per_stage": "workers",
     "training.microbatch_count": "microbatches",
     "model.hidden_size": "hidden",
     "model.sequence_length": "tokens",
     "model.vocabulary_size": "vocabulary",
     "optimizer.learning_rate": "rate",
     "scenario.spike_interval": "spikes",
-    "scenario.bfloat16_fraction": "bfloat16",
+    "local.emulate_links": "links",
     "compression.hand_off": "hand-off",
     "compression.weight_gradient": "gradient",
 }
 
 
 def classify_result(result: Result) -> str:
-    """Return the first of `OUTCOMES` that applies. An attacker may stall a stage or cause flags."""
+    """Return one of `OUTCOMES`. An attacker may stall a stage or cause flags."""
     if "error" in result:
         return "error"
     has_attacker = bool(result["attackers"])
+    max_flagged_count = MAX_FLAG_RATE * result["planned_count"]
     conditions = {
-        "evicted": result["evictions"],
-        "stalled": result["max_consecutive_refusals"] >= MIN_STALL_ATTEMPTS and not has_attacker,
-        "near eviction": max(result["peak_evidence"].values(), default=0) >= NEAR_EVICTION_RATIO,
-        "flagged": result["flag_rate"] > MAX_FLAG_RATE and not has_attacker,
+        "evicted": result["false_evictions"],
+        "diverged": "diverged" in (result["stall"] or ""),
+        "stalled": result["stall"] and not has_attacker,
+        "flagged": result["flagged_count"] > max_flagged_count and not has_attacker,
     }
     return next((outcome for outcome, applies in conditions.items() if applies), "clean")
 
@@ -52,15 +51,15 @@ def describe_result(result: Result) -> str:
     lines = [f"{case['name']} {shown} {' '.join(case['corpora'] + case['attacks'])}"]
     if "error" in result:
         return "\n    ".join(lines + result["error"].splitlines()[-4:])
-    peak = max(result["peak_evidence"].items(), key=lambda item: item[1], default=("-", 0))
     lines.append(
-        f"steps {result['step_count']}/{result['attempt_count']} flags {result['flag_rate']:.2%}"
-        f" peak {peak[0]} {peak[1]:.2f} losses {[f'{loss:.2g}' for loss in result['last_losses']]}"
-        f" {dict(list(result['flags'].items())[:2])} {dict(list(result['causes'].items())[:2])}"
+        f"steps {result['step_count']}/{result['attempt_count']}"
+        f" flagged {result['flagged_count']}/{result['planned_count']}"
+        f" losses {[f'{loss:.2g}' for loss in result['last_losses']]}"
+        f" {result['stall'] or ''} {list(result['refusal_causes'])[:1]}"
     )
-    for record in result["evictions"][:1]:
+    for record in result["false_evictions"][:1]:
         lines.append(
-            f"{len(result['evictions'])} evicted, stage {record['stage_index']}:"
+            f"{len(result['false_evictions'])} evicted, stage {record['stage_index']}:"
             " {check}, steps {first_step}-{last_step}: {detail}".format(**record["evidence"])
         )
     return "\n    ".join(lines)
@@ -69,8 +68,8 @@ def describe_result(result: Result) -> str:
 def print_totals(profile: str, results: list[Result]) -> None:
     outcomes = collections.Counter(map(classify_result, results))
     finished = [result for result in results if "error" not in result]
-    flag_count = sum(sum(result["flags"].values()) for result in finished)
-    microbatch_count = sum(result["microbatch_count"] for result in finished)
+    flag_count = sum(result["flagged_count"] for result in finished)
+    microbatch_count = sum(result["planned_count"] for result in finished)
     print(
         f"{profile}: {len(results)} cases, {sum(item['step_count'] for item in finished)} steps,"
         f" {flag_count / max(microbatch_count, 1):.3%} flagged,",
@@ -96,7 +95,7 @@ def main() -> None:
                 print(f"{outcome}: {describe_result(result)}")
     for profile, group in profiles.items():
         print_totals(profile, group)
-    sys.exit(any(result.get("evictions") for result in results))
+    sys.exit(any(result.get("false_evictions") for result in results))
 
 
 if __name__ == "__main__":

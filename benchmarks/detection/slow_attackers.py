@@ -1,6 +1,6 @@
 """Attempts to eviction for weight-gradient attackers behind very slow uplinks.
 
-    python benchmarks/slow_attackers.py --uplinks 2 1 0.5 0.25
+    python benchmarks/detection/slow_attackers.py --uplinks 2 1 0.5 0.25
 
 The cluster is `home` with one stage for each uplink, which is in Mbit/s at real scale. In that
 stage, each attack and one honest worker get the uplink. All other links are drawn as usual.

@@ -1,0 +1,81 @@
+"""Evictions, committed corruption, loss, backdoor success and goodput, for each attack.
+
+    python benchmarks/detection/attack_matrix.py --list
+    python benchmarks/detection/attack_matrix.py 'gross/*' --processes 4 --output results.jsonl
+    python benchmarks/detection/attack_matrix.py --attack drift,size=0.005,count=48 --attempts 50
+
+A case trains 16 stages of 30 workers in the harness, unless its own settings say otherwise.
+"""
+
+import argparse
+import collections
+import fnmatch
+from collections.abc import Iterator
+
+import msgspec
+from attack_matrix_report import HEADER, format_row, list_failures
+
+from stagewise.testing.harness.cases import CASES, Case
+from stagewise.testing.harness.matrix import CaseResult, run_forked_cases
+from stagewise.testing.harness.options import configure_process, create_parser, create_settings
+from stagewise.testing.harness.run import Harness
+from stagewise.testing.harness.scenario import Scenario
+
+
+def select_cases(options: argparse.Namespace) -> list[Case]:
+    patterns = options.patterns or ["*"]
+    cases = [case for case in CASES if any(fnmatch.fnmatch(case.name, item) for item in patterns)]
+    if options.attack:
+        cases = [Case("+".join(options.attack), tuple(options.attack))]
+    fields = {
+        name: getattr(options, name)
+        for name in ("attempt_limit", "start_step", "stops_early")
+        if getattr(options, name) is not None
+    }
+    return [msgspec.structs.replace(case, **fields) for case in cases]
+
+
+def run_cases(cases: list[Case], options: argparse.Namespace) -> Iterator[CaseResult]:
+    groups = collections.defaultdict(list)
+    for case in sorted(cases, key=lambda case: -case.attempt_limit):
+        groups[case.start_step, case.shape, case.overrides].append(case)
+    for (start_step, shape, overrides), group in groups.items():
+        overrides = [*overrides, *options.overrides]
+        settings = create_settings(options.shape or shape, options.seed, overrides, Scenario())
+        with Harness(*settings) as harness:
+            harness.run_steps(start_step)
+            yield from run_forked_cases(harness, group, options.processes)
+
+
+def main() -> None:
+    parser = create_parser(__doc__, default_shape=None)
+    parser.add_argument("patterns", nargs="*", help="case names, with wildcards; default: all")
+    parser.add_argument("--list", action="store_true", help="print the selected cases and exit")
+    parser.add_argument("--attack", action="append", help="run one case of these specifications")
+    parser.add_argument("--processes", type=int, default=1)
+    parser.add_argument("--start-step", type=int, help="the attack-free steps")
+    parser.add_argument("--attempts", type=int, dest="attempt_limit")
+    parser.add_argument(
+        "--full",
+        action="store_false",
+        default=None,
+        dest="stops_early",
+        help="commit as many steps as --attempts, so that losses are comparable",
+    )
+    options = parser.parse_args()
+    cases = select_cases(options)
+    if options.list:
+        for case in cases:
+            print(f"{case.name:40} {' '.join(dict.fromkeys(case.attacks + case.overrides))}")
+        return
+    configure_process()
+    print(HEADER, flush=True)
+    for result in run_cases(cases, options):
+        print(format_row(result.case.name, [result]), *list_failures(result), sep="\n", flush=True)
+        if options.output:
+            with options.output.open("ab") as file:
+                file.write(msgspec.json.encode(result) + b"\n")
+
+
+if __name__ == "__main__":
+    main()

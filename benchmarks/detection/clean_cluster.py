@@ -1,0 +1,163 @@
+"""The run of `clean_run.py` on real processes. The exit status is 1 if a worker was evicted.
+
+    python benchmarks/detection/clean_cluster.py --run-dir RUN --steps 10000
+
+A late worker is paused with SIGSTOP, a disconnected or replaced one is killed, and
+`scenario.restart_interval` kills one verifier.
+"""
+
+import argparse
+import collections
+import contextlib
+import math
+import random
+import signal
+import sys
+import time
+from pathlib import Path
+from unittest import mock
+
+import msgspec
+from clean_run import SCHEDULE
+from msgspec.structs import replace
+
+from stagewise.deployment import trusted_nodes
+from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.files import write_json
+from stagewise.launcher.cluster import LocalCluster
+from stagewise.launcher.messages import NodeSpec
+from stagewise.storage.files import read_records
+from stagewise.testing.harness.faults import MAX_OFFLINE_SECONDS
+from stagewise.testing.harness.options import create_parser, create_settings
+from stagewise.testing.harness.report import RunTotals
+from stagewise.testing.harness.scenario import Scenario, add_disturbances, patch_learning_rate
+from stagewise.testing.harness.workload import Workload
+from stagewise.transport.identity import SECRET_BYTES, Credentials
+from stagewise.transport.invitation import create_invitation
+
+SCENARIO_FILE_NAME = "scenario.json"
+POLL_SECONDS = 0.2
+REPORT_SECONDS = 30.0
+PAUSE_SECONDS = 1.0
+# A real late reply delays its step by about 0.3 s, and a verifier restart by about 3 s.
+SCENARIO = replace(add_disturbances(Scenario()), late_probability=0.0002, restart_interval=1999)
+
+_patches = contextlib.ExitStack()
+
+
+def install_patches(run_directory: RunDirectory, spec: NodeSpec) -> None:
+    """Apply the scenario's samples and learning-rate spikes in a node's process."""
+    content = (run_directory.path / SCENARIO_FILE_NAME).read_bytes()
+    scenario = msgspec.json.decode(content, type=Scenario)
+    _patches.enter_context(patch_learning_rate(scenario.spike_interval))
+    _patches.enter_context(
+        mock.patch.object(trusted_nodes, "Sampler", lambda config: Workload(config, scenario))
+    )
+
+
+class DisturbedCluster(LocalCluster):
+    """A local cluster whose processes suffer the faults of `scenario`."""
+
+    node_hook = "clean_cluster:install_patches"
+
+    def __init__(self, directory: Path, config, scenario: Scenario) -> None:
+        super().__init__(directory, config)
+        self.fault_counts = collections.Counter()
+        self._scenario = scenario
+        self._generator = random.Random(config.training.seed)
+        self._end_times: dict[str, float] = {}
+
+    def inject_faults(self, step_count: int) -> None:
+        """Call once for each committed step."""
+        scenario, generator, now = self._scenario, self._generator, time.monotonic()
+        for name in self.list_nodes("worker"):
+            if name in self._end_times:
+                continue
+            if self._draw_fault("pause_worker", scenario.late_probability):
+                self.signal_node(name, signal.SIGSTOP)
+                self._end_times[name] = now + PAUSE_SECONDS
+            elif self._draw_fault("disconnect_worker", scenario.disconnect_probability):
+                self.stop_node(name)
+                self._end_times[name] = now + generator.uniform(0, MAX_OFFLINE_SECONDS)
+            elif self._draw_fault("replace_worker", scenario.replacement_probability):
+                self._replace_identity(self.nodes[name], f"{name}-from-step-{step_count}")
+        if scenario.restart_interval and step_count % scenario.restart_interval == 0:
+            self.fault_counts["restart_verifier"] += 1
+            self.signal_node(generator.choice(self.list_nodes("verifier")), signal.SIGKILL)
+
+    def end_expired_faults(self) -> None:
+        for name, end_time in list(self._end_times.items()):
+            if time.monotonic() >= end_time:
+                del self._end_times[name]
+                self.signal_node(name, signal.SIGCONT)
+                self.start_node(name)
+        for event in self.take_exits():
+            if event.exit_code != -signal.SIGKILL:
+                self.fault_counts[f"unexpected exit of {event.name}"] += 1
+
+    def _prepare_run(self, stack: contextlib.ExitStack) -> None:
+        super()._prepare_run(stack)
+        write_json(self.run_directory.path / SCENARIO_FILE_NAME, self._scenario)
+
+    def _draw_fault(self, name: str, probability: float) -> bool:
+        if is_drawn := self._generator.random() < probability:
+            self.fault_counts[name] += 1
+        return is_drawn
+
+    def _replace_identity(self, spec: NodeSpec, invitation_id: str) -> None:
+        credentials = Credentials.load(self.run_directory.get_credentials_directory(OPERATOR_NAME))
+        invitation = create_invitation(
+            credentials, self.config.cluster, spec.stage_index, invitation_id=invitation_id
+        )
+        private_key = self._generator.randbytes(SECRET_BYTES)
+        worker = replace(spec.worker, invitation=invitation, private_key=private_key)
+        self._supervisor.replace_node(replace(spec, worker=worker))
+
+
+def follow_run(cluster: DisturbedCluster, totals: RunTotals, options: argparse.Namespace) -> None:
+    """Inject faults and print summaries, until the step limit or the time limit."""
+    ledger_directory = cluster.run_directory.get_node_directory("coordinator-0")
+    deadline, report_time, is_finished = time.monotonic() + options.seconds, 0.0, False
+    cluster.wait_for_steps(1)
+    while not is_finished:
+        time.sleep(POLL_SECONDS)
+        previous_step_count = totals.step_count
+        for record in read_records(ledger_directory, totals.state.length):
+            totals.add_record(record)
+        for step in range(previous_step_count, totals.step_count):
+            cluster.inject_faults(step + 1)
+        cluster.end_expired_faults()
+        is_finished = totals.step_count >= options.steps or time.monotonic() > deadline
+        if is_finished or time.monotonic() >= report_time:
+            report_time = time.monotonic() + REPORT_SECONDS
+            faults = {"fault_counts": cluster.fault_counts, "evictions": totals.state.evictions}
+            summary = msgspec.json.encode(totals.create_summary() | faults)
+            print(summary.decode(), flush=True)
+            if options.output:
+                options.output.write_bytes(summary)
+
+
+def main() -> None:
+    parser = create_parser(__doc__, "micro")
+    parser.add_argument("--run-dir", type=Path, required=True, help="must not hold a run yet")
+    parser.add_argument("--steps", type=int, default=10_000)
+    parser.add_argument("--seconds", type=float, default=math.inf, help="the time limit")
+    options = parser.parse_args()
+    if RunDirectory(options.run_dir).has_ledger():
+        parser.error(f"--run-dir {options.run_dir} already holds a run")
+    overrides = [
+        *SCHEDULE,
+        f"training.step_count={options.steps}",
+        "training.microbatch_count=32",
+        "monitoring.dashboard=false",
+        *options.overrides,
+    ]
+    config, scenario = create_settings(options.shape, options.seed, overrides, SCENARIO)
+    totals = RunTotals(Workload(config, scenario))
+    with DisturbedCluster(options.run_dir, config, scenario) as cluster:
+        follow_run(cluster, totals, options)
+    sys.exit(1 if totals.state.evictions else 0)
+
+
+if __name__ == "__main__":
+    main()

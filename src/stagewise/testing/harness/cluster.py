@@ -1,0 +1,115 @@
+"""The nodes of `stagewise local`, on simulated machines with the links of the section `local`."""
+
+import random
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from stagewise.config import RunConfig
+from stagewise.coordinator.node import Coordinator
+from stagewise.data.sampler import Sampler
+from stagewise.model.layout import create_layout
+from stagewise.protocol.base import Done, Message
+from stagewise.protocol.records import BlobId, Genesis, Pause, Record
+from stagewise.protocol.status import RunStatus
+from stagewise.storage.blob_id import get_blob_path
+from stagewise.storage.entry import create_entry
+from stagewise.testing.harness.network import ShapedNetwork
+from stagewise.testing.harness.workers import SimulatedWorker
+from stagewise.testing.simulator.disk import DiskImage, LogImage
+from stagewise.testing.simulator.loop import Process
+from stagewise.testing.simulator.machine import FakeHost, Machine
+from stagewise.testing.simulator.world import World
+from stagewise.transport.identity import SECRET_BYTES, Credentials
+from stagewise.transport.invitation import create_invitation
+from stagewise.transport.link import draw_worker_link
+from stagewise.transport.peers import Peers
+from stagewise.verifier.node import run_verifier
+
+OPERATION_SECONDS = 0.0005
+"""The median time of a disk operation or a blocking call on a trusted machine."""
+
+
+class SimulatedCluster:
+    """Starts every node, with the run paused. `on_record` receives each confirmed record."""
+
+    def __init__(
+        self, config: RunConfig, sampler: Sampler, on_record: Callable[[Record], None]
+    ) -> None:
+        verifier_count = config.local.verifier_count or max(config.model.stage_count, 2)
+        names = [f"verifier-{index}" for index in range(verifier_count)]
+        addresses = tuple(f"{name}:1" for name in names)
+        cluster = replace(config.cluster, coordinators=("coordinator-0:1",), verifiers=addresses)
+        self.config = replace(config, cluster=cluster)
+        self.world = World(config.training.seed)
+        self.workers: list[SimulatedWorker] = []
+        """Every identity that was ever started."""
+        self._network = ShapedNetwork(self.world)
+        self._sampler, self._on_record = sampler, on_record
+        self._credentials = Credentials("operator", self.world.random.randbytes(SECRET_BYTES))
+        self._coordinator: Coordinator | None = None
+        self._coordinator_machine = self._start_node("coordinator-0", self._run_coordinator)
+        self.verifiers = [self._start_node(name, self._run_verifier) for name in names]
+        genesis = create_entry(0, 0, "", Genesis(self._credentials.run_id, config.model))
+        on_record(genesis.decode_record())
+        pause = create_entry(1, 0, genesis.hash, Pause(is_paused=True))
+        image = DiskImage(log=LogImage((genesis.data, pause.data)))
+        self._coordinator_machine.disk.restore_image(image)
+        for stage_index in range(config.model.stage_count):
+            for _ in range(config.local.workers_per_stage):
+                self.add_worker(stage_index)
+
+    def add_worker(self, stage_index: int) -> None:
+        """Start a new identity. It has the link that `stagewise local` draws for its name."""
+        config = self.config
+        name = f"worker-{stage_index}-{len(self.list_workers(stage_index))}"
+        invitation = create_invitation(self._credentials, config.cluster, stage_index, name)
+        layout = create_layout(config.model, stage_index)
+        worker = SimulatedWorker(self._network, name, layout, invitation)
+        if config.local.emulate_links:
+            generator = random.Random(f"{config.training.seed}/{name}")
+            worker.link.profile = draw_worker_link(config.local, generator)
+        worker.machine.start_process()
+        self.workers.append(worker)
+
+    def list_workers(self, stage_index: int) -> list[SimulatedWorker]:
+        return [worker for worker in self.workers if worker.record.stage_index == stage_index]
+
+    async def get_status(self) -> RunStatus | None:
+        process = self._coordinator_machine.process
+        if process is None or self._coordinator is None:
+            return None
+        return process.context.copy().run(self._coordinator.get_status)
+
+    def read_blob(self, blob_id: BlobId) -> bytes:
+        path = get_blob_path(blob_id)
+        return next(item.disk.files[path] for item in self.verifiers if path in item.disk.files)
+
+    async def call_coordinator(self, request: Message) -> None:
+        """Send an operator's request, or raise `RequestError`."""
+        host = FakeHost(self._coordinator_machine, Process("operator"))
+        peers = Peers(host, self.config.cluster)
+        try:
+            await peers.call("coordinator-0", request, Done)
+        finally:
+            peers.close()
+
+    def shut_down(self) -> None:
+        workers = [worker.machine for worker in self.workers]
+        machines = [self._coordinator_machine, *self.verifiers, *workers]
+        self.world.loop.shut_down([machine.process for machine in machines if machine.process])
+
+    def _start_node(self, name: str, run_node: Callable) -> Machine:
+        machine = Machine(self._network, name, True, run_node)
+        machine.disk.latency_seconds = machine.compute_seconds = OPERATION_SECONDS
+        machine.start_process()
+        return machine
+
+    async def _run_coordinator(self, host: FakeHost) -> None:
+        name = host.process.name
+        self._coordinator = Coordinator(host, self.config, name, self._sampler, host.local_log)
+        await self._coordinator.run(on_record=self._on_record)
+
+    async def _run_verifier(self, host: FakeHost) -> None:
+        run_secret = self._credentials.run_secret
+        await run_verifier(host, self.config, host.process.name, run_secret, host.local_log)
