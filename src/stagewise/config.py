@@ -50,6 +50,8 @@ class TrainingConfig(Section, frozen=True, kw_only=True):
     """An attempt that admits a smaller fraction of its microbatches is refused."""
     max_sample_retries: NonNegativeInt = 3
     """A sample that is flagged more often than this is recorded as dropped."""
+    settings_revision: NonNegativeInt = 0
+    """Orders the versions of this file. `init`, `configure` and `local` increase it."""
 
 
 class OptimizerConfig(Section, frozen=True, kw_only=True):

@@ -116,7 +116,7 @@ def _follow_progress(cluster: "LocalCluster") -> bool:
                         dashboard_url = url
                         display.print_line(f"dashboard: {url}")
                     display.show_status(current)
-                    if current.committed_step_count >= config.training.step_count:
+                    if current.committed_step_count >= current.target_step_count:
                         return True
                 time.sleep(POLL_INTERVAL_SECONDS)
         except KeyboardInterrupt:

@@ -32,6 +32,7 @@ COMMAND_SUMMARIES = {
     "status": "Show the progress of a run, and why it is stalled.",
     "pause": "Pause a run after the current attempt.",
     "resume": "Resume a paused run.",
+    "configure": "Change the settings of a running run.",
     "evict": "Evict a worker permanently.",
     "audit": "Check the ledger and the stored weights.",
     "contributions": "List the committed steps that a worker contributed to.",

@@ -22,6 +22,7 @@ from stagewise.protocol.records import (
     StepRoutes,
     create_eviction,
 )
+from stagewise.protocol.settings import hash_config
 from stagewise.protocol.status import Stall
 from stagewise.protocol.trusted import (
     Abort,
@@ -158,6 +159,7 @@ class Attempt:
             gradient_norm=gradient_norm,
             unix_time=self._host.get_unix_time(),
             phase_seconds=self._phase_seconds,
+            settings_hash=hash_config(self._config),
         )
 
     async def _commit_step(self, commit: Commit) -> None:

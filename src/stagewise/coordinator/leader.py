@@ -5,16 +5,19 @@ import logging
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.attempt import Attempt
+from stagewise.coordinator.deferred_records import DeferredRecords
 from stagewise.coordinator.enrolment import bind_invitations, create_identities
 from stagewise.coordinator.health import POLL_SECONDS, HealthMonitor
 from stagewise.coordinator.placement import PlacementPlan, place_stages
 from stagewise.coordinator.status import estimate_max_attempt_seconds
 from stagewise.data.sampler import Sampler
-from stagewise.protocol.records import Assignment, Enrolment, InvitationBinding, Placement
+from stagewise.protocol.records import Assignment, Enrolment, InvitationBinding, Placement, Settings
+from stagewise.protocol.settings import get_shared_settings
 from stagewise.protocol.status import RunState, Stall
 from stagewise.protocol.trusted import StageReport
 from stagewise.storage.footprint import estimate_current_footprints
 from stagewise.storage.ledger import Ledger
+from stagewise.storage.settings import select_latest_config
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers, get_verifier_addresses, parse_address
 
@@ -32,7 +35,8 @@ class Leader:
         self, host: Host, config: RunConfig, ledger: Ledger, peers: Peers, sampler: Sampler
     ) -> None:
         self._host = host
-        self._config = config
+        self._config = select_latest_config(ledger.state.settings, config)
+        self.deferred_records = DeferredRecords(ledger)
         self._ledger = ledger
         self._peers = peers
         self._sampler = sampler
@@ -85,6 +89,9 @@ class Leader:
         return report.stages.get(stage_index) if report else None
 
     async def _run_attempts(self) -> None:
+        if (values := get_shared_settings(self._config)) != self._ledger.state.settings:
+            await self._ledger.append(Settings(values))
+            self._required_ledger_length = self._ledger.state.length
         refusal_count = 0
         while True:
             await self._wait_until_ready()
@@ -104,7 +111,14 @@ class Leader:
     async def _wait_until_ready(self) -> None:
         """Move stages off failed verifiers until every stage can run an attempt."""
         while True:
-            await self._health.wait_until(lambda: self._find_new_placements() or self._is_ready())
+            await self._health.wait_until(
+                lambda: self.deferred_records or self._find_new_placements() or self._is_ready()
+            )
+            if self.deferred_records:
+                await self.deferred_records.append_records()
+                self._config = self._ledger.state.resolve_config(self._config)
+                self._required_ledger_length = self._ledger.state.length
+                continue
             if (placements := self._find_new_placements()) is None:
                 return
             logger.info("assigning stages to %s", [placement.owner for placement in placements])

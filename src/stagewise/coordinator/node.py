@@ -1,7 +1,8 @@
 """The coordinator node: stands by, leads when it can, and answers the operator."""
 
+import contextlib
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 
 from msgspec.structs import replace
 
@@ -18,9 +19,12 @@ from stagewise.protocol.records import (
     Pause,
     Record,
     Revocation,
+    Settings,
     create_eviction,
 )
 from stagewise.protocol.status import (
+    Applied,
+    ChangeSettings,
     EvictWorker,
     GetStatus,
     RevokeInvitations,
@@ -31,6 +35,7 @@ from stagewise.protocol.status import (
 from stagewise.storage.errors import LeadershipLostError, RecordError
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.log import LocalLog, Log
+from stagewise.storage.settings import select_latest_config
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers, get_node_addresses
@@ -89,6 +94,7 @@ class Coordinator:
                     logger.warning("no longer leading: %s", errors.exceptions[0])
                 except* DataError as errors:
                     raise errors.exceptions[0] from None
+                self._leader.deferred_records.close()
                 self._leader = None
         finally:
             listener.close()
@@ -97,7 +103,7 @@ class Coordinator:
     def get_status(self) -> RunStatus | None:
         """Return the status of the run, or None while another coordinator leads it."""
         state, leader = self._ledger.state, self._leader
-        step_count = self._config.training.step_count
+        step_count = select_latest_config(state.settings, self._config).training.step_count
         if leader is None:
             if self._ledger.stall_cause is None:
                 return None
@@ -123,6 +129,8 @@ class Coordinator:
             raise RequestError("not_leader", f"{self._name} does not lead the run")
         if isinstance(message, SetPaused):
             return self._append_record(Pause(message.is_paused))
+        if isinstance(message, ChangeSettings):
+            return _append_between_attempts(self._leader, Settings(message.values))
         if isinstance(message, EvictWorker):
             step = self._ledger.state.committed_step_count
             evidence = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, message.reason)
@@ -133,10 +141,21 @@ class Coordinator:
         raise RequestError("unexpected_message", f"a coordinator does not accept {type(message)}")
 
     async def _append_record(self, record: Record) -> Done:
-        try:
+        with _convert_ledger_errors():
             await self._ledger.append(record)
-        except RecordError as error:
-            raise RequestError("refused", str(error)) from error
-        except LeadershipLostError as error:
-            raise RequestError("not_leader", str(error)) from error
         return Done()
+
+
+async def _append_between_attempts(leader: Leader, record: Record) -> Applied:
+    with _convert_ledger_errors():
+        return Applied(await leader.deferred_records.submit_record(record))
+
+
+@contextlib.contextmanager
+def _convert_ledger_errors() -> Iterator[None]:
+    try:
+        yield
+    except RecordError as error:
+        raise RequestError("refused", str(error)) from error
+    except LeadershipLostError as error:
+        raise RequestError("not_leader", str(error)) from error

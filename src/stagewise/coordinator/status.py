@@ -52,6 +52,7 @@ def create_run_status(
         stages=tuple(stages),
         workers=tuple(workers),
         recent_steps=tuple(ledger.recent_steps),
+        settings=ledger.settings,
     )
 
 

@@ -17,6 +17,8 @@ from stagewise.transport.peers import Peers, get_coordinator_addresses
 from stagewise.transport.system import create_host
 
 REQUEST_TIMEOUT_SECONDS = 60.0
+ATTEMPT_TIMEOUT_SECONDS = 3600.0
+"""For a request that waits until no attempt is open."""
 STATUS_TIMEOUT_SECONDS = 5.0
 SUCCESSOR_TIMEOUT_SECONDS = 0.25
 

@@ -29,6 +29,14 @@ def provision_bundles(run_directory: RunDirectory, config: RunConfig) -> Credent
     return operator
 
 
+def update_run_files(run_directory: RunDirectory, config: RunConfig) -> None:
+    """Write `config` to the run file of an existing run, and to its bundles if it has any."""
+    if run_directory.get_bundle(FIRST_COORDINATOR_NAME).run_file.exists():
+        provision_bundles(run_directory, config)
+    else:
+        _write_run_file(run_directory, config)
+
+
 def _provision_operator(
     run_directory: RunDirectory, config: RunConfig, ledger_directory: RunDirectory
 ) -> Credentials:

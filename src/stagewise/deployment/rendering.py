@@ -14,7 +14,7 @@ import tomlkit
 
 from stagewise.config import RunConfig, Section
 from stagewise.deployment.run_file import RUN_FILE_FORMAT_VERSION
-from stagewise.deployment.settings import flatten_config
+from stagewise.protocol.settings import flatten_config
 
 FORMAT_HEADER = "# A stagewise run file. docs/configuration.md describes every key."
 
@@ -44,7 +44,7 @@ def update_run_file(text: str, stored: RunConfig, config: RunConfig) -> str:
             if value is None:
                 del section[name]
             else:
-                section[name] = _create_toml_item(msgspec.to_builtins(value))
+                section[name] = _create_toml_item(value)
     return tomlkit.dumps(document)
 
 
@@ -64,7 +64,7 @@ def _format_comment(text: str) -> list[str]:
 
 
 def _create_toml_item(value: Any) -> tomlkit.items.Item:
-    if not isinstance(value, tuple):
+    if not isinstance(value, list | tuple):
         return tomlkit.item(value)
     array = tomlkit.array()
     array.extend(value)

@@ -12,6 +12,7 @@ from msgspec import inspect
 
 from stagewise.config import RunConfig, Section
 from stagewise.deployment.errors import DeploymentError
+from stagewise.protocol.settings import flatten_config
 
 Settings = dict[str, Any]
 SectionType = TypeVar("SectionType", bound=Section)
@@ -30,15 +31,6 @@ def format_value(value: object) -> str:
 
 def convert_settings(settings: Settings) -> RunConfig:
     return _convert_table(settings, RunConfig, prefix="")
-
-
-def flatten_config(config: RunConfig) -> dict[str, Any]:
-    """Return every value by its `section.key` name."""
-    return {
-        f"{section_name}.{key}": value
-        for section_name, section in msgspec.structs.asdict(config).items()
-        for key, value in msgspec.structs.asdict(section).items()
-    }
 
 
 def _convert_table(table: Settings, struct_type: type[SectionType], prefix: str) -> SectionType:

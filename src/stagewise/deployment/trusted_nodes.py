@@ -19,6 +19,7 @@ from stagewise.deployment.provisioning import FIRST_COORDINATOR_NAME
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import sync_directory, write_json
 from stagewise.protocol.records import Genesis
+from stagewise.protocol.settings import apply_stored_settings, flatten_sections
 from stagewise.protocol.trusted import Capacity
 from stagewise.storage.blob_id import BLOB_DIRECTORY
 from stagewise.storage.etcd_log import open_shared_log
@@ -48,7 +49,7 @@ class _Origin(msgspec.Struct, frozen=True):
     """The run and the configuration with which a data directory was first used."""
 
     run_id: str
-    config: RunConfig
+    config: dict[str, dict[str, Any]]
     format_version: int = 1
 
 
@@ -62,7 +63,7 @@ async def serve_coordinator(
     config, credentials = _load_node(run_directory, name)
     directory = run_directory.get_node_directory(name)
     sampler = Sampler(config)
-    _check_origin(run_directory, name, _Origin(credentials.run_id, config))
+    _check_origin(run_directory, name, credentials.run_id, config)
     if name == FIRST_COORDINATOR_NAME and run_directory.new_run_marker.exists():
         if read_state(directory).length == 0:
             create_ledger(directory, Genesis(credentials.run_id, config.model))
@@ -102,7 +103,7 @@ async def serve_verifier(
     """Run until cancelled."""
     config, credentials = _load_node(run_directory, name)
     directory = run_directory.get_node_directory(name)
-    _check_origin(run_directory, name, _Origin(credentials.run_id, config))
+    _check_origin(run_directory, name, credentials.run_id, config)
     host = create_host(directory, credentials, link)
     # The run may depend on stored blobs, so their verifier starts, and declines stages instead.
     if not await host.disk.list_files(BLOB_DIRECTORY):
@@ -163,9 +164,10 @@ def _check_capacity(config: RunConfig, name: str, capacity: Capacity) -> None:
         logger.warning("To retain %d checkpoints, %s %s.", checkpoint_count, name, shortage)
 
 
-def _check_origin(run_directory: RunDirectory, name: str, current: _Origin) -> None:
+def _check_origin(run_directory: RunDirectory, name: str, run_id: str, config: RunConfig) -> None:
     """Refuse the data of another run, and a change to a setting that the data depends on."""
     path = run_directory.get_node_directory(name) / ORIGIN_FILE_NAME
+    current = _Origin(run_id, msgspec.to_builtins(config))
     try:
         content = path.read_bytes()
         version = msgspec.json.decode(content, type=_OriginHeader).format_version
@@ -183,4 +185,4 @@ def _check_origin(run_directory: RunDirectory, name: str, current: _Origin) -> N
             f"{path.parent} holds data of run {origin.run_id}, but the credentials are for run "
             f"{current.run_id}. Copy the bundle of a new run into an empty directory."
         )
-    check_continuation(origin.config, current.config)
+    check_continuation(apply_stored_settings(config, flatten_sections(origin.config)), config)

@@ -38,8 +38,10 @@ from stagewise.launcher.messages import NodeExited, NodeSpec, Role
 from stagewise.launcher.resources import lock_run_directory, reserve_addresses
 from stagewise.launcher.supervisor import Supervisor
 from stagewise.launcher.topology import create_node_specs, get_verifier_count
+from stagewise.protocol.settings import get_shared_settings
 from stagewise.protocol.status import GetStatus, RunStatus
 from stagewise.storage.files import flush_ledger
+from stagewise.storage.settings import assign_revision
 
 POLL_INTERVAL_SECONDS = 0.2
 STATUS_TIMEOUT_SECONDS = 10.0
@@ -187,6 +189,8 @@ class LocalCluster:
             check_continuation(existing, self.config)
             _, state = read_longest_ledger(run_directory)
             check_data_version(state.data, Sampler(config).version)
+            predecessors = (get_shared_settings(existing), state.settings)
+            self.config = assign_revision(self.config, *predecessors)
         if existing is None or existing.data != config.data:
             check_data(config)
         plan = extend_attack_plan(read_attack_plan(run_directory), self._attacks, config)

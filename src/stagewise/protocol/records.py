@@ -9,6 +9,7 @@ from itertools import pairwise
 import msgspec
 
 from stagewise.config import ModelConfig, StorageConfig
+from stagewise.protocol.settings import SettingValues
 
 BlobId = str
 """`EXPIRY-HASH`: an attempt number and the BLAKE3 hash of the content.
@@ -82,6 +83,8 @@ class StageCommit(msgspec.Struct, frozen=True):
     detector: BlobId
     holders: tuple[str, ...]
     contributors: tuple[int, ...]
+    settings_hash: str = ""
+    """Of the settings with which the verifier ran the step."""
 
 
 class DataVersion(msgspec.Struct, frozen=True):
@@ -108,10 +111,16 @@ class Epoch(Record, frozen=True):
 
     epoch: int
     coordinator: str
-    storage: StorageConfig = StorageConfig()
-    """The retention settings from this record on."""
+    storage: StorageConfig | None = None
+    """The retention settings, in a ledger that has no `Settings` record."""
     data: DataVersion | None = None
     """The coordinator's data. It becomes the run's if it is the first of a higher revision."""
+
+
+class Settings(Record, frozen=True):
+    """The settings with which every node and worker runs the following attempts."""
+
+    values: SettingValues
 
 
 class Enrolment(Record, frozen=True):
@@ -185,6 +194,8 @@ class Commit(Record, frozen=True):
     gradient_norm: float
     unix_time: float
     phase_seconds: dict[str, float]
+    settings_hash: str = ""
+    """Of the settings with which the coordinator ran the step."""
 
     @property
     def admitted_count(self) -> int:
@@ -205,6 +216,7 @@ class Refusal(Record, frozen=True):
 AnyRecord = (
     Genesis
     | Epoch
+    | Settings
     | Enrolment
     | Eviction
     | Assignment

@@ -6,6 +6,7 @@ import msgspec
 
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import Evidence
+from stagewise.protocol.settings import SettingValues
 
 WorkerState = Literal["active", "shadow", "downloading", "offline", "evicted"]
 RunState = Literal["starting", "training", "stalled", "paused", "finished", "stopped"]
@@ -75,6 +76,8 @@ class RunStatus(Message, frozen=True):
     """Faults that need the operator, whether or not steps commit."""
     is_current: bool = True
     """False if no quorum vouches for the ledger, so that later steps may have been committed."""
+    settings: SettingValues = msgspec.field(default_factory=dict)
+    """The shared settings in the ledger."""
 
 
 class GetStatus(Message, frozen=True):
@@ -98,3 +101,16 @@ class EvictWorker(Message, frozen=True):
 
     worker_id: int
     reason: str
+
+
+class ChangeSettings(Message, frozen=True):
+    """Operator to coordinator: record settings of a higher revision. The reply is `Applied`."""
+
+    values: SettingValues
+
+
+class Applied(Message, frozen=True):
+    """A record that waited for the end of the open attempts is durable."""
+
+    committed_step_count: int
+    """The count before the record."""

@@ -27,3 +27,7 @@ class LeadershipLostError(StorageError):
 
 class BlobUnavailableError(StorageError):
     """No reachable verifier has an intact copy of a blob."""
+
+
+class SettingsConflictError(StorageError):
+    """A coordinator's run file has settings that the ledger's run cannot take."""

@@ -19,10 +19,11 @@ from stagewise.data.version import check_data_version
 from stagewise.protocol.records import AnyRecord, DataVersion, Epoch, Record
 from stagewise.storage.chain import Chain
 from stagewise.storage.election import Election, ElectionBlockedError, ElectionResult
-from stagewise.storage.errors import LeadershipLostError, LogDamagedError
+from stagewise.storage.errors import LeadershipLostError, LogDamagedError, SettingsConflictError
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import LocalLog, Log
 from stagewise.storage.replication import Replicator
+from stagewise.storage.settings import check_file_settings
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers
 
@@ -80,7 +81,7 @@ class Ledger:
         """Follow the ledger until this coordinator is elected and its `Epoch` is confirmed.
 
         Raises `DataError`, on a standby too, as soon as the ledger shows that the run has other
-        data than `data_version`.
+        data than `data_version`, and `SettingsConflictError` likewise for the settings.
         """
         while True:
             self._step_down()
@@ -89,15 +90,13 @@ class Ledger:
                 self._config.cluster, self._name, self._peers, self._chain, self._shared_log, result
             )
             try:
-                await self.append(
-                    Epoch(result.epoch, self._name, self._config.storage, self._data_version)
-                )
+                await self.append(Epoch(result.epoch, self._name, data=self._data_version))
                 # The epoch also confirms earlier records, which the election could not apply.
-                check_data_version(self.state.data, self._data_version)
+                self._check_run_file()
             except LeadershipLostError as error:
                 self._set_stall_cause(str(error))
                 await self._sleep_between_rounds()
-            except (asyncio.CancelledError, DataError):
+            except (asyncio.CancelledError, DataError, SettingsConflictError):
                 self._step_down()
                 raise
             else:
@@ -120,6 +119,11 @@ class Ledger:
         finally:
             replicator.stop(LeadershipLostError("it stepped down"))
 
+    def _check_run_file(self) -> None:
+        check_data_version(self.state.data, self._data_version)
+        if self.state.length:
+            check_file_settings(self.state.model, self.state.settings, self._config)
+
     def _get_replicator(self) -> Replicator:
         if self._replicator is None:
             raise LeadershipLostError(f"{self._name} does not lead")
@@ -140,7 +144,7 @@ class Ledger:
             try:
                 await self._load_chain()
                 await self._chain.scrub_when_due()
-                check_data_version(self.state.data, self._data_version)
+                self._check_run_file()
                 result = await election.run_round()
                 self._set_stall_cause(None)
                 if result is not None:

@@ -11,7 +11,7 @@ from itertools import chain, islice
 
 import msgspec
 
-from stagewise.config import ModelConfig, StorageConfig
+from stagewise.config import ModelConfig, RunConfig, StorageConfig
 from stagewise.protocol.records import (
     Assignment,
     AttemptId,
@@ -30,12 +30,15 @@ from stagewise.protocol.records import (
     Refusal,
     Restore,
     Revocation,
+    Settings,
     StageCommit,
     WorkerIdentity,
 )
+from stagewise.protocol.settings import SettingValues, apply_stored_settings, hash_settings
 from stagewise.protocol.status import StepSummary
 from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.errors import RecordError
+from stagewise.storage.settings import validate_settings
 
 RECENT_STEP_COUNT = 200
 
@@ -66,7 +69,9 @@ class LedgerState(msgspec.Struct):
     run_id: str = ""
     model: ModelConfig = ModelConfig()
     storage: StorageConfig = StorageConfig()
-    """The retention settings of the latest `Epoch`, so that all nodes retain the same blobs."""
+    """The retention settings in the ledger, so that all nodes retain the same blobs."""
+    settings: SettingValues = {}
+    settings_hash: str = ""
     length: int = 0
     head_hash: str = ""
     epoch: int = 0
@@ -100,6 +105,13 @@ class LedgerState(msgspec.Struct):
     """The queue of requeued samples, oldest first: the retries used so far, by sample ID."""
     next_sample_id: int = 0
     data: DataVersion | None = None
+
+    def resolve_config(self, file_config: RunConfig) -> RunConfig:
+        """Return the configuration of a node's run file, with the ledger's shared settings."""
+        if not self.settings:
+            return file_config
+        checkpoint = file_config.model.checkpoint or self.model.checkpoint
+        return apply_stored_settings(file_config, self.settings | {"model.checkpoint": checkpoint})
 
     def plan_samples(self, count: int) -> list[int]:
         """Return the sample IDs of the next attempt: requeued samples first, then fresh ones."""
@@ -141,6 +153,8 @@ class LedgerState(msgspec.Struct):
                 self._validate_refusal(record)
             case Epoch() if record.epoch <= self.epoch:
                 raise RecordError(f"epoch {record.epoch} is stale: the ledger is at {self.epoch}")
+            case Settings():
+                validate_settings(self.model, self.settings, record.values)
             case Enrolment():
                 self._validate_enrolment(record)
             case Eviction():
@@ -166,6 +180,9 @@ class LedgerState(msgspec.Struct):
                 self._apply_genesis(record)
             case Epoch():
                 self._apply_epoch(record)
+            case Settings():
+                self.settings, self.settings_hash = record.values, hash_settings(record.values)
+                self.storage = self.resolve_config(RunConfig()).storage
             case Enrolment():
                 self._apply_enrolment(record)
             case Eviction():
@@ -233,13 +250,21 @@ class LedgerState(msgspec.Struct):
         self._validate_stage_count("placements", len(self.placements))
         self._validate_new_blob(record.routes)
         self._validate_samples(record)
+        self._validate_settings_hash(record.settings_hash)
         for stage_index, stage in enumerate(record.stages):
             try:
+                self._validate_settings_hash(stage.settings_hash)
                 self._validate_participants(stage_index, stage)
                 self._validate_stage_blobs(stage_index, stage)
             except RecordError as error:
                 location = f"step {record.attempt.step}, stage {stage_index}"
                 raise RecordError(f"{location}: {error}") from None
+
+    def _validate_settings_hash(self, settings_hash: str) -> None:
+        if settings_hash != self.settings_hash:
+            raise RecordError(
+                f"settings_hash is {settings_hash!r}, and the ledger has {self.settings_hash!r}"
+            )
 
     def _validate_samples(self, record: Commit) -> None:
         if record.admitted_count < 1:
@@ -294,7 +319,8 @@ class LedgerState(msgspec.Struct):
         self.eligible_worker_ids = [set() for _ in range(stage_count)]
 
     def _apply_epoch(self, record: Epoch) -> None:
-        self.epoch, self.leader, self.storage = record.epoch, record.coordinator, record.storage
+        self.epoch, self.leader = record.epoch, record.coordinator
+        self.storage = record.storage or self.storage
         if record.data and (self.data is None or record.data.revision > self.data.revision):
             self.data = record.data
 

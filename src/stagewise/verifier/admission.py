@@ -66,12 +66,14 @@ class Admissions:
         connection.closed.add_done_callback(lambda _: timer.cancel())
         expected: type[Message] | None = Hello
         identity: WorkerIdentity | None = None
+        settings_hash = ""
 
         async def join(request: Join) -> Admission:
-            nonlocal expected, identity, timer
+            nonlocal expected, identity, settings_hash, timer
             identity = await self._authenticate_worker(request, nonce)
             await self._wait_for_new_owner(identity.stage_index, request)
             admission = self._describe_admission(identity)
+            settings_hash = self._mirror.state.settings_hash
             if admission.eviction is None and admission.owner == self._name:
                 self._replace_admitted(identity.worker_id, connection)
                 if request.download_rate is not None:
@@ -92,7 +94,7 @@ class Admissions:
                 return join(message)
             if is_expected and isinstance(message, Ready) and identity is not None:
                 timer.cancel()
-                return self._start_serving(identity, connection, message)
+                return self._start_serving(identity, connection, message, settings_hash)
             loop.call_soon(connection.close, f"{type(message).__name__} is out of order")
             raise RequestError(
                 "unexpected_message", "a worker sends Hello, Join and Ready in order"
@@ -153,14 +155,15 @@ class Admissions:
 
     def _describe_admission(self, identity: WorkerIdentity) -> Admission:
         ledger = self._mirror.state
+        config = ledger.resolve_config(self._config)
         eviction = ledger.evictions.get(identity.worker_id)
         return Admission(
             worker_id=identity.worker_id,
             stage_index=identity.stage_index,
             owner=ledger.placements[identity.stage_index].owner,
             verifiers=self._verifiers,
-            model=self._config.model,
-            compression=self._config.compression,
+            model=config.model,
+            compression=config.compression,
             eviction=eviction.evidence if eviction else None,
         )
 
@@ -172,7 +175,7 @@ class Admissions:
         connection.max_frame_bytes = ADMITTED_MAX_FRAME_BYTES
 
     async def _start_serving(
-        self, identity: WorkerIdentity, connection: Connection, declared: Ready
+        self, identity: WorkerIdentity, connection: Connection, declared: Ready, settings_hash: str
     ) -> Done:
         hosted = self._stages.get(identity.stage_index)
         if hosted is not None:
@@ -181,6 +184,8 @@ class Admissions:
         is_evicted = identity.worker_id in self._mirror.state.evictions
         if hosted is None or hosted.stage is None or is_evicted or connection.is_closed:
             raise RequestError("unavailable", f"{self._name} does not serve this worker now")
+        if settings_hash != self._mirror.state.settings_hash:
+            raise RequestError("unavailable", "the settings have changed since the admission")
         hosted.stage.workers.add_worker(identity.worker_id, connection, declared)
         return Done()
 

@@ -12,6 +12,7 @@ from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import AttemptId, BlobId, StageCommit
+from stagewise.protocol.settings import hash_config
 from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.blobs import BlobStore, create_blob_id
 from stagewise.storage.errors import BlobUnavailableError
@@ -49,6 +50,7 @@ class StageStorage:
         self._layout = layout
         self._blobs = blobs
         self._new_snapshot: _Snapshot | None = None
+        self._settings_hash = hash_config(config)
 
     async def load_state(self, stored: StoredStage | None) -> StageState:
         """Rebuild the committed state, from whichever verifiers have the blobs."""
@@ -114,6 +116,7 @@ class StageStorage:
             detector=detector_id,
             holders=(placement.owner, placement.backup) if placement.backup else (placement.owner,),
             contributors=contributors,
+            settings_hash=self._settings_hash,
         )
 
     def is_snapshot_due(self, ledger: LedgerState) -> bool:

@@ -41,7 +41,9 @@ class HostedStage:
         blobs: BlobStore,
     ) -> None:
         self._config = config
-        self._layout = create_layout(config.model, stage_index)
+        self._settings_hash = ""
+        """The ledger's `settings_hash` when the last load began."""
+        self._layout = create_layout(mirror.state.resolve_config(config).model, stage_index)
         upload_cost = MULTIPLICATIONS_PER_VALUE * self._layout.parameter_count
         self._host = select_compute_host(host, upload_cost)
         self._secret = derive_secret(run_secret, f"detector {stage_index}")
@@ -65,6 +67,8 @@ class HostedStage:
         """Run until cancelled."""
         try:
             while True:
+                self._config = self._ledger.resolve_config(self._config)
+                self._settings_hash = self._ledger.settings_hash
                 storage = StageStorage(self._host, self._config, self._layout, self._blobs)
                 try:
                     stage = await self._load_stage(storage)
@@ -73,7 +77,7 @@ class HostedStage:
                     logger.warning("stage %d: %s", self._layout.stage_index, self._load_status)
                     await asyncio.sleep(RETRY_SECONDS)
                     continue
-                if stage.follow_ledger(self._ledger):
+                if self._update_stage(stage):
                     async with asyncio.TaskGroup() as group:
                         self.stage = stage
                         self._serving = group.create_task(self._serve_stage(stage, storage))
@@ -87,7 +91,7 @@ class HostedStage:
             self._ledger
         ):
             self._operation.cancel()
-        if self.stage is not None and not self.stage.follow_ledger(self._ledger):
+        if self.stage is not None and not self._update_stage(self.stage):
             logger.info("stage %d is behind the ledger", self._layout.stage_index)
             self._unload_stage()
         self._has_changed.set()
@@ -123,6 +127,11 @@ class HostedStage:
         if error is not None:
             raise error
         return operation.result()
+
+    def _update_stage(self, stage: Stage) -> bool:
+        """Let `stage` adopt what the ledger confirms. Return False if it must be loaded again."""
+        ledger = self._ledger
+        return self._settings_hash == ledger.settings_hash and stage.follow_ledger(ledger)
 
     def _get_stage(self, request: StageMessage) -> Stage:
         if request.attempt != (expected := get_next_attempt(self._ledger)):

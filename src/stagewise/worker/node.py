@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections.abc import Callable, Mapping
 
+from stagewise.config import CompressionConfig
 from stagewise.model.layout import create_layout
 from stagewise.protocol.worker import Admission
 from stagewise.transport.connection import Connection
@@ -41,6 +42,7 @@ async def run_worker(
     drain = drain or asyncio.Event()
     joiner = Joiner(host, invitation, key, name, download_rate, known_verifiers or {})
     engine: Engine | None = None
+    compression: CompressionConfig | None = None
     owner: str | None = None
     while not drain.is_set():
         progress.verifier, progress.activity = None, "connecting to the run"
@@ -53,6 +55,9 @@ async def run_worker(
             progress.verifier = admission.owner
             if on_admission is not None:
                 on_admission(admission)
+            if admission.compression != compression:
+                # Release the device's memory before the next engine allocates it.
+                engine, compression = None, admission.compression
             if engine is None:
                 progress.activity = "testing the device"
                 layout = create_layout(admission.model, admission.stage_index)

@@ -1,0 +1,72 @@
+"""Decides between the settings in the ledger and those in a coordinator's run file.
+
+The higher `training.settings_revision` wins, so a coordinator with an old run file cannot undo a
+change when it takes the lead.
+"""
+
+import msgspec
+from msgspec.structs import replace
+
+from stagewise.config import ModelConfig, RunConfig
+from stagewise.protocol.settings import (
+    FIXED_KEY_PREFIXES,
+    REVISION_KEY,
+    STORED_RUN_DEFAULTS,
+    SettingValues,
+    apply_stored_settings,
+    describe_changes,
+    flatten_sections,
+    get_shared_settings,
+)
+from stagewise.storage.errors import RecordError, SettingsConflictError
+
+
+def select_latest_config(recorded: SettingValues, file_config: RunConfig) -> RunConfig:
+    """Return the configuration with which a coordinator leads."""
+    if not recorded or file_config.training.settings_revision > recorded[REVISION_KEY]:
+        return file_config
+    return apply_stored_settings(file_config, recorded)
+
+
+def validate_settings(model: ModelConfig, recorded: SettingValues, new: SettingValues) -> None:
+    """Raise `RecordError` unless `new` may follow `recorded` in a run of `model`."""
+    try:
+        apply_stored_settings(RunConfig(), new)
+    except msgspec.ValidationError as error:
+        raise RecordError(f"the settings are invalid: {error}") from None
+    previous = flatten_sections({"model": msgspec.to_builtins(model)})
+    if recorded:
+        previous |= STORED_RUN_DEFAULTS | recorded
+    changes = describe_changes(previous, new)
+    if fixed_changes := [change for change in changes if change.startswith(FIXED_KEY_PREFIXES)]:
+        raise RecordError(f"a run that has started cannot change {'; '.join(fixed_changes)}")
+    revision = recorded.get(REVISION_KEY, 0)
+    if new.get(REVISION_KEY, -1) < revision + bool(changes):
+        raise RecordError(
+            f"the run has {REVISION_KEY} = {revision}, and a change needs a higher one "
+            f"({'; '.join(changes)})"
+        )
+
+
+def check_file_settings(
+    model: ModelConfig, recorded: SettingValues, file_config: RunConfig
+) -> None:
+    """Raise `SettingsConflictError` unless `file_config` is older, equal or a valid successor."""
+    if file_config.training.settings_revision < recorded.get(REVISION_KEY, 0):
+        return
+    try:
+        validate_settings(model, recorded, get_shared_settings(file_config))
+    except RecordError as error:
+        raise SettingsConflictError(
+            f"the run file differs from the ledger: {error}. Restore the file, and change "
+            "settings with `stagewise configure` or `stagewise init`."
+        ) from None
+
+
+def assign_revision(config: RunConfig, *predecessors: SettingValues) -> RunConfig:
+    """Return `config` with a revision above that of each predecessor from which it differs."""
+    values, revision = get_shared_settings(config), config.training.settings_revision
+    for previous in filter(None, predecessors):
+        has_changes = bool(describe_changes(STORED_RUN_DEFAULTS | previous, values))
+        revision = max(revision, previous[REVISION_KEY] + has_changes)
+    return replace(config, training=replace(config.training, settings_revision=revision))
