@@ -120,7 +120,7 @@ class StorageConfig(Section, frozen=True, kw_only=True):
     """A stage writes its full state this often, and an update log in between."""
     checkpoint_interval_steps: PositiveInt = 1000
     checkpoint_count: NonNegativeInt = 3
-    """The number of earlier steps, `checkpoint_interval_steps` apart, that stay exportable."""
+    """The number of earlier steps, spread over the run, that `rollback` and `export` can use."""
     route_step_count: PositiveInt = 200
     """The number of recent steps whose per-microbatch routes are retained."""
 

@@ -81,6 +81,7 @@ def create_commit(state: LedgerState, snapshot_interval: int = 32, **fields: obj
                 detector=create_id(f"detector {index}"),
                 holders=HOLDERS,
                 contributors=tuple(sorted(state.eligible_worker_ids[index])),
+                settings_hash=state.settings_hash,
             )
         )
     defaults = {
@@ -93,6 +94,7 @@ def create_commit(state: LedgerState, snapshot_interval: int = 32, **fields: obj
         "loss": 1.0,
         "gradient_norm": 1.0,
         "unix_time": 0.0,
+        "settings_hash": state.settings_hash,
         "phase_seconds": {"flow": 1.0, "reduce": 1.0, "prepare": 1.0},
     }
     return Commit(**defaults | fields)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.leader import Leader
+from stagewise.coordinator.rollback import check_checkpoint_copies
 from stagewise.coordinator.status import create_run_status
 from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
@@ -19,6 +20,7 @@ from stagewise.protocol.records import (
     Pause,
     Record,
     Revocation,
+    Rollback,
     Settings,
     create_eviction,
 )
@@ -27,6 +29,7 @@ from stagewise.protocol.status import (
     ChangeSettings,
     EvictWorker,
     GetStatus,
+    RequestRollback,
     RevokeInvitations,
     RunStatus,
     SetPaused,
@@ -131,6 +134,8 @@ class Coordinator:
             return self._append_record(Pause(message.is_paused))
         if isinstance(message, ChangeSettings):
             return _append_between_attempts(self._leader, Settings(message.values))
+        if isinstance(message, RequestRollback):
+            return self._roll_back_run(self._leader, message.step_count)
         if isinstance(message, EvictWorker):
             step = self._ledger.state.committed_step_count
             evidence = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, message.reason)
@@ -139,6 +144,12 @@ class Coordinator:
         if isinstance(message, RevokeInvitations):
             return self._append_record(Revocation(message.invitation_ids))
         raise RequestError("unexpected_message", f"a coordinator does not accept {type(message)}")
+
+    async def _roll_back_run(self, leader: Leader, step_count: int) -> Applied:
+        with _convert_ledger_errors():
+            await check_checkpoint_copies(self._peers, self._ledger.state, step_count)
+        record = Rollback(step_count, self._host.get_unix_time())
+        return await _append_between_attempts(leader, record)
 
     async def _append_record(self, record: Record) -> Done:
         with _convert_ledger_errors():

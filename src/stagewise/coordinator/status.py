@@ -46,13 +46,15 @@ def create_run_status(
         epoch=ledger.epoch,
         committed_step_count=ledger.committed_step_count,
         target_step_count=target_step_count,
-        refused_attempt_count=ledger.attempt_count - ledger.committed_step_count,
+        refused_attempt_count=ledger.refusal_count,
         goodput=compute_goodput(ledger.recent_steps[-GOODPUT_STEP_COUNT - 1 :]),
         stalls=tuple(stalls),
         stages=tuple(stages),
         workers=tuple(workers),
         recent_steps=tuple(ledger.recent_steps),
         settings=ledger.settings,
+        retained_steps=tuple(ledger.checkpoints),
+        discarded_step_count=ledger.discarded_step_count,
     )
 
 

@@ -170,6 +170,14 @@ class Pause(Record, frozen=True):
     is_paused: bool
 
 
+class Rollback(Record, frozen=True):
+    """The stages and the data cursor return to a retained step. Workers and strikes stay."""
+
+    step_count: int
+    """The committed steps that remain."""
+    unix_time: float
+
+
 class Restore(Record, frozen=True):
     """The run continues from a backup of the records so far, without checkpoints and routes."""
 
@@ -226,6 +234,7 @@ AnyRecord = (
     | InvitationBinding
     | Revocation
     | Restore
+    | Rollback
 )
 
 

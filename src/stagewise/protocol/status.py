@@ -78,6 +78,10 @@ class RunStatus(Message, frozen=True):
     """False if no quorum vouches for the ledger, so that later steps may have been committed."""
     settings: SettingValues = msgspec.field(default_factory=dict)
     """The shared settings in the ledger."""
+    retained_steps: tuple[int, ...] = ()
+    """The step counts that have a checkpoint."""
+    discarded_step_count: int = 0
+    """The committed steps that rollbacks have removed."""
 
 
 class GetStatus(Message, frozen=True):
@@ -107,6 +111,12 @@ class ChangeSettings(Message, frozen=True):
     """Operator to coordinator: record settings of a higher revision. The reply is `Applied`."""
 
     values: SettingValues
+
+
+class RequestRollback(Message, frozen=True):
+    """Operator to coordinator: keep only the first `step_count` steps. The reply is `Applied`."""
+
+    step_count: int
 
 
 class Applied(Message, frozen=True):

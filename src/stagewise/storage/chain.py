@@ -18,7 +18,8 @@ from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import MAX_BATCH_BYTES, MAX_BATCH_COUNT, LocalLog
 
 CHECKPOINT_INTERVAL = 256
-CHECKPOINT_KEY = "checkpoint"
+CHECKPOINT_KEY = "checkpoint-2"
+"""Ends in the version of `LedgerState`. A node without this version replays its log."""
 CONFIRMED_LENGTH_KEY = "confirmed_length"
 SCRUB_BATCH_SECONDS = 0.25
 SCRUB_PASS_SECONDS = 600.0

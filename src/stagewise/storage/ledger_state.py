@@ -30,6 +30,7 @@ from stagewise.protocol.records import (
     Refusal,
     Restore,
     Revocation,
+    Rollback,
     Settings,
     StageCommit,
     WorkerIdentity,
@@ -37,6 +38,7 @@ from stagewise.protocol.records import (
 from stagewise.protocol.settings import SettingValues, apply_stored_settings, hash_settings
 from stagewise.protocol.status import StepSummary
 from stagewise.storage.blob_id import get_blob_expiry
+from stagewise.storage.checkpoints import Cursor, select_retained_versions
 from stagewise.storage.errors import RecordError
 from stagewise.storage.settings import validate_settings
 
@@ -98,6 +100,12 @@ class LedgerState(msgspec.Struct):
     holders: list[tuple[str, ...]] = []
     """By stage index, the verifiers that stored the last committed step."""
     checkpoints: dict[int, list[StoredStage]] = {}
+    cursors: dict[int, Cursor] = {}
+    """For each version in `checkpoints`."""
+    discarded_step_count: int = 0
+    """The committed steps that rollbacks have removed."""
+    stale_detectors: list[BlobId | None] = []
+    """`detectors` at the last rollback. Their baselines describe discarded weights."""
     routes: dict[int, BlobId] = {}
     """The retained routes, by step."""
     recent_steps: list[StepSummary] = []
@@ -105,6 +113,10 @@ class LedgerState(msgspec.Struct):
     """The queue of requeued samples, oldest first: the retries used so far, by sample ID."""
     next_sample_id: int = 0
     data: DataVersion | None = None
+
+    @property
+    def refusal_count(self) -> int:
+        return self.attempt_count - self.committed_step_count - self.discarded_step_count
 
     def resolve_config(self, file_config: RunConfig) -> RunConfig:
         """Return the configuration of a node's run file, with the ledger's shared settings."""
@@ -153,6 +165,8 @@ class LedgerState(msgspec.Struct):
                 self._validate_refusal(record)
             case Epoch() if record.epoch <= self.epoch:
                 raise RecordError(f"epoch {record.epoch} is stale: the ledger is at {self.epoch}")
+            case Rollback():
+                self._validate_rollback(record)
             case Settings():
                 validate_settings(self.model, self.settings, record.values)
             case Enrolment():
@@ -197,6 +211,8 @@ class LedgerState(msgspec.Struct):
             case Revocation():
                 self.revoked_invitation_ids |= {*record.invitation_ids} - self.used_invitation_ids
                 self.used_invitation_ids.update(record.invitation_ids)
+            case Rollback():
+                self._apply_rollback(record.step_count)
             case Restore():
                 self.is_restored, self.checkpoints, self.routes = True, {}, {}
         self.length += 1
@@ -236,6 +252,13 @@ class LedgerState(msgspec.Struct):
         for field_name in ("worker_id", "public_key", "invitation_id"):
             if _has_duplicates([getattr(worker, field_name) for worker in record.workers]):
                 raise RecordError(f"two workers of one enrolment have the same {field_name}")
+
+    def _validate_rollback(self, record: Rollback) -> None:
+        earlier = [item for item in (0, *self.checkpoints) if item < self.committed_step_count]
+        if record.step_count not in earlier:
+            raise RecordError(
+                f"step {record.step_count} is not among the retained earlier steps, {earlier}"
+            )
 
     def _validate_refusal(self, record: Refusal) -> None:
         self._validate_attempt(record.attempt)
@@ -353,8 +376,15 @@ class LedgerState(msgspec.Struct):
         self._consume_samples(record)
         if version % self.storage.checkpoint_interval_steps == 0:
             self.checkpoints[version] = stages
+            self.cursors[version] = Cursor(
+                self.next_sample_id, dict(self.retry_counts), dict(self.committed_step_counts)
+            )
         self.routes[step] = record.routes
-        _remove_oldest_items(self.checkpoints, self.storage.checkpoint_count)
+        if not self.settings:  # The release that recorded no settings deleted the oldest.
+            _remove_oldest_items(self.checkpoints, self.storage.checkpoint_count)
+        self._keep_checkpoints(
+            select_retained_versions(self.checkpoints, self.storage.checkpoint_count)
+        )
         _remove_oldest_items(self.routes, self.storage.route_step_count)
         self.recent_steps.append(
             StepSummary(
@@ -364,6 +394,22 @@ class LedgerState(msgspec.Struct):
         del self.recent_steps[:-RECENT_STEP_COUNT]
         self.committed_step_count = version
         self.attempt_count += 1
+
+    def _apply_rollback(self, version: int) -> None:
+        self.stages = [*self.checkpoints[version]] if version else [None] * len(self.stages)
+        cursor = self.cursors[version] if version else Cursor()
+        self.next_sample_id, self.retry_counts = cursor.next_sample_id, dict(cursor.retry_counts)
+        self.committed_step_counts = dict.fromkeys(self.workers, 0) | cursor.committed_step_counts
+        self._keep_checkpoints([item for item in self.checkpoints if item <= version])
+        self.routes = {step: blob_id for step, blob_id in self.routes.items() if step < version}
+        self.recent_steps = [item for item in self.recent_steps if item.step < version]
+        self.stale_detectors = list(self.detectors)
+        self.discarded_step_count += self.committed_step_count - version
+        self.committed_step_count = version
+
+    def _keep_checkpoints(self, versions: list[int]) -> None:
+        self.checkpoints = {version: self.checkpoints[version] for version in versions}
+        self.cursors = {version: self.cursors[version] for version in versions}
 
     def _count_contributions(self, contributors: Iterable[tuple[int, ...]]) -> None:
         # Counter increments in C, which halves the time of a replay with 480 workers.

@@ -41,8 +41,7 @@ class HostedStage:
         blobs: BlobStore,
     ) -> None:
         self._config = config
-        self._settings_hash = ""
-        """The ledger's `settings_hash` when the last load began."""
+        self._generation = _get_generation(mirror.state)
         self._layout = create_layout(mirror.state.resolve_config(config).model, stage_index)
         upload_cost = MULTIPLICATIONS_PER_VALUE * self._layout.parameter_count
         self._host = select_compute_host(host, upload_cost)
@@ -68,7 +67,7 @@ class HostedStage:
         try:
             while True:
                 self._config = self._ledger.resolve_config(self._config)
-                self._settings_hash = self._ledger.settings_hash
+                self._generation = _get_generation(self._ledger)
                 storage = StageStorage(self._host, self._config, self._layout, self._blobs)
                 try:
                     stage = await self._load_stage(storage)
@@ -131,7 +130,7 @@ class HostedStage:
     def _update_stage(self, stage: Stage) -> bool:
         """Let `stage` adopt what the ledger confirms. Return False if it must be loaded again."""
         ledger = self._ledger
-        return self._settings_hash == ledger.settings_hash and stage.follow_ledger(ledger)
+        return self._generation == _get_generation(ledger) and stage.follow_ledger(ledger)
 
     def _get_stage(self, request: StageMessage) -> Stage:
         if request.attempt != (expected := get_next_attempt(self._ledger)):
@@ -191,8 +190,8 @@ class HostedStage:
             self._has_changed.clear()
             ledger = self._ledger
             # A backup that restarts, perhaps with an empty disk, causes a refusal and no move.
-            refusal_count = ledger.attempt_count - ledger.committed_step_count
-            trigger = (ledger.placements[self._layout.stage_index], ledger.epoch, refusal_count)
+            placement = ledger.placements[self._layout.stage_index]
+            trigger = (placement, ledger.epoch, ledger.refusal_count)
             try:
                 if trigger != repaired_trigger or loop.time() >= next_repair_time:
                     await storage.repair_copies(self._ledger)
@@ -208,3 +207,8 @@ class HostedStage:
                     await self._has_changed.wait()
             except TimeoutError:
                 continue
+
+
+def _get_generation(ledger: LedgerState) -> tuple[str, int]:
+    """Return a value that changes with the settings and with each rollback."""
+    return ledger.settings_hash, ledger.discarded_step_count
