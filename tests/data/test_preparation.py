@@ -8,6 +8,7 @@ import lzma
 import pyarrow
 import pyarrow.parquet
 import pytest
+import transformers
 from click.testing import CliRunner
 
 from stagewise.cli.main import main
@@ -16,6 +17,7 @@ from stagewise.data.checks import check_data, find_run_tokenizer
 from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
 from stagewise.data.token_files import open_token_file
+from stagewise.data.tokenizer import load_tokenizer
 from tests.data.corpora import DOCUMENTS, create_config, write_tokenizer
 
 JSON_LINES = "".join(json.dumps({"id": 1, "text": text}) + "\n" for text in DOCUMENTS).encode()
@@ -193,3 +195,21 @@ def test_token_file_without_its_index_is_refused(tmp_path):
     (tmp_path / "output" / "corpus.idx").unlink()
     with pytest.raises(DataError, match=r"\.idx"):
         Sampler(create_config(tmp_path / "output"))
+
+
+@pytest.mark.parametrize("model_type", ["gpt2", None])
+def test_exported_tokenizer_has_its_end_token_beside_any_model(tmp_path, model_type):
+    original = write_tokenizer(tmp_path / "original")
+    original.add_special_tokens(["<|endoftext|>"])
+    original.save(str(tmp_path / "original" / "tokenizer.json"))
+    (tmp_path / "original" / "tokenizer_config.json").unlink()
+    if model_type:
+        transformers.AutoConfig.for_model(model_type).save_pretrained(tmp_path / "original")
+    tokenizer = load_tokenizer(str(tmp_path / "original"), "<|endoftext|>")
+    transformers.LlamaConfig().save_pretrained(tmp_path)
+    for name, content in tokenizer.get_files().items():
+        (tmp_path / name).write_bytes(content)
+    exported = transformers.AutoTokenizer.from_pretrained(tmp_path)
+    assert exported.eos_token_id == tokenizer.end_token_id
+    assert exported.bos_token == ("<|endoftext|>" if model_type else None)
+    assert exported(DOCUMENTS[1]).input_ids == original.encode(DOCUMENTS[1]).ids

@@ -13,8 +13,9 @@ from stagewise.config import ModelConfig
 from stagewise.deployment.run_file import load_config
 from stagewise.model.errors import CheckpointError
 from stagewise.model.export import export_model, read_inherited_config
-from stagewise.model.huggingface import load_checkpoint_weights, read_model_config
+from stagewise.model.huggingface import SUPPORTED_VALUES, load_checkpoint_weights, read_model_config
 from stagewise.model.layout import create_layout
+from stagewise.model.parity import check_parity
 from stagewise.model.reference import compute_token_losses
 
 SAMPLES = torch.randint(50, (2, 17), generator=torch.Generator().manual_seed(0))
@@ -57,9 +58,10 @@ def import_checkpoint(directory, **changes):
     return model, [load_checkpoint_weights(create_layout(model, index)) for index in range(3)]
 
 
-def update_config(directory, changes):
+def update_config(directory, changes, removed_keys=()):
     path = directory / "config.json"
-    path.write_text(json.dumps(json.loads(path.read_text()) | changes))
+    settings = json.loads(path.read_text()) | changes
+    path.write_text(json.dumps({key: settings[key] for key in settings.keys() - removed_keys}))
 
 
 @pytest.fixture(scope="module")
@@ -94,7 +96,53 @@ def test_import_and_export_match_transformers(tmp_path, settings):
     export_model(model, weights, tmp_path / "export", config_overrides=read_inherited_config(model))
     exported = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "export")
     torch.testing.assert_close(exported(SAMPLES[:, :-1]).logits, logits)
-    assert exported.config.max_position_embeddings == settings.get("sliding_window", 128)
+    assert exported.config.max_position_embeddings == 128
+    long_inputs = SAMPLES.repeat(1, 3)  # Longer than the sliding window.
+    torch.testing.assert_close(exported(long_inputs).logits, original(long_inputs).logits)
+    check_parity(model)
+
+
+@pytest.mark.parametrize(
+    ("changes", "removed_keys"),
+    [
+        ({"rope_parameters": LLAMA_3_SCALING, "original_max_position_embeddings": 16}, []),
+        ({"rope_scaling": LLAMA_3_SCALING, "rope_theta": 100}, ["rope_parameters"]),
+        ({"model_type": "mistral"}, ["max_position_embeddings"]),
+        ({}, ["bos_token_id", "eos_token_id", "rms_norm_eps", "rope_parameters"]),
+    ],
+    ids=str,
+)
+def test_effective_settings_are_imported_and_exported(tmp_path, checkpoint, changes, removed_keys):
+    update_config(checkpoint, changes, removed_keys)
+    original = transformers.AutoModelForCausalLM.from_pretrained(checkpoint)
+    model, weights = import_checkpoint(checkpoint)
+    expected_loss = original(SAMPLES, labels=SAMPLES).loss
+    torch.testing.assert_close(compute_token_losses(model, weights, SAMPLES).mean(), expected_loss)
+    export_model(model, weights, tmp_path / "export", config_overrides=read_inherited_config(model))
+    exported = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "export")
+    assert type(exported) is type(original)
+    for key in ("bos_token_id", "eos_token_id", "max_position_embeddings", "rope_parameters"):
+        assert getattr(exported.config, key) == getattr(original.config, key)
+
+
+def test_default_sliding_window_of_mistral_limits_the_sequence_length(checkpoint):
+    update_config(checkpoint, {"model_type": "mistral"})
+    with pytest.raises(CheckpointError, match="sliding_window = 4096"):
+        import_checkpoint(checkpoint, sequence_length=4097)
+
+
+def test_unlisted_key_that_changes_the_losses_is_refused(checkpoint, monkeypatch):
+    monkeypatch.delitem(SUPPORTED_VALUES, "is_causal")
+    update_config(checkpoint, {"is_causal": False})
+    with pytest.raises(CheckpointError, match=r"token losses differ.*is_causal"):
+        load_config(overrides=[f"model.checkpoint={checkpoint}", "model.stage_count=3"])
+
+
+def test_config_may_have_a_byte_order_mark(checkpoint):
+    expected = read_model_config(str(checkpoint))
+    path = checkpoint / "config.json"
+    path.write_text(path.read_text(), encoding="utf-8-sig", newline="\r\n")
+    assert read_model_config(str(checkpoint)) == expected
 
 
 def test_export_keeps_a_head_that_diverged_from_its_tied_embedding(tmp_path):
@@ -145,15 +193,18 @@ def test_export_never_overwrites_and_a_failure_leaves_nothing(tmp_path, checkpoi
         ({"model_type": "qwen2"}, "model_type = 'qwen2'"),
         ({"attention_bias": True}, "attention_bias = True"),
         ({"mlp_bias": True}, "mlp_bias = True"),
+        ({"is_causal": False}, "is_causal = False"),
+        ({"model_type": "mistral", "layer_types": ["full_attention"] * 4}, "'ministral'"),
+        ({"transformers_weights": "other.safetensors"}, "transformers_weights"),
         ({"hidden_act": "gelu"}, "hidden_act = 'gelu'"),
         ({"rope_scaling": {"type": "linear", "factor": 2.0}}, "rope_type = 'linear'"),
-        ({"rope_parameters": {"rope_type": "yarn"}}, "rope_type = 'yarn'"),
+        ({"rope_parameters": {"rope_type": "yarn", "factor": 2.0}}, "rope_type = 'yarn'"),
         ({"rope_parameters": {"rope_type": "llama3"}}, "missing or invalid"),
         ({"head_dim": 16}, "head_dim = 16"),
         ({"quantization_config": {"bits": 4}}, "quantization_config"),
         ({"sliding_window": 8}, "sliding_window = 8"),
         ({"hidden_size": "large"}, "hidden_size"),
-        ({"num_hidden_layers": "4"}, "num_hidden_layers = '4'"),
+        ({"num_hidden_layers": "4"}, "num_hidden_layers.*'4'"),
         ({"num_hidden_layers": 5}, r"lacks the tensor model\.layers\.4"),
         ({"num_hidden_layers": 3}, r"has the tensor model\.layers\.3"),
         ({"intermediate_size": 64}, r"shape \(48, 32\), expected .* \(64, 32\)"),

@@ -11,6 +11,7 @@ import gzip
 import io
 import json
 import lzma
+import os
 import re
 import zlib
 from collections.abc import Iterable, Iterator
@@ -20,7 +21,6 @@ from types import ModuleType
 from typing import IO, Any, NamedTuple
 
 from stagewise.data.errors import DataError
-from stagewise.model.repository import EXTRA_REMEDY
 
 FRAGMENT_LENGTH = 1 << 14
 MAX_LINE_LENGTH = 1 << 28
@@ -31,7 +31,10 @@ FORMATS_BY_SUFFIX = {
     ".json": "jsonl",
     ".parquet": "parquet",
 }
-UNSUPPORTED_SUFFIXES = (".csv", ".tsv", ".xlsx", ".docx", ".pdf", ".arrow", ".zip", ".tar", ".bin")
+UNSUPPORTED_SUFFIXES = (
+    *(".csv", ".tsv", ".xlsx", ".docx", ".pdf", ".arrow", ".zip", ".tar"),
+    *(".bin", ".npy", ".npz", ".pt", ".safetensors", ".h5", ".pkl"),
+)
 COMPRESSION_SUFFIXES = (".gz", ".bz2", ".xz", ".zst")
 WORD_END_PATTERN = re.compile(r"[^\W_](?=[ \n])")
 
@@ -56,7 +59,7 @@ class ReadOptions:
 
 def expand_path(path: str) -> list[Path]:
     """Returns a file, the matches of a glob pattern, or the non-hidden files below a directory."""
-    location = Path(path).expanduser()
+    location = Path(os.path.expanduser(path))
     if location.is_file():
         return [location]
     pattern = f"{glob.escape(str(location))}/**" if location.is_dir() else str(location)
@@ -69,9 +72,9 @@ def expand_path(path: str) -> list[Path]:
 def find_document_files(path: str, options: ReadOptions) -> tuple[list[Path], list[Path]]:
     """Returns the files to read, and the files of a directory that are skipped for their suffix."""
     files = expand_path(path)
-    if options.format_name is not None or not Path(path).expanduser().is_dir():
+    if options.format_name is not None or not Path(os.path.expanduser(path)).is_dir():
         return files, []
-    selected = [file for file in files if _get_format_suffix(file) in FORMATS_BY_SUFFIX]
+    selected = list(filter(is_document_file, files))
     if not selected:
         raise DataError(
             f"{path} has no {', '.join(FORMATS_BY_SUFFIX)} files. To read other files as text, "
@@ -80,13 +83,18 @@ def find_document_files(path: str, options: ReadOptions) -> tuple[list[Path], li
     return selected, sorted(set(files) - set(selected))
 
 
+def is_document_file(path: Path) -> bool:
+    return _get_format_suffix(path) in FORMATS_BY_SUFFIX
+
+
 def read_fragments(path: Path, options: ReadOptions) -> Iterator[Fragment]:
     """Yields the documents of one file in order. Empty and null documents are omitted."""
     suffix = _get_format_suffix(path)
     if options.format_name is None and suffix in UNSUPPORTED_SUFFIXES:
         raise DataError(
             f"{path}: {suffix} files are not a supported corpus format. Convert the file to text, "
-            "JSON Lines or Parquet."
+            "JSON Lines or Parquet. Token IDs need no preparation: name an uncompressed .bin or "
+            ".npy file in data.sources."
         )
     format_name = options.format_name or FORMATS_BY_SUFFIX.get(suffix, "text")
     try:
@@ -217,5 +225,8 @@ def _import_pyarrow(path: Path) -> ModuleType:
     try:
         import pyarrow.parquet
     except ImportError as error:
-        raise DataError(f"reading {path} needs pyarrow. {EXTRA_REMEDY}") from error
+        raise DataError(
+            f"reading {path} needs pyarrow. In the stagewise source directory, run: "
+            "pip install '.[huggingface]'"
+        ) from error
     return pyarrow

@@ -7,6 +7,8 @@ that data and checkpoints with different tokenizers are refused instead of being
 import hashlib
 import itertools
 import json
+import os
+import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
@@ -15,7 +17,7 @@ import numpy as np
 
 from stagewise.data.documents import Fragment
 from stagewise.data.errors import DataError
-from stagewise.model.repository import EXTRA_REMEDY, find_model_file, read_model_json
+from stagewise.model.repository import find_model_file, read_model_json
 
 BYTES_NAME = "bytes"
 TOKENIZER_FILE_NAME = "tokenizer.json"
@@ -41,6 +43,7 @@ class Tokenizer(Protocol):
     name: str
     fingerprint: str
     vocabulary_size: int
+    start_token_id: int | None
     end_token_id: int
     dtype: np.dtype
 
@@ -62,7 +65,7 @@ def load_tokenizer(
         if end_token not in (None, ByteTokenizer.end_token_id):
             raise DataError("the byte tokenizer ends documents with byte 0: omit --end-token")
         return ByteTokenizer()
-    path = Path(name).expanduser()
+    path = Path(os.path.expanduser(name))
     if path.name == TOKENIZER_FILE_NAME:
         path = path.parent
     location = str(path.resolve()) if path.is_dir() else name
@@ -82,6 +85,7 @@ class ByteTokenizer:
     name = BYTES_NAME
     fingerprint = BYTES_NAME
     vocabulary_size = 256
+    start_token_id: int | None = None
     end_token_id = 0
     dtype: np.dtype = np.dtype("u1")
 
@@ -132,6 +136,7 @@ class HuggingFaceTokenizer:
         start = probe.special_tokens_mask.index(0)
         self._context_length = probe.special_tokens_mask.count(0)
         self._prefix = probe.ids[:start]
+        self.start_token_id: int | None = self._prefix[0] if self._prefix else None
         self.end_token_id = self._find_end_token(
             end_token, probe.ids[start + self._context_length :]
         )
@@ -156,7 +161,38 @@ class HuggingFaceTokenizer:
     def get_files(self) -> dict[str, bytes]:
         names = (TOKENIZER_FILE_NAME, *COMPANION_FILE_NAMES)
         paths = {name: find_model_file(self.name, name) for name in names}
-        return {name: path.read_bytes() for name, path in paths.items() if path is not None}
+        files = {
+            name: path.read_text(encoding="utf-8-sig").encode()
+            for name, path in paths.items()
+            if path is not None
+        }
+        settings = read_model_json(self.name, "tokenizer_config.json") or {}
+        settings["tokenizer_class"] = settings.get("tokenizer_class") or "PreTrainedTokenizerFast"
+        special_tokens = self._find_special_tokens(files)
+        # A special token would shadow the character that spells byte 0 in the byte vocabulary.
+        if self.fingerprint != BYTES_NAME:
+            special_tokens.setdefault("eos_token", self._tokenizer.id_to_token(self.end_token_id))
+        settings |= {key: token for key, token in special_tokens.items() if not settings.get(key)}
+        return files | {"tokenizer_config.json": json.dumps(settings, indent=2).encode()}
+
+    def _find_special_tokens(self, files: dict[str, bytes]) -> dict[str, Any]:
+        """Includes the defaults that `transformers` infers from the original's `model_type`."""
+        import transformers
+
+        with tempfile.TemporaryDirectory() as directory:
+            for name, content in files.items():
+                Path(directory, name).write_bytes(content)
+            if model_settings := read_model_json(self.name, "config.json"):
+                Path(directory, "config.json").write_text(json.dumps(model_settings))
+            try:
+                loaded = transformers.AutoTokenizer.from_pretrained(
+                    directory, trust_remote_code=False
+                )
+            except Exception as error:  # The library's errors have no common base class.
+                raise DataError(
+                    f"transformers cannot load the tokenizer {self.name}: {error}"
+                ) from error
+        return dict(loaded.special_tokens_map)
 
     def _find_end_token(self, end_token: str | int | None, appended_ids: list[int]) -> int:
         if isinstance(end_token, int):
@@ -182,10 +218,8 @@ class HuggingFaceTokenizer:
 
 
 def _open_tokenizer_file(location: str) -> Any:
-    try:
-        import tokenizers
-    except ImportError as error:
-        raise DataError(f"the tokenizer {location} needs `tokenizers`. {EXTRA_REMEDY}") from error
+    import tokenizers
+
     path = find_model_file(location, TOKENIZER_FILE_NAME)
     if path is None:
         raise DataError(f"{location} is not a directory or hub model with a {TOKENIZER_FILE_NAME}")

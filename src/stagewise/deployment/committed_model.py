@@ -13,6 +13,7 @@ import os
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import torch
@@ -102,8 +103,10 @@ class CommittedModel:
             )
         tokenizer = tokenizer or self._find_tokenizer()
         overrides = self._read_inherited_config()
-        if tokenizer is not None and overrides.get("eos_token_id") is None:
-            overrides["eos_token_id"] = tokenizer.end_token_id
+        if tokenizer is not None:
+            overrides.setdefault("bos_token_id", tokenizer.start_token_id)
+            if overrides.get("eos_token_id") is None:
+                overrides["eos_token_id"] = tokenizer.end_token_id
         provenance = {
             "format_version": 1,
             "run_id": self._weights.run_id,
@@ -132,7 +135,7 @@ class CommittedModel:
         logger.warning("The export has no tokenizer (%s). Give --tokenizer to include one.", cause)
         return None
 
-    def _read_inherited_config(self) -> dict[str, int]:
+    def _read_inherited_config(self) -> dict[str, Any]:
         try:
             return read_inherited_config(self.config.model)
         except CheckpointError as error:

@@ -46,6 +46,10 @@ def load_config(
         model = _apply_checkpoint_shape(config.model, set(explicit.get("model", ())))
         config = msgspec.structs.replace(config, model=model)
     check_relations(config)
+    if config.model.checkpoint:
+        from stagewise.model.parity import check_parity
+
+        check_parity(config.model)
     return config
 
 
@@ -102,7 +106,12 @@ def _resolve_paths(settings: Settings, base_directory: Path) -> Settings:
     """Make paths absolute. A value of the wrong type is left for `convert_settings` to refuse."""
 
     def resolve_path(path: str) -> Path:
-        return (base_directory / Path(path).expanduser()).resolve()
+        if not path.strip():
+            raise DeploymentError("a path in the settings is empty. Name a file, or remove it.")
+        try:
+            return (base_directory / Path(path).expanduser()).resolve()
+        except (RuntimeError, ValueError) as error:
+            raise DeploymentError(f"the path {path!r} cannot be resolved: {error}") from None
 
     def resolve_source(source: Any) -> Any:
         match source:

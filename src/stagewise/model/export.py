@@ -1,4 +1,4 @@
-"""Writes stage weights as a directory that `transformers` loads as `LlamaForCausalLM`.
+"""Writes stage weights as a directory that `transformers.AutoModelForCausalLM` loads.
 
 Each stage becomes one safetensors shard, so only one stage is in memory at a time. The directory is
 built beside its destination and renamed, so an interrupted export leaves no partial model.
@@ -21,12 +21,20 @@ from stagewise.model.huggingface import (
     CONFIG_KEYS,
     INDEX_FILE_NAME,
     ROTARY_SCALING_KEYS,
+    check_checkpoint,
     get_checkpoint_fields,
+    load_checkpoint_config,
 )
 from stagewise.model.layout import create_layout
-from stagewise.model.repository import read_model_json
 
-INHERITED_CONFIG_KEYS = ("max_position_embeddings", "bos_token_id", "eos_token_id", "pad_token_id")
+INHERITED_CONFIG_KEYS = (
+    "model_type",
+    "sliding_window",
+    "attention_dropout",
+    "bos_token_id",
+    "eos_token_id",
+    "pad_token_id",
+)
 
 
 def export_model(
@@ -61,12 +69,16 @@ def check_output_directory(path: Path) -> None:
 
 
 def read_inherited_config(model: ModelConfig) -> dict[str, Any]:
-    """Returns the settings of the initial checkpoint that training does not change."""
-    stored = (model.checkpoint and read_model_json(model.checkpoint, "config.json")) or {}
-    inherited = {key: stored[key] for key in INHERITED_CONFIG_KEYS if key in stored}
-    # The export has full attention, which equals the original only within its sliding window.
-    context_length = stored.get("sliding_window") or stored.get("max_position_embeddings") or 0
-    return inherited | {"max_position_embeddings": max(context_length, model.sequence_length)}
+    """Returns the effective settings of the initial checkpoint that training does not change."""
+    if model.checkpoint is None:
+        return {}
+    check_checkpoint(model)
+    config = load_checkpoint_config(model.checkpoint)
+    return {
+        "architectures": [f"{config.model_type.capitalize()}ForCausalLM"],
+        "max_position_embeddings": max(config.max_position_embeddings, model.sequence_length),
+        **{key: getattr(config, key) for key in INHERITED_CONFIG_KEYS if hasattr(config, key)},
+    }
 
 
 def _create_config(

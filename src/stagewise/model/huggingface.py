@@ -1,15 +1,19 @@
 """Imports a Hugging Face checkpoint of the Llama family.
 
-Anything that would change the logits and that the stage model lacks is refused, both in
-`config.json` and in the list of tensors. Only safetensors are read, because `pytorch_model.bin` is
-a pickle. Reading the configuration does not import torch.
+`transformers` interprets `config.json`, because defaults and precedence differ between models.
+Anything that would change the logits and that the stage model lacks is refused, both in those
+settings and in the list of tensors. Only safetensors are read, because `pytorch_model.bin` is a
+pickle.
 """
 
 from __future__ import annotations
 
 import contextlib
+import json
 import re
+import tempfile
 from collections.abc import Iterator
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -22,6 +26,7 @@ from stagewise.model.repository import find_model_file, read_model_json
 
 if TYPE_CHECKING:
     from torch import Tensor
+    from transformers import PreTrainedConfig
 
 ROTARY_SCALING_KEYS = {
     "rotary_scaling_factor": "factor",
@@ -49,15 +54,39 @@ SUPPORTED_VALUES: dict[str, tuple[Any, ...]] = {
     "hidden_act": (None, "silu", "swish"),
     "attention_bias": (None, False),
     "mlp_bias": (None, False),
+    "is_causal": (None, True),
     "rope_type": (None, "default", "llama3"),
     "rope_interleaved": (None, False),
     "partial_rotary_factor": (None, 1.0),
     "quantization_config": (None,),
+    "transformers_weights": (None,),
 }
 WEIGHTS_FILE_NAME = "model.safetensors"
 INDEX_FILE_NAME = "model.safetensors.index.json"
 IGNORED_TENSOR_PATTERN = re.compile(r".*\.rotary_emb\.inv_freq")
 """Older checkpoints store this buffer, which is a function of `rope_theta`."""
+
+
+def load_checkpoint_config(checkpoint: str) -> PreTrainedConfig:
+    """Returns the effective configuration. No code from the checkpoint is executed."""
+    import transformers
+
+    path = find_model_file(checkpoint, "config.json")
+    if path is None:
+        raise CheckpointError(f"{checkpoint} is not a directory or hub model with a config.json")
+    # The copy is plain UTF-8. `transformers` refuses a file with a byte-order mark.
+    with tempfile.TemporaryDirectory() as directory:
+        stored = read_model_json(checkpoint, path.name) or {}
+        _check_supported_values(checkpoint, {"model_type": stored.get("model_type")})
+        Path(directory, path.name).write_text(json.dumps(stored))
+        try:
+            config = transformers.AutoConfig.from_pretrained(directory, trust_remote_code=False)
+            # A model calls this on construction. It applies top-level rotary keys.
+            config.standardize_rope_params()
+            return config
+        except Exception as error:  # The library's validation errors have no common base class.
+            detail = " ".join(str(error).split())
+            raise CheckpointError(f"{path} has a missing or invalid key: {detail}") from error
 
 
 def read_model_config(checkpoint: str) -> dict[str, Any]:
@@ -123,25 +152,13 @@ def load_checkpoint_weights(layout: StageLayout) -> Tensor:
 
 
 def _read_settings(checkpoint: str) -> dict[str, Any]:
-    """Returns `config.json` with the defaults of `transformers` and the rotary keys flattened."""
-    stored = read_model_json(checkpoint, "config.json")
-    if stored is None:
-        raise CheckpointError(f"{checkpoint} is not a directory or hub model with a config.json")
-    rotary = stored.get("rope_scaling") or stored.get("rope_parameters") or {}
-    settings = {"rms_norm_eps": 1e-6, "rope_theta": 10_000.0, **stored}
-    settings |= {"rope_type": rotary.get("type"), **rotary}
-    for key, supported_values in SUPPORTED_VALUES.items():
-        if settings.get(key) not in supported_values:
-            expected = " or ".join(repr(value) for value in supported_values if value is not None)
-            raise CheckpointError(
-                f"{checkpoint} has {key} = {settings.get(key)!r}, which stagewise cannot "
-                f"represent. Choose a checkpoint in which it is {expected or 'absent'}."
-            )
-    if settings["rope_type"] != "llama3":
+    """Returns the effective configuration, with the rotary keys flattened."""
+    config = load_checkpoint_config(checkpoint)
+    settings = {**vars(config), **config.rope_parameters, "model_type": type(config).model_type}
+    _check_supported_values(checkpoint, settings)
+    if settings.get("rope_type") != "llama3":
         unscaled = ModelConfig()
         settings |= {key: getattr(unscaled, field) for field, key in ROTARY_SCALING_KEYS.items()}
-    if settings.get("num_key_value_heads") is None:
-        settings["num_key_value_heads"] = settings.get("num_attention_heads")
     try:
         fields = {field: settings[key] for field, key in CONFIG_KEYS.items()}
         model = msgspec.convert(fields, ModelConfig)
@@ -157,6 +174,16 @@ def _read_settings(checkpoint: str) -> dict[str, Any]:
             f"hidden_size / num_attention_heads = {model.hidden_size // model.head_count}"
         )
     return settings | {key: getattr(model, field) for field, key in CONFIG_KEYS.items()}
+
+
+def _check_supported_values(checkpoint: str, settings: dict[str, Any]) -> None:
+    for key, supported_values in SUPPORTED_VALUES.items():
+        if settings.get(key) not in supported_values:
+            expected = " or ".join(repr(value) for value in supported_values if value is not None)
+            raise CheckpointError(
+                f"{checkpoint} has {key} = {settings.get(key)!r}, which stagewise cannot "
+                f"represent. Choose a checkpoint in which it is {expected or 'absent'}."
+            )
 
 
 def _read_tensor_file_names(checkpoint: str) -> dict[str, str]:

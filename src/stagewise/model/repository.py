@@ -6,17 +6,16 @@ restart works offline and reads the same revision.
 """
 
 import json
+import os
 from pathlib import Path
 from typing import Any
 
 from stagewise.model.errors import CheckpointError
 
-EXTRA_REMEDY = "In the stagewise source directory, run: pip install '.[huggingface]'"
-
 
 def find_model_file(location: str, file_name: str) -> Path | None:
     """Returns the local path of a file of the model, or None if the model has no such file."""
-    directory = Path(location).expanduser()
+    directory = Path(os.path.expanduser(location))
     if directory.is_dir():
         return directory / file_name if (directory / file_name).is_file() else None
     if directory.exists() or directory.is_absolute() or location.startswith("."):
@@ -33,7 +32,7 @@ def read_model_json(location: str, file_name: str) -> dict[str, Any] | None:
         return None
     try:
         content = json.loads(path.read_bytes())
-    except ValueError as error:
+    except (ValueError, RecursionError) as error:
         raise CheckpointError(f"{path} is not valid JSON: {error}") from error
     if not isinstance(content, dict):
         raise CheckpointError(f"{path} does not contain a JSON object")
@@ -41,12 +40,8 @@ def read_model_json(location: str, file_name: str) -> dict[str, Any] | None:
 
 
 def _download_model_file(location: str, file_name: str) -> Path | None:
-    try:
-        import huggingface_hub
-    except ImportError as error:
-        raise CheckpointError(
-            f"{location} is not a directory, and a download needs huggingface_hub. {EXTRA_REMEDY}"
-        ) from error
+    import huggingface_hub
+
     name, _, revision = location.partition("@")
     try:
         cached = huggingface_hub.try_to_load_from_cache(name, file_name, revision=revision or None)
