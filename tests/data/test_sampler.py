@@ -7,6 +7,7 @@ from stagewise.config import RunConfig
 from stagewise.data import sources
 from stagewise.data.checks import check_data, find_run_tokenizer
 from stagewise.data.errors import DataError
+from stagewise.data.mixture import Mixture
 from stagewise.data.permutation import permute_indices
 from stagewise.data.sampler import Sampler
 from tests.data.corpora import (
@@ -26,19 +27,21 @@ def token_file(tmp_path):
 
 @pytest.mark.parametrize("size", [1, 2, 3, 4, 5, 63, 64, 65, 1000, 4097])
 def test_permutation_is_a_bijection(size):
-    assert sorted(permute_indices(np.arange(size), size, "key")) == list(range(size))
+    assert sorted(permute_indices(np.arange(size), [size] * size, ["key"] * size)) == list(
+        range(size)
+    )
 
 
 def test_permutation_scatters_consecutive_positions_of_a_large_corpus():
     size = 10**12
-    fractions = permute_indices(np.arange(20_000), size, "key") / size
+    fractions = permute_indices(np.arange(20_000), [size] * 20_000, ["key"] * 20_000) / size
     assert abs(np.corrcoef(fractions[:-1], fractions[1:])[0, 1]) < 0.03
     assert np.histogram(fractions, bins=10, range=(0, 1))[0].min() > 1850
 
 
 def test_permutation_does_not_change_between_releases():
     # A resumed run would otherwise repeat some samples and skip others.
-    indices = permute_indices(np.arange(4), 10**6, "training/0/0/0")
+    indices = permute_indices(np.arange(4), [10**6] * 4, ["training/0/0/0"] * 4)
     assert indices.tolist() == [210891, 291480, 606091, 983308]
 
 
@@ -85,6 +88,35 @@ def test_mixture_follows_weights_and_each_source_has_its_own_passes(tmp_path):
     for first_id in (0, 12345, 10**15):
         counts = np.bincount(sampler.get_samples(range(first_id, first_id + 100))[:, 0] // 2000)
         assert np.abs(counts - 100 * np.array(weights)).max() <= 2
+
+
+def test_large_mixture_is_proportional_and_skips_no_position():
+    weights = np.random.default_rng(0).lognormal(size=2419)
+    mixture, counts = Mixture(weights.tolist()), np.zeros(len(weights), int)
+    for source_index, position in map(mixture.locate_sample, range(30_000)):
+        assert position == counts[source_index]
+        counts[source_index] += 1
+    assert np.abs(counts - 30_000 * weights / weights.sum()).max() <= 8
+
+
+def test_mixture_does_not_change_between_releases():
+    mixture = Mixture([0.7, 0.2, 0.1, 3.0])
+    assert [mixture.locate_sample(10**9 + 19 * index) for index in range(4)] == [
+        (0, 174999999),
+        (1, 50000000),
+        (1, 50000001),
+        (0, 175000009),
+    ]
+
+
+def test_array_files_are_a_source_unless_another_format_is_beside_them(tmp_path):
+    np.save(tmp_path / "train.npy", np.arange(100))
+    np.save(tmp_path / "train_shuffle_idx.npy", np.arange(50))
+    (shard,) = Sampler(create_config(tmp_path)).sources[0].shards
+    assert shard.tokens.tolist() == list(range(100))
+    (tmp_path / "corpus.txt").write_text("text " * 100)
+    with pytest.raises(DataError, match=r"both train\.npy and corpus\.txt"):
+        Sampler(create_config(tmp_path))
 
 
 def test_default_corpus_is_python_source():

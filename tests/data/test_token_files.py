@@ -1,4 +1,5 @@
 import functools
+import gzip
 
 import numpy as np
 import pytest
@@ -66,6 +67,68 @@ def test_32_bit_tokens_without_their_index_are_not_read_as_16_bit(tmp_path):
     write_megatron_file(tmp_path / "a.bin", DOCUMENTS).with_suffix(".idx").unlink()
     with pytest.raises(DataError, match=r"32-bit.*a\.idx"):
         open_token_file(tmp_path / "a.bin")
+
+
+@pytest.mark.parametrize("dtype", ["<i4", "<i8", ">i4", "<f4", "<f8"])
+@pytest.mark.parametrize("vocabulary_size", [2000, 50_257, 262_144])
+def test_wide_headerless_values_are_refused_even_after_leading_padding(
+    tmp_path, dtype, vocabulary_size
+):
+    tokens = np.random.default_rng(0).zipf(1.2, 50_000) % vocabulary_size
+    tokens[:5000] = 0
+    tokens.astype(dtype).tofile(tmp_path / "a.bin")
+    with pytest.raises(DataError, match="32-bit or 64-bit"):
+        open_token_file(tmp_path / "a.bin")
+
+
+@pytest.mark.parametrize("vocabulary_size", [1, 4, 65, 257, 50_257, 65_536])
+@pytest.mark.parametrize("period", [2, 64, 50_000])
+def test_uint16_tokens_of_any_distribution_are_accepted(tmp_path, vocabulary_size, period):
+    tokens = np.resize(np.random.default_rng(0).zipf(1.2, period) % vocabulary_size, 50_000)
+    assert (open_token_file(write_nanogpt_file(tmp_path / "a.bin", tokens)) == tokens).all()
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        (b"<!DOCTYPE html>\n<html><body>Sign in to download this file.</body></html>\n", "is text"),
+        ("東京 and Zürich. ".encode() * 20, "is text"),
+        (gzip.compress(bytes(range(200)), mtime=0), "gzip"),
+    ],
+    ids=["html", "utf-8", "gzip"],
+)
+def test_other_content_with_the_suffix_bin_is_refused(tmp_path, content, message):
+    (tmp_path / "a.bin").write_bytes(content)
+    with pytest.raises(DataError, match=message):
+        open_token_file(tmp_path / "a.bin")
+
+
+@pytest.mark.parametrize("dtype", ["u1", "<u2", ">i4", "<i8", "<u8"])
+@pytest.mark.parametrize(("shape", "name"), [((100,), "a.npy"), ((4, 25), "renamed.bin")])
+def test_numpy_file_is_memory_mapped(tmp_path, dtype, shape, name):
+    np.save(tmp_path / "a.npy", np.array(TOKENS, dtype).reshape(shape))
+    tokens = open_token_file((tmp_path / "a.npy").rename(tmp_path / name))
+    assert tokens.tolist() == TOKENS
+    assert isinstance(tokens.base, np.memmap)
+
+
+@pytest.mark.parametrize(
+    ("array", "edit_content", "message"),
+    [
+        (np.ones(9), bytes, "float64"),
+        (np.ones((3, 3), int, order="F"), bytes, "C order"),
+        (np.array(DOCUMENTS, object), bytes, "not an array of integers"),
+        (np.array(TOKENS), lambda content: content[:-8], "truncated"),
+        (np.array(TOKENS), lambda content: content * 2, "trailing data"),
+        (np.array(TOKENS), lambda content: content[128:], "no NumPy header"),
+    ],
+)
+def test_unusable_numpy_file_is_refused(tmp_path, array, edit_content, message):
+    path = tmp_path / "a.npy"
+    np.save(path, array)
+    path.write_bytes(edit_content(path.read_bytes()))
+    with pytest.raises(DataError, match=message):
+        open_token_file(path)
 
 
 def test_written_index_has_the_megatron_layout(tmp_path):

@@ -16,19 +16,21 @@ from stagewise.data.tokenizer import (
 SCAN_TOKEN_COUNT = 1 << 20
 
 
-def check_data(config: RunConfig) -> None:
-    """Raises `DataError` for any problem that the run would meet later.
+def check_data(config: RunConfig) -> Sampler:
+    """Returns the sampler. Raises `DataError` for any problem that the run would meet later.
 
     Token files without metadata are scanned in full, so this is for the creation of a run. A
     restarting coordinator needs only the constant-time checks of `Sampler`.
     """
-    shards = [shard for source in Sampler(config).sources for shard in source.shards]
+    sampler = Sampler(config)
+    shards = [shard for source in sampler.sources for shard in source.shards]
     _check_tokenizers(config, shards)
     for shard in shards:
         if shard.metadata is None:
             for start in range(0, len(shard.tokens), SCAN_TOKEN_COUNT):
                 tokens = shard.tokens[start : start + SCAN_TOKEN_COUNT]
                 check_token_range(tokens, shard.name, config.model.vocabulary_size)
+    return sampler
 
 
 def find_run_tokenizer(config: RunConfig) -> Tokenizer | None:

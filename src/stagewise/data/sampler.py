@@ -8,15 +8,17 @@ Consecutive windows share one token, so each token is a label once in a pass. Th
 `validation_fraction` of every shard is held out, and no training window touches it.
 """
 
+import bisect
+import itertools
 from collections.abc import Sequence
 from dataclasses import replace
-from fractions import Fraction
 
 import numpy as np
 
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
 from stagewise.data.fingerprint import compute_data_version
+from stagewise.data.mixture import Mixture
 from stagewise.data.permutation import permute_indices
 from stagewise.data.sources import Shard, open_sources
 
@@ -30,7 +32,7 @@ class Sampler:
     def __init__(self, config: RunConfig) -> None:
         self._config = config
         self.sources = open_sources(config)
-        self._weights = [Fraction(source.weight) for source in self.sources]
+        self._mixture = Mixture([source.weight for source in self.sources])
         self._training: list[_Split] = []
         self._validation: list[_Split] = []
         for index, source in enumerate(self.sources):
@@ -49,6 +51,14 @@ class Sampler:
         if self._config.data.validation_fraction == 0:
             raise DataError("there is no held-out data, because data.validation_fraction = 0")
         return self._read_mixture(self._validation, range(count))
+
+    def compute_pass_counts(self, sample_count: int) -> list[float]:
+        """Returns how often each source is read in the first `sample_count` training samples."""
+        total_weight = sum(source.weight for source in self.sources)
+        return [
+            sample_count * source.weight / total_weight / split.window_count
+            for source, split in zip(self.sources, self._training, strict=True)
+        ]
 
     def _add_source(self, index: int, name: str, shards: list[Shard]) -> None:
         model, fraction = self._config.model, self._config.data.validation_fraction
@@ -76,24 +86,24 @@ class Sampler:
             )
 
     def _read_mixture(self, splits: list["_Split"], sample_ids: Sequence[int]) -> np.ndarray:
-        """Interleaves the sources in exact proportion to their weights.
-
-        A source with the fraction `share` of the remaining weight takes position `n` if
-        `floor(n * share)` increments there, and that value is the position within the source. The
-        other positions are renumbered and passed to the next source.
-        """
-        samples = np.empty((len(sample_ids), self._config.model.sequence_length + 1), np.int64)
-        rows = np.arange(len(sample_ids))
-        # Python integers, because the exact products exceed 64 bits.
-        positions = np.array([int(sample_id) for sample_id in sample_ids], dtype=object)
-        for index, split in enumerate(splits):
-            numerator, denominator = (
-                self._weights[index] / sum(self._weights[index:])
-            ).as_integer_ratio()
-            taken_counts = positions * numerator // denominator
-            is_taken = (positions + 1) * numerator // denominator > taken_counts
-            samples[rows[is_taken]] = split.read_windows(taken_counts[is_taken].astype(np.int64))
-            rows, positions = rows[~is_taken], (positions - taken_counts)[~is_taken]
+        model = self._config.model
+        selected, indices, keys = [], [], []
+        for source_index, position in map(self._mixture.locate_sample, sample_ids):
+            split = splits[source_index]
+            pass_index, index = divmod(position, split.window_count)
+            selected.append(split)
+            indices.append(index)
+            keys.append(f"{split.shuffle_key}/{pass_index}")
+        sizes = [split.window_count for split in selected]
+        window_indices = permute_indices(np.array(indices), sizes, keys).tolist()
+        windows = list(map(_Split.locate_window, selected, window_indices))
+        for shard in {shard.name: shard for shard, _ in windows}.values():
+            shard.check_unmodified()
+        samples = np.empty((len(windows), model.sequence_length + 1), np.int64)
+        for sample, (shard, offset) in zip(samples, windows, strict=True):
+            sample[:] = shard.tokens[offset : offset + len(sample)]
+        for row in np.flatnonzero(((samples < 0) | (samples >= model.vocabulary_size)).any(1)):
+            check_token_range(samples[row], windows[row][0].name, model.vocabulary_size)
         return samples
 
 
@@ -103,28 +113,15 @@ class _Split:
     def __init__(self, shards: list[Shard], config: RunConfig, shuffle_key: str) -> None:
         self._shards = shards
         self._stride = config.model.sequence_length
-        self._vocabulary_size = config.model.vocabulary_size
-        self._shuffle_key = shuffle_key
+        self.shuffle_key = shuffle_key
         counts = [max(0, len(shard.tokens) - 1) // self._stride for shard in shards]
-        self._first_windows = np.cumsum([0, *counts])
+        self._first_windows = [0, *itertools.accumulate(counts)]
         self.window_count = sum(counts)
 
-    def read_windows(self, positions: np.ndarray) -> np.ndarray:
-        pass_indices, windows = np.divmod(positions, self.window_count)
-        for pass_index in set(pass_indices.tolist()):
-            is_selected = pass_indices == pass_index
-            key = f"{self._shuffle_key}/{pass_index}"
-            windows[is_selected] = permute_indices(windows[is_selected], self.window_count, key)
-        shard_indices = np.searchsorted(self._first_windows, windows, side="right") - 1
-        offsets = (windows - self._first_windows[shard_indices]) * self._stride
-        samples = np.empty((len(positions), self._stride + 1), np.int64)
-        for shard_index in set(shard_indices.tolist()):
-            shard, is_selected = self._shards[shard_index], shard_indices == shard_index
-            shard.check_unmodified()
-            tokens = shard.tokens[offsets[is_selected, None] + np.arange(self._stride + 1)]
-            check_token_range(tokens, shard.name, self._vocabulary_size)
-            samples[is_selected] = tokens
-        return samples
+    def locate_window(self, window_index: int) -> tuple[Shard, int]:
+        """Returns the shard of a window, and the offset of its first token."""
+        index = bisect.bisect_right(self._first_windows, window_index) - 1
+        return self._shards[index], (window_index - self._first_windows[index]) * self._stride
 
 
 def check_token_range(tokens: np.ndarray, shard_name: str, vocabulary_size: int) -> None:

@@ -9,6 +9,7 @@ import os
 import re
 import sysconfig
 import zlib
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -16,7 +17,7 @@ import numpy as np
 from blake3 import blake3
 
 from stagewise.config import RunConfig
-from stagewise.data.documents import ReadOptions, expand_path, find_document_files
+from stagewise.data.documents import ReadOptions, expand_path, find_document_files, is_document_file
 from stagewise.data.errors import DataError
 from stagewise.data.preparation import TokenFileMetadata, encode_files, read_metadata
 from stagewise.data.token_files import open_token_file
@@ -32,6 +33,8 @@ MAX_IN_MEMORY_CHARACTER_COUNT = 1 << 26
 EXCLUDED_LIBRARY_DIRECTORIES = frozenset(
     {"__pycache__", "site-packages", "dist-packages", "test", "tests", "idlelib", "turtledemo"}
 )
+MEGATRON_CACHE_SUFFIXES = ("_idx", "_index")
+"""Of the `.npy` files in which Megatron-LM caches its sample order beside the tokens."""
 HELD_OUT_FILE_PATTERN = re.compile(r"(?<![a-z])(val|valid|validation|test)(?![a-z])")
 
 
@@ -81,8 +84,9 @@ def open_sources(config: RunConfig) -> list[Source]:
     checkpoint = config.model.checkpoint
     if not config.data.sources:
         return [Source("the default corpus", 1.0, [_load_default_corpus(checkpoint)])]
+    get_tokenizer = functools.cache(lambda: load_checkpoint_tokenizer(checkpoint))
     return [
-        Source(source.path, source.weight, _open_shards(source.path, checkpoint))
+        Source(source.path, source.weight, _open_shards(source.path, get_tokenizer))
         for source in config.data.sources
     ]
 
@@ -90,20 +94,38 @@ def open_sources(config: RunConfig) -> list[Source]:
 def find_token_files(path: str) -> list[Path]:
     """Returns the token files that a source's path names. A text corpus has none."""
     prefix = path.removesuffix(".idx")
-    if Path(f"{prefix}.bin").expanduser().is_file():
+    if Path(os.path.expanduser(f"{prefix}.bin")).is_file():
         return expand_path(f"{prefix}.bin")
     files = expand_path(path)
-    token_files = [file for file in files if file.suffix.lower() == ".bin"]
+    token_files = _select_token_files(path, files)
     held_out_files = [f for f in token_files if HELD_OUT_FILE_PATTERN.search(f.stem.lower())]
-    if held_out_files and Path(path).expanduser().is_dir():
+    if held_out_files and Path(os.path.expanduser(path)).is_dir():
         raise DataError(
             f"{path} contains {held_out_files[0].name}, which appears to be evaluation data. "
-            f"Select the training files with a pattern, such as '{path}/*train*.bin'."
+            "Select the training files with a pattern, such as "
+            f"'{path}/*train*{held_out_files[0].suffix}'."
         )
     return token_files
 
 
-def _open_shards(path: str, checkpoint: str | None) -> list[Shard]:
+def _select_token_files(path: str, files: list[Path]) -> list[Path]:
+    """Arrays often accompany a corpus of another format, so they must be its only format."""
+    bin_files = [file for file in files if file.suffix.lower() == ".bin"]
+    array_files = [
+        file
+        for file in files
+        if file.suffix.lower() == ".npy" and not file.stem.endswith(MEGATRON_CACHE_SUFFIXES)
+    ]
+    other_files = bin_files or list(filter(is_document_file, files))
+    if array_files and other_files:
+        raise DataError(
+            f"{path} contains both {array_files[0].name} and {other_files[0].name}. Select one "
+            f"format with a pattern that ends in *.npy or *{other_files[0].suffix}."
+        )
+    return bin_files or array_files
+
+
+def _open_shards(path: str, get_tokenizer: Callable[[], Tokenizer | None]) -> list[Shard]:
     if token_files := find_token_files(path):
         raise_open_file_limit()  # Each memory map holds a file descriptor.
         return [
@@ -111,7 +133,7 @@ def _open_shards(path: str, checkpoint: str | None) -> list[Shard]:
             for file in token_files
         ]
     files, _ = find_document_files(path, ReadOptions())
-    return [_tokenize_files(path, files, load_checkpoint_tokenizer(checkpoint) or ByteTokenizer())]
+    return [_tokenize_files(path, files, get_tokenizer() or ByteTokenizer())]
 
 
 def _tokenize_files(name: str, files: list[Path], tokenizer: Tokenizer) -> Shard:

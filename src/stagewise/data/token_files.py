@@ -1,16 +1,18 @@
-"""Memory-mapped readers for the token files of nanoGPT, llm.c and Megatron-LM, and one writer.
+"""Memory-mapped readers for NumPy, nanoGPT, llm.c and Megatron-LM token files, and one writer.
 
-All three use the suffix `.bin`. A `.idx` file beside it selects Megatron-LM, a magic number selects
-llm.c, and any other file is nanoGPT's headerless uint16. Where a format records the token count,
-the file size must match it exactly. All integers are little-endian.
+The last three use the suffix `.bin`. A `.idx` file beside it selects Megatron-LM, a magic number
+selects NumPy or llm.c, and any other file must be nanoGPT's headerless uint16. Where a format
+records the token count, the file size must match it exactly.
 """
 
 import struct
+import tokenize
 from pathlib import Path
 
 import numpy as np
 
 from stagewise.data.errors import DataError
+from stagewise.data.headerless import identify_foreign_content
 
 LLM_C_HEADER_BYTES = 1024
 LLM_C_HEADER = struct.Struct("<III")
@@ -25,13 +27,20 @@ MEGATRON_DTYPES = {1: "u1", 2: "i1", 3: "<i2", 4: "<i4", 5: "<i8", 8: "<u2"}
 
 
 def open_token_file(path: Path) -> np.ndarray:
-    """Returns the tokens of a `.bin` file as a read-only, one-dimensional memory map."""
+    """Returns the tokens of a `.bin` or `.npy` file as a read-only, one-dimensional memory map."""
+    with path.open("rb") as file:
+        header = file.read(LLM_C_HEADER.size).ljust(LLM_C_HEADER.size, b"\0")
+    if header.startswith(np.lib.format.MAGIC_PREFIX):
+        return _open_numpy_file(path)
+    if path.suffix.lower() == ".npy":
+        raise DataError(
+            f"{path} has no NumPy header, so its dtype is unknown. If it holds raw tokens, convert "
+            "it with numpy.save(OUTPUT, numpy.memmap(INPUT, DTYPE, 'r'))."
+        )
     index_path = path.with_suffix(".idx")
     if index_path.exists():
         dtype, token_count = _read_megatron_index(index_path)
         return _map_tokens(path, dtype, 0, token_count)
-    with path.open("rb") as file:
-        header = file.read(LLM_C_HEADER.size).ljust(LLM_C_HEADER.size, b"\0")
     magic, version, token_count = LLM_C_HEADER.unpack(header)
     if (magic, version) in LLM_C_DTYPES:
         dtype = np.dtype(LLM_C_DTYPES[magic, version])
@@ -53,22 +62,34 @@ def write_megatron_index(path: Path, dtype: np.dtype, document_lengths: np.ndarr
         np.arange(count + 1, dtype="<i8").tofile(file)
 
 
-def _open_headerless_file(path: Path) -> np.ndarray:
-    file_bytes = path.stat().st_size
-    if file_bytes % 2:
+def _open_numpy_file(path: Path) -> np.ndarray:
+    """Concatenates the rows of a two-dimensional array."""
+    try:
+        array = np.load(path, mmap_mode="r", allow_pickle=False)
+    except (ValueError, tokenize.TokenError) as error:
+        raise DataError(f"{path} is truncated or not an array of integers: {error}") from error
+    if array.dtype.kind not in "iu" or array.ndim not in (1, 2) or not array.flags.c_contiguous:
         raise DataError(
-            f"{path}: {file_bytes} bytes is not a whole number of uint16 tokens. The file is "
-            f"truncated, or it is a Megatron-LM file and {path.stem}.idx is missing."
+            f"{path} is an array of {array.dtype} with shape {array.shape}, expected integers in "
+            "1 or 2 dimensions and in C order"
         )
-    tokens = _map_tokens(path, np.dtype("<u2"), 0, file_bytes // 2)
-    # The upper half of a 32-bit token ID is at most 3 in any vocabulary up to 262,144.
-    lower_halves, upper_halves = tokens[0:4096:2], tokens[1:4096:2]
-    if len(upper_halves) >= 32 and upper_halves.max() <= 3 < np.median(lower_halves):
+    return _map_tokens(path, array.dtype, array.offset, array.size)
+
+
+def _open_headerless_file(path: Path) -> np.ndarray:
+    content = _map_tokens(path, np.dtype("u1"), 0, path.stat().st_size)
+    if description := identify_foreign_content(content):
         raise DataError(
-            f"{path} holds 32-bit tokens but has no header, and a headerless file must be uint16. "
+            f"{path} is {description}, but a .bin file without a header must hold uint16 tokens. "
+            "Save tokens of another type as .npy with numpy.save, and give text the suffix .txt. "
             f"If it is a Megatron-LM file, copy {path.stem}.idx to the same directory."
         )
-    return tokens
+    if len(content) % 2:
+        raise DataError(
+            f"{path}: {len(content)} bytes is not a whole number of uint16 tokens. The file is "
+            f"truncated, or it is a Megatron-LM file and {path.stem}.idx is missing."
+        )
+    return _map_tokens(path, np.dtype("<u2"), 0, len(content) // 2)
 
 
 def _read_megatron_index(path: Path) -> tuple[np.dtype, int]:

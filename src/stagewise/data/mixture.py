@@ -1,0 +1,38 @@
+"""Interleaves sources in exact proportion to their weights, with random access.
+
+The sources are the leaves of a binary tree. A subtree with the fraction `share` of its parent's
+weight takes position `n` if `floor(n * share)` increments there, and that value is the position
+within the subtree. The other positions are renumbered and passed to its sibling.
+"""
+
+import itertools
+from collections.abc import Sequence
+from fractions import Fraction
+
+MAX_CHAIN_LENGTH = 32
+"""A range of at most this many sources splits off its first source, and a longer one is halved.
+The shape of the tree defines the order of samples, so a change would reorder a resumed run."""
+
+
+class Mixture:
+    """Maps a sample ID to its source, in a time that is logarithmic in the number of sources."""
+
+    def __init__(self, weights: Sequence[float]) -> None:
+        # Every denominator is a power of 2, so the largest is a multiple of all others.
+        denominator = max(Fraction(weight).denominator for weight in weights)
+        integer_weights = (int(Fraction(weight) * denominator) for weight in weights)
+        self._weight_sums = [0, *itertools.accumulate(integer_weights)]
+
+    def locate_sample(self, sample_id: int) -> tuple[int, int]:
+        """Returns the index of the source, and the number of its samples with a lower ID."""
+        sums = self._weight_sums
+        start, stop, position = 0, len(sums) - 1, int(sample_id)
+        while stop - start > 1:
+            middle = start + 1 if stop - start <= MAX_CHAIN_LENGTH else (start + stop) // 2
+            left_weight, total_weight = sums[middle] - sums[start], sums[stop] - sums[start]
+            left_count, remainder = divmod(position * left_weight, total_weight)
+            if remainder + left_weight >= total_weight:
+                stop, position = middle, left_count
+            else:
+                start, position = middle, position - left_count
+        return start, position
