@@ -69,6 +69,7 @@ def command(
     After you edit DIR/run.toml, run `stagewise init DIR` again to update the bundles.
     """
     from stagewise.data.checks import check_data
+    from stagewise.deployment.config_warnings import find_config_warnings
 
     directory = directory_argument or directory_option
     if directory is None:
@@ -88,7 +89,7 @@ def command(
             config = load_config(
                 overrides=[f"cluster.{key}={format_value(addresses)}"], base=config
             )
-    check_data(config)
+    sampler = check_data(config)
     run_id = provision_bundles(run_directory, config).run_id
     click.echo(f"Wrote {run_directory.run_file} and the bundles of run {run_id}.\n")
     if config.model.checkpoint and has_tied_embeddings(config.model.checkpoint):
@@ -99,6 +100,8 @@ def command(
         )
     _print_requirements(config)
     click.echo(_format_next_steps(run_directory, config))
+    for warning in find_config_warnings(config, sampler):
+        click.secho(f"\nWarning: {warning}", fg="yellow", err=True)
 
 
 def _complete_addresses(arguments: Sequence[str], first_port: int) -> list[str]:

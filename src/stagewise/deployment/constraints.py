@@ -1,6 +1,7 @@
 """Checks the relations between settings, and the changes that an existing run allows."""
 
 from stagewise.config import ClusterConfig, ModelConfig, RunConfig
+from stagewise.deployment.limits import check_limits
 from stagewise.deployment.settings import SettingError, flatten_config, format_value
 from stagewise.model.layout import create_layout
 from stagewise.protocol.framing import MAX_FRAME_BYTES
@@ -17,12 +18,10 @@ FRAME_RESERVE_BYTES = 1 << 20
 
 
 def check_relations(config: RunConfig) -> None:
+    check_limits(config)
     _check_model(config.model)
     _check_stage_size(config)
     _check_cluster(config.cluster)
-    for name in ("beta1", "beta2"):
-        if getattr(config.optimizer, name) == 1:
-            raise SettingError(f"optimizer.{name}", 1.0, "use a number less than 1.")
     if config.optimizer.warmup_steps > config.optimizer.decay_steps:
         raise SettingError(
             "optimizer.warmup_steps",
