@@ -3,6 +3,7 @@
 import asyncio
 import ipaddress
 import os
+import ssl
 import uuid
 from contextlib import aclosing, closing
 from datetime import UTC, datetime, timedelta
@@ -132,28 +133,39 @@ def test_etcd_fails_over_and_needs_a_majority(etcd_cluster, fault):  # noqa: F81
         etcd_cluster.start()
 
 
-def write_self_signed_certificate(path, key_path):
-    key, now = ec.generate_private_key(ec.SECP256R1()), datetime.now(UTC)
-    name = x509.Name([x509.NameAttribute(x509.NameOID.ORGANIZATION_NAME, "test")])
-    address = x509.IPAddress(ipaddress.ip_address("127.0.0.1"))
-    certificate = (
-        x509.CertificateBuilder(name, name, key.public_key(), 1)
+def write_certificate_chain(path, key_path):
+    """Writes a certificate and its authority, which lacks the key usage extension."""
+    authority_key, key = (ec.generate_private_key(ec.SECP256R1()) for _ in range(2))
+    authority_name, name = (x509.Name.from_rfc4514_string(f"O={text}") for text in ("a", "b"))
+    address, now = x509.IPAddress(ipaddress.ip_address("127.0.0.1")), datetime.now(UTC)
+    certificates = [
+        x509.CertificateBuilder(authority_name, subject, subject_key.public_key())
+        .serial_number(x509.random_serial_number())
         .not_valid_before(now - timedelta(days=1))
         .not_valid_after(now + timedelta(days=1))
         .add_extension(x509.SubjectAlternativeName([address]), critical=False)
-        .add_extension(x509.BasicConstraints(ca=True, path_length=None), critical=True)
-        .sign(key, hashes.SHA256())
-    )
+        .add_extension(x509.BasicConstraints(subject is authority_name, None), critical=True)
+        .sign(authority_key, hashes.SHA256())
+        for subject, subject_key in [(name, key), (authority_name, authority_key)]
+    ]
     encoding, key_format = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
     key_data = key.private_bytes(encoding, key_format, serialization.NoEncryption())
-    path.write_bytes(certificate.public_bytes(encoding))
+    path.write_bytes(b"".join(certificate.public_bytes(encoding) for certificate in certificates))
     key_path.write_bytes(key_data)
 
 
+def create_strict_context(create_context=ssl.create_default_context, **options):
+    """Returns the default context of Python 3.13."""
+    context = create_context(**options)
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    return context
+
+
 @requires_etcd
-def test_etcd_with_tls_needs_the_client_certificate(tmp_path):
+def test_etcd_with_tls_needs_the_client_certificate(tmp_path, monkeypatch):
+    monkeypatch.setattr(ssl, "create_default_context", create_strict_context)
     path, key_path = tmp_path / "certificate.pem", tmp_path / "key.pem"
-    write_self_signed_certificate(path, key_path)
+    write_certificate_chain(path, key_path)
     arguments = [f"--cert-file={path}", f"--key-file={key_path}", f"--trusted-ca-file={path}"]
 
     async def run_test(endpoints):

@@ -148,6 +148,9 @@ class EtcdLog:
 def _create_ssl_context(cluster: ClusterConfig) -> ssl.SSLContext:
     try:
         context = ssl.create_default_context(cafile=cluster.etcd_authority_file)
+        # Python 3.13 sets this flag, which refuses the authorities of `openssl req -x509` for their
+        # missing key usage extension. etcd and etcdctl accept them.
+        context.verify_flags &= ~ssl.VERIFY_X509_STRICT
         if cluster.etcd_certificate_file is not None:
             context.load_cert_chain(cluster.etcd_certificate_file, cluster.etcd_key_file)
     except OSError as error:
