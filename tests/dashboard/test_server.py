@@ -1,6 +1,8 @@
 import asyncio
+from urllib.parse import urlsplit
 
 import aiohttp
+import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from stagewise.config import MonitoringConfig
@@ -66,3 +68,18 @@ def test_second_server_on_a_port_uses_a_free_one():
                 assert first_url != second_url
 
     asyncio.run(start_both())
+
+
+@pytest.mark.parametrize("sent", [b"", b"GET / HT", b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n"])
+def test_idle_connection_is_closed(monkeypatch, sent):
+    monkeypatch.setattr("stagewise.dashboard.server.IDLE_TIMEOUT_SECONDS", 0.1)
+
+    async def read_until_closed():
+        async with serve_dashboard(lambda: None, "127.0.0.1:0") as url, asyncio.timeout(60):
+            reader, writer = await asyncio.open_connection("127.0.0.1", urlsplit(url).port)
+            writer.write(sent)
+            await reader.read()
+            writer.close()
+            return reader.at_eof()
+
+    assert asyncio.run(read_until_closed())

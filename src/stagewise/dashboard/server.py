@@ -23,6 +23,8 @@ from stagewise.dashboard.metrics import render_metrics
 from stagewise.protocol.status import RunStatus
 
 CACHE_SECONDS = 0.5
+IDLE_TIMEOUT_SECONDS = 65.0
+"""Exceeds the 60 s of nginx, so that a proxy never reuses a connection that is being closed."""
 STATIC_FILES = {
     "/": ("index.html", "text/html"),
     "/style.css": ("style.css", "text/css"),
@@ -75,7 +77,9 @@ async def serve_dashboard(
         file = resources.files("stagewise.dashboard") / "static" / file_name
         handler = _create_handler(file.read_bytes, f"{content_type}; charset=utf-8")
         application.router.add_get(route, handler)
-    runner = web.AppRunner(application, access_log=None, shutdown_timeout=1.0)
+    runner = web.AppRunner(
+        application, access_log=None, shutdown_timeout=1.0, keepalive_timeout=IDLE_TIMEOUT_SECONDS
+    )
     await runner.setup()
     try:
         await _start_site(runner, host, int(port_text))
