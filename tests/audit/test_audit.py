@@ -1,5 +1,6 @@
 """`audit` and `contributions`, on copies of one real run that are tampered with."""
 
+import dataclasses
 import json
 import shutil
 import sqlite3
@@ -10,7 +11,10 @@ import pytest
 from msgspec.structs import replace
 
 from stagewise.cli.contributions import format_ranges
+from stagewise.codecs.replica import hash_weights
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.stored_status import read_longest_ledger
+from stagewise.model.layout import create_layout
 from stagewise.protocol.records import Commit, StepRoutes
 from stagewise.storage.blob_id import get_blob_path
 from stagewise.storage.blobs import create_blob_id
@@ -18,6 +22,7 @@ from stagewise.storage.chain import CHECKPOINT_KEY, CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import encode_checked
 from stagewise.storage.files import read_records
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
+from stagewise.training.state import create_initial_state, encode_snapshot
 from tests.cluster import invoke_command, start_cluster
 from tests.storage.records import create_eviction, write_ledger
 
@@ -253,3 +258,37 @@ def test_launcher_of_one_machine_among_several_has_no_missing_blobs(run):
     local_nodes = [node for node in nodes if node["name"] != "verifier-1"]
     (run.path / "nodes.json").write_text(json.dumps(local_nodes))
     run.assert_audit(0, "The audit passed")
+
+
+def replace_last_weight(run, value):
+    """Commit `value` in the output head, with hashes that match."""
+    layout = create_layout(run.state.model, 1)
+    state = create_initial_state(layout, RunDirectory(run.path).read_config())
+    weights = state.weights.clone()
+    weights[-1] = value
+    data = encode_snapshot(dataclasses.replace(state, version=STEP_COUNT, weights=weights))
+    blob_id = create_blob_id(run.commit.attempt.number, data)
+    for path in run.find_copies(run.commit.routes):
+        path.with_name(blob_id).write_bytes(data)
+    stage = replace(
+        run.commit.stages[1],
+        weights_hash=hash_weights(weights),
+        replica_hash=state.replica_hash,
+        snapshot=blob_id,
+        snapshot_version=STEP_COUNT,
+        update=None,
+    )
+    run.rewrite_ledgers(replace(run.commit, stages=(run.commit.stages[0], stage)))
+
+
+@pytest.mark.parametrize("value", [float("nan"), float("-inf")])
+def test_non_finite_weights_fail_audit_export_and_evaluate(run, tmp_path, value):
+    replace_last_weight(run, value)
+    for arguments in (["audit"], ["evaluate"], ["export", "-o", tmp_path / "model"]):
+        assert "non-finite weights" in invoke_command(*arguments, run.path, expected_status=1)
+    assert not (tmp_path / "model").exists()
+
+
+def test_evaluate_reports_a_loss_whose_perplexity_overflows(run):
+    replace_last_weight(run, 1e9)
+    assert "perplexity inf" in invoke_command("evaluate", run.path)

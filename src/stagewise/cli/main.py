@@ -26,6 +26,8 @@ COMMAND_SUMMARIES = {
     "prepare-data": "Tokenize a corpus into a token file.",
     "init": "Write the run file, certificates and node bundles of a new run.",
     "invite": "Create single-use invitations for volunteers.",
+    "invitations": "List the invitations, and who used them.",
+    "revoke": "Revoke unused invitations.",
     "coordinator": "Run a coordinator.",
     "verifier": "Run a verifier.",
     "worker": "Join a run as a volunteer.",
@@ -38,6 +40,8 @@ COMMAND_SUMMARIES = {
     "contributions": "List the committed steps that a worker contributed to.",
     "evaluate": "Compute the validation loss of a committed step.",
     "export": "Write a committed step as a Hugging Face model.",
+    "backup": "Copy the last committed step, with all that resumes it.",
+    "restore": "Continue a run from a backup.",
 }
 
 

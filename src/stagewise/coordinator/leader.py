@@ -1,6 +1,7 @@
 """One term of a leading coordinator: enrol workers, place stages, and run attempts."""
 
 import asyncio
+import contextlib
 import logging
 
 from stagewise.config import RunConfig
@@ -15,6 +16,7 @@ from stagewise.protocol.records import Assignment, Enrolment, InvitationBinding,
 from stagewise.protocol.settings import get_shared_settings
 from stagewise.protocol.status import RunState, Stall
 from stagewise.protocol.trusted import StageReport
+from stagewise.storage.errors import RecordError
 from stagewise.storage.footprint import estimate_current_footprints
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.settings import select_latest_config
@@ -186,7 +188,9 @@ class Leader:
             live_counts = [len(report.workers) if report else 0 for report in stages]
             state, generator = self._ledger.state, self._host.random
             if identities := create_identities(applications, state, live_counts, generator):
-                await self._ledger.append(Enrolment(identities))
+                # A revocation may overtake this record. The other applicants are polled again.
+                with contextlib.suppress(RecordError):
+                    await self._ledger.append(Enrolment(identities))
             if worker_ids := bind_invitations(applications, state):
                 await self._ledger.append(InvitationBinding(worker_ids))
 

@@ -139,6 +139,11 @@ class LedgerView:
         return min_holder_count + (self._coordinator_names <= names) >= 2
 
 
+def read_current_state(run_directory: RunDirectory) -> LedgerState:
+    with open_ledger(run_directory) as ledger:
+        return ledger.get_current_state()
+
+
 @contextmanager
 def open_ledger(run_directory: RunDirectory) -> Iterator[LedgerView]:
     """Read the running verifiers, and the files in `run_directory` of all other nodes."""

@@ -182,7 +182,6 @@ class Restore(Record, frozen=True):
     """The run continues from a backup of the records so far, without checkpoints and routes."""
 
     backup_unix_time: float
-    unix_time: float
 
 
 class Commit(Record, frozen=True):

@@ -1,0 +1,42 @@
+# What a command may call the last committed step
+
+`export` took the longest confirmed ledger among the verifiers that answered. With one old disk
+answering, it exported an old step with exit status 0. A power loss can do the same by one record,
+because a mirror syncs its entries but not their confirmation.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Ask only the leader | Not built. A stopped run, or one without its coordinator, could not be exported. |
+| The election's rule, `Quorum.is_certain` | Not used. It accepts any reply from all mirrors, such as one old disk and two empty ones, or a sole verifier with an old disk. An election also has the coordinator's log; a command may not. |
+| A majority, and its longest confirmed length | Not built. It misses the last record after a power loss. |
+| Sync the confirmation on every mirror | Not built. It adds a round trip and an fsync before each report. |
+| Count the guaranteed holders, and decide the unconfirmed tail | Chosen. |
+
+The copies suffice if they include current mirrors that intersect every majority, or two holders of
+any reported record, of which one may be old. An entry of the tail counts if a later entry of its
+epoch follows it, or a majority stores it. It is left out if the copies without it suffice by
+themselves, or the coordinators' logs reach it without a confirmation. Otherwise the command fails.
+
+A majority takes precedence over the coordinator's log. In the other order, an export through the
+verifiers of a killed run could give one more step than a later export from its files.
+
+Running verifiers take precedence over files. Files that were copied into the operator's directory
+for an export would otherwise pass for current for the rest of the run.
+
+## One ledger for each run
+
+After the loss of all disks, new copies of the bundles looked exactly like a first start. Only the
+operator's directory and the workers survive, so only they can tell the two apart.
+
+| Option | Outcome |
+|---|---|
+| A command or flag for the first start, as etcd has | Not built. It has no gap, but every existing start script would hang. |
+| `invite` deletes the `new-run` marker | Not built. It breaks a run whose invitations precede the copying of its bundles. |
+| Any command that reaches the started run deletes the marker | Chosen. `invite` asks the coordinators for this purpose. |
+| A worker says that it is enrolled, and a ledger without its key refuses it | Chosen too, for a bundle that was archived before the start. |
+
+Such an archived bundle still creates an empty ledger after a total loss, but the run's workers do not
+train on it, and they print why. A restored ledger admits them, because it knowingly lacks later
+enrolments.

@@ -1,0 +1,195 @@
+"""Copies one committed step of a run into a directory, and starts a run's nodes from such a copy.
+
+backup.json            the `Manifest`
+run.toml               the run file
+credentials/operator/  the run's secret
+ledger.sqlite          every record up to the step: data cursor, enrolments and evictions
+blobs/                 the weights, optimizer state and detector state of every stage
+launcher/              `local` only: the record of who attacks
+"""
+
+import asyncio
+import shutil
+import tempfile
+import time
+from collections.abc import Iterable, Sequence
+from contextlib import closing
+from itertools import islice
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from stagewise.deployment.blob_transfer import transfer_blobs
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.quorum_read import open_ledger
+from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.files import create_directory, replace_file, sync_directory, write_json
+from stagewise.protocol.records import BlobId, Pause, Record, Restore
+from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
+from stagewise.storage.entry import Entry, create_entry, encode_checked
+from stagewise.storage.errors import BlobUnavailableError, LogDamagedError
+from stagewise.storage.files import iterate_entries, read_state
+from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.log import MAX_BATCH_COUNT
+from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
+from stagewise.transport.peers import get_node_addresses
+
+MANIFEST_FILE_NAME = "backup.json"
+COPY_ATTEMPT_COUNT = 5
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """Identifies the last record of a backup."""
+
+    run_id: str
+    committed_step_count: int
+    record_count: int
+    head_hash: str
+    unix_time: float
+    """The backup has every record that was reported before this time."""
+    format_version: Literal[1] = 1
+
+
+def create_backup(run_directory: RunDirectory, output_directory: Path) -> Manifest:
+    """Copy the last committed step. `output_directory` appears only when it is complete."""
+    if not _is_empty(output_directory):
+        raise DeploymentError(f"{output_directory} is not empty. Use a new directory.")
+    parent = output_directory.resolve().parent
+    create_directory(parent)
+    # Its mode, 0700, protects the run's secret.
+    with tempfile.TemporaryDirectory(prefix=".staging-", dir=parent) as name:
+        staging = Path(name)
+        # A fast run can delete a step's blobs between the reading of the ledger and their lease.
+        for remaining_count in reversed(range(COPY_ATTEMPT_COUNT)):
+            try:
+                manifest = _copy_last_step(run_directory, staging)
+                break
+            except BlobUnavailableError:
+                if remaining_count == 0:
+                    raise
+        _copy_run_files(run_directory, RunDirectory(staging), [])
+        write_json(staging / MANIFEST_FILE_NAME, manifest)
+        staging.replace(output_directory.resolve())
+    sync_directory(parent)
+    return manifest
+
+
+def restore_backup(backup: Path, run_directory: RunDirectory, is_paused: bool) -> Manifest:
+    """Fill the verifiers of `run_directory`, from which the other nodes copy what they need."""
+    manifest, state = _read_backup(backup)
+    if _is_empty(run_directory.path):
+        names = get_node_addresses(RunDirectory(backup).read_config().cluster)
+        _copy_run_files(RunDirectory(backup), run_directory, names)
+    verifier_names = _check_destination(run_directory, manifest)
+    for name, blob_ids in _assign_blobs(state, verifier_names).items():
+        try:
+            directory = run_directory.get_node_directory(name)
+            asyncio.run(transfer_blobs(run_directory, blob_ids, [backup], directory))
+        except BlobUnavailableError as error:
+            raise DeploymentError(f"{backup} has a damaged or missing blob, and {error}") from error
+    # Monitoring outputs would skip the new records, whose indices they have already seen.
+    for name in run_directory.list_credential_names():
+        if (directory := run_directory.get_monitoring_directory(name)).exists():
+            directory.rename(f"{directory}.before-restore-{time.time():.0f}")
+    records = [Restore(manifest.unix_time), *([Pause(True)] if is_paused else [])]
+    for name in verifier_names:
+        _write_ledger(
+            run_directory.get_node_directory(name), _extend_ledger(backup, state, records)
+        )
+    return manifest
+
+
+def _copy_last_step(run_directory: RunDirectory, staging: Path) -> Manifest:
+    unix_time = time.time()
+    with open_ledger(run_directory) as ledger:
+        state = ledger.get_current_state()
+        blob_ids = [blob for i in range(len(state.stages)) for blob in state.get_current_blobs(i)]
+        sources = run_directory.list_node_directories("verifier")
+        asyncio.run(transfer_blobs(run_directory, blob_ids, sources, staging, ledger.running_names))
+        _write_ledger(staging, ledger.iterate_entries())
+    return Manifest(
+        state.run_id, state.committed_step_count, state.length, state.head_hash, unix_time
+    )
+
+
+def _copy_run_files(source: RunDirectory, output: RunDirectory, node_names: Iterable[str]) -> None:
+    credentials = source.load_any_credentials()
+    for name in (OPERATOR_NAME, *node_names):
+        credentials.issue_credentials(name).save(output.get_credentials_directory(name))
+    if source.launcher_directory.exists():
+        shutil.copytree(source.launcher_directory, output.launcher_directory)
+    replace_file(output.run_file, source.run_file.read_bytes())
+
+
+def _read_backup(backup: Path) -> tuple[Manifest, LedgerState]:
+    try:
+        manifest = msgspec.json.decode((backup / MANIFEST_FILE_NAME).read_bytes(), type=Manifest)
+        state = read_state(backup)
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError, LogDamagedError) as error:
+        raise DeploymentError(f"{backup} is not an intact `stagewise backup`: {error}") from error
+    if state.head_hash != manifest.head_hash:
+        raise DeploymentError(f"the ledger in {backup} does not match {MANIFEST_FILE_NAME}")
+    return manifest, state
+
+
+def _check_destination(run_directory: RunDirectory, manifest: Manifest) -> list[str]:
+    """Return the verifiers of `run_directory`. Refuse to replace or contradict a ledger."""
+    names = [name for name in run_directory.list_credential_names() if name.startswith("verifier")]
+    if not names:
+        raise DeploymentError(
+            f"{run_directory.path} has no credentials of a verifier. Restore into a verifier's "
+            "bundle on its machine, or into a new directory for `stagewise local`."
+        )
+    if (run_id := run_directory.load_any_credentials().run_id) != manifest.run_id:
+        raise DeploymentError(
+            f"the backup is of run {manifest.run_id}, but {run_directory.path} is of run {run_id}"
+        )
+    if run_directory.has_ledger():
+        raise DeploymentError(
+            f"{run_directory.path} has a ledger, which may be newer than the backup. To discard "
+            "it, stop the run and move nodes/ away."
+        )
+    with open_ledger(run_directory) as ledger:
+        if ledger.state.epoch:
+            raise DeploymentError(
+                f"{ledger.running_names[0]} is running with a ledger of "
+                f"{ledger.state.committed_step_count:,} steps, which an empty node copies by "
+                "itself. To discard it, stop every trusted node and move its nodes/ away."
+            )
+    return names
+
+
+def _assign_blobs(state: LedgerState, verifier_names: list[str]) -> dict[str, list[BlobId]]:
+    """Give each stage to its holders among `verifier_names`, or else to the first of these."""
+    assigned: dict[str, list[BlobId]] = {name: [] for name in verifier_names}
+    for stage_index, holders in enumerate(state.holders):
+        for name in assigned.keys() & holders or verifier_names[:1]:
+            assigned[name] += state.get_current_blobs(stage_index)
+    return assigned
+
+
+def _extend_ledger(backup: Path, state: LedgerState, records: Sequence[Record]) -> Iterable[Entry]:
+    with closing(LedgerFile(backup, is_read_only=True)) as file:
+        yield from iterate_entries(file, 0, state.length)
+    previous_hash = state.head_hash
+    for index, record in enumerate(records, state.length):
+        yield (entry := create_entry(index, state.epoch, previous_hash, record))
+        previous_hash = entry.hash
+
+
+def _write_ledger(directory: Path, entries: Iterable[Entry]) -> None:
+    """Create the ledger of `directory` atomically, with all of `entries` confirmed."""
+    create_directory(directory)
+    with tempfile.TemporaryDirectory(dir=directory) as staging:
+        with closing(LedgerFile(Path(staging))) as file:
+            iterator = iter(entries)
+            while batch := list(islice(iterator, MAX_BATCH_COUNT)):
+                file.append(batch[0].index, [entry.data for entry in batch])
+            file.write_metadata(CONFIRMED_LENGTH_KEY, encode_checked(file.get_length()), True)
+        file.path.replace(directory / LEDGER_FILE_NAME)
+    sync_directory(directory)
+
+
+def _is_empty(directory: Path) -> bool:
+    return not directory.exists() or not any(directory.iterdir())

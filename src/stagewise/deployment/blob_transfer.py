@@ -1,0 +1,74 @@
+"""Copies blobs into a directory, from other directories on this machine or from verifiers."""
+
+import asyncio
+import contextlib
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+
+from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.files import create_directory, sync_descriptor, sync_directory
+from stagewise.protocol.base import Done, RequestError
+from stagewise.protocol.records import BlobId
+from stagewise.protocol.storage import LeaseBlobs
+from stagewise.storage.blob_id import get_blob_path
+from stagewise.storage.blobs import BlobStore
+from stagewise.storage.errors import BlobUnavailableError
+from stagewise.transport.peers import Peers
+from stagewise.transport.system import create_host
+
+LEASE_SECONDS = 60.0
+LEASE_RENEWAL_SECONDS = 10.0
+
+
+async def transfer_blobs(
+    run_directory: RunDirectory,
+    blob_ids: Sequence[BlobId],
+    source_directories: Sequence[Path],
+    output_directory: Path,
+    running_names: Sequence[str] = (),
+) -> None:
+    """Make `blob_ids` durable and intact in `output_directory`, or raise `BlobUnavailableError`.
+
+    The verifiers in `running_names` keep them meanwhile, however many steps the transfer takes.
+    """
+    config = run_directory.read_config()
+    host = create_host(output_directory, run_directory.load_any_credentials())
+    peers = Peers(host, config.cluster)
+    store = BlobStore(host, peers, OPERATOR_NAME, config)
+
+    async def lease_blobs(name: str) -> None:
+        with contextlib.suppress(OSError, RequestError):
+            async with asyncio.timeout(LEASE_RENEWAL_SECONDS):
+                await peers.call(name, LeaseBlobs(tuple(blob_ids), LEASE_SECONDS), Done)
+
+    async def renew_leases() -> None:
+        while True:
+            await asyncio.sleep(LEASE_RENEWAL_SECONDS)
+            await asyncio.gather(*map(lease_blobs, running_names))
+
+    async def transfer_blob(blob_id: BlobId) -> None:
+        """The store checks a copied file, and downloads one that is missing or damaged."""
+        path = get_blob_path(blob_id)
+        for directory in source_directories:
+            with contextlib.suppress(FileNotFoundError, BlobUnavailableError):
+                await asyncio.to_thread(_copy_durably, directory / path, output_directory / path)
+                return await store.replicate_blobs({}, [blob_id], None)
+        return await store.replicate_blobs({}, [blob_id], None)
+
+    renewal = asyncio.create_task(renew_leases())
+    try:
+        await asyncio.gather(*map(lease_blobs, running_names))
+        for blob_id in blob_ids:
+            await transfer_blob(blob_id)
+    finally:
+        renewal.cancel()
+        peers.close()
+
+
+def _copy_durably(source: Path, destination: Path) -> None:
+    create_directory(destination.parent)
+    shutil.copyfile(source, destination)
+    with destination.open("rb+") as file:
+        sync_descriptor(file.fileno())
+    sync_directory(destination.parent)
