@@ -108,16 +108,22 @@ def _apply_causal_softmax(scores: np.ndarray) -> None:
 
 @compile_kernel()
 def _differentiate_causal_softmax(gradients: np.ndarray, probabilities: np.ndarray) -> None:
-    """Replace the gradients of the probabilities with those of the scores."""
+    """Replace the gradients of the probabilities with those of the scores.
+
+    They are centered twice, for the reason given in `model.attention`.
+    """
     for query in range(0, len(gradients), LANE_COUNT):
-        means = broadcast_scalar(0.0)
+        means, remainders = broadcast_scalar(0.0), broadcast_scalar(0.0)
         for key in range(query + LANE_COUNT):
             weights = load_vector(probabilities, key, query, LANE_COUNT)
             means += weights * load_vector(gradients, key, query, LANE_COUNT)
         for key in range(query + LANE_COUNT):
             weights = load_vector(probabilities, key, query, LANE_COUNT)
-            vector = weights * (load_vector(gradients, key, query, LANE_COUNT) - means)
-            store_vector(gradients, key, query, LANE_COUNT, vector)
+            remainders += weights * (load_vector(gradients, key, query, LANE_COUNT) - means)
+        for key in range(query + LANE_COUNT):
+            weights = load_vector(probabilities, key, query, LANE_COUNT)
+            centered = load_vector(gradients, key, query, LANE_COUNT) - means - remainders
+            store_vector(gradients, key, query, LANE_COUNT, weights * centered)
 
 
 @compile_kernel()

@@ -118,15 +118,16 @@ def compute_cross_entropy(logits: np.ndarray, labels: np.ndarray, scale: float) 
             vector = select_if_less(get_lane_indices(), width - column, vector, -np.inf)
             maxima = select_if_less(maxima, vector, vector, maxima)
             store_vector(buffer, 0, column, LANE_COUNT, vector)
-        maximum, label_logit = find_max_lane(maxima), buffer[0, label]
+        maximum = find_max_lane(maxima)
+        label_logit, buffer[0, label] = buffer[0, label] - maximum, -np.inf
         for column in range(0, width, LANE_COUNT):
             vector = compute_exp(load_vector(buffer, 0, column, LANE_COUNT) - maximum)
             totals += vector
             store_vector(buffer, 0, column, LANE_COUNT, vector)
-        total = sum_lanes(totals)
-        losses[row] = np.log(total) - (label_logit - maximum)
-        buffer[0, label] -= total
+        other_total = sum_lanes(totals)
+        excess = other_total + np.expm1(label_logit)
+        losses[row], buffer[0, label] = np.log1p(excess) - label_logit, -other_total
         for column in range(0, width, LANE_COUNT):
-            vector = load_vector(buffer, 0, column, LANE_COUNT) * (scale / total)
+            vector = load_vector(buffer, 0, column, LANE_COUNT) * (scale / (1 + excess))
             store_vector(logits, row, column, width - column, vector)
     return losses

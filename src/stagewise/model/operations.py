@@ -70,7 +70,8 @@ class Operations(Protocol[Array]):
     def compute_losses(self, logits: Array, labels: Array) -> tuple[Array, Array]:
         """Return the token losses, and the logits' gradient for each sequence's mean loss.
 
-        May overwrite `logits`.
+        The label's gradient is minus the sum of the other probabilities. Its own probability
+        minus 1 would be rounding noise on a memorized token. May overwrite `logits`.
         """
 
 
@@ -157,9 +158,10 @@ class TorchOperations:
         return gate_up_gradient
 
     def compute_losses(self, logits: Tensor, labels: Tensor) -> tuple[Tensor, Tensor]:
-        log_probabilities = torch.log_softmax(logits, 1, dtype=torch.float32)
-        label_column = labels.unsqueeze(1)
-        label_log_probabilities = log_probabilities.gather(1, label_column)
-        gradient = log_probabilities.exp_()
-        gradient.scatter_(1, label_column, label_log_probabilities.expm1())
-        return label_log_probabilities.neg_(), gradient.div_(self._token_count).to(self._dtype)
+        label_column, logits = labels.unsqueeze(1), logits.float()
+        label_logits = logits.sub_(logits.amax(1, keepdim=True)).gather(1, label_column)
+        gradient = logits.exp_().scatter_(1, label_column, 0.0)
+        other_totals = gradient.sum(1, keepdim=True)
+        excess = other_totals + label_logits.expm1()
+        gradient.scatter_(1, label_column, -other_totals).div_((1 + excess) * self._token_count)
+        return excess.log1p() - label_logits, gradient.to(self._dtype)

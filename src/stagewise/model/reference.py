@@ -25,11 +25,13 @@ VALIDATION_BATCH_TOKENS = 2048
 
 
 def compute_rotary_angles(layout: StageLayout, token_count: int) -> Tensor:
-    """Return the rotation angle of each position and channel pair: [tokens, head_size / 2]."""
-    exponents = torch.arange(0, layout.head_size, 2, dtype=torch.float32) / layout.head_size
-    positions = torch.arange(token_count, dtype=torch.float32)
-    frequencies = 1.0 / layout.model.rotary_base**exponents
-    return torch.outer(positions, _scale_frequencies(frequencies, layout.model))
+    """Return the rotation angle of each position and channel pair: [tokens, head_size / 2].
+
+    A float32 power differs between platforms in its last bit, which the position would multiply.
+    """
+    exponents = torch.arange(0, layout.head_size, 2, dtype=torch.float64) / layout.head_size
+    frequencies = _scale_frequencies(layout.model.rotary_base**-exponents, layout.model)
+    return torch.outer(torch.arange(token_count, dtype=torch.float32), frequencies.float())
 
 
 def _scale_frequencies(frequencies: Tensor, model: ModelConfig) -> Tensor:
