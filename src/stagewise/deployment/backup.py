@@ -117,8 +117,8 @@ def _copy_run_files(source: RunDirectory, output: RunDirectory, node_names: Iter
     credentials = source.load_any_credentials()
     for name in (OPERATOR_NAME, *node_names):
         credentials.issue_credentials(name).save(output.get_credentials_directory(name))
-    if source.launcher_directory.exists():
-        shutil.copytree(source.launcher_directory, output.launcher_directory)
+    for directory in filter(Path.exists, (source.invitations_directory, source.launcher_directory)):
+        shutil.copytree(directory, output.path / directory.name)
     replace_file(output.run_file, source.run_file.read_bytes())
 
 
