@@ -5,7 +5,9 @@ import functools
 import os
 import secrets
 import sys
+from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 
@@ -40,18 +42,34 @@ def write_and_rename(
     mode: int = PRIVATE_MODE,
 ) -> None:
     """Replace `path` atomically. The rename is durable after `sync_directory(path.parent)`."""
-    temporary_path = os.path.join(temporary_directory, f".{secrets.token_hex(8)}.tmp")
+    with open_temporary_file(temporary_directory, mode) as file:
+        file.write(content)
+        rename_file(file, path, is_durable)
+
+
+@contextlib.contextmanager
+def open_temporary_file(directory: Path, mode: int = PRIVATE_MODE) -> Iterator[BinaryIO]:
+    """Yield a new file, and delete it afterwards unless `rename_file` has moved it."""
+    path = os.path.join(directory, f".{secrets.token_hex(8)}.tmp")
     try:
-        with open(temporary_path, "xb", opener=functools.partial(os.open, mode=mode)) as file:
-            file.write(content)
-            if is_durable:
-                file.flush()
-                sync_descriptor(file.fileno())
-        os.replace(temporary_path, path)
-    except OSError:
+        with open(path, "xb", opener=functools.partial(os.open, mode=mode)) as file:
+            yield file
+    finally:
         with contextlib.suppress(FileNotFoundError):
-            os.unlink(temporary_path)
-        raise
+            os.unlink(path)
+
+
+def rename_file(file: BinaryIO, path: Path | str, is_durable: bool = True) -> None:
+    """Close `file`, and replace `path` with it."""
+    if is_durable:
+        sync_file(file)
+    file.close()
+    os.replace(file.name, path)
+
+
+def sync_file(file: BinaryIO) -> None:
+    file.flush()
+    sync_descriptor(file.fileno())
 
 
 def create_directory(directory: Path) -> None:

@@ -10,15 +10,13 @@ from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.config import CompressionConfig, ModelConfig, OptimizerConfig, RunConfig
 from stagewise.model.layout import create_layout
 from stagewise.numerics import parallel
-from stagewise.training.state import (
-    StateError,
-    apply_gradient,
-    create_initial_state,
+from stagewise.training.snapshot import (
+    SnapshotDecoder,
     decode_snapshot,
     encode_snapshot,
     rebuild_state,
-    replay_update,
 )
+from stagewise.training.state import StateError, apply_gradient, create_initial_state, replay_update
 
 LAYOUT = create_layout(ModelConfig(), 0)
 COMPRESSIONS = [
@@ -30,11 +28,15 @@ REPLAY_SCRIPT = """
 import pathlib, sys
 from stagewise.config import ModelConfig
 from stagewise.model.layout import create_layout
-from stagewise.training.state import encode_snapshot, rebuild_state
+from stagewise.training.snapshot import encode_snapshot, rebuild_state
 snapshot, *logs = [path.read_bytes() for path in sorted(pathlib.Path(sys.argv[1]).iterdir())]
 state = rebuild_state(create_layout(ModelConfig(), 0), snapshot, logs)
-sys.stdout.buffer.write(encode_snapshot(state))
+sys.stdout.buffer.writelines(encode_snapshot(state))
 """
+
+
+def serialize_state(state):
+    return b"".join(encode_snapshot(state))
 
 
 def run_steps(config, step_count=4):
@@ -54,14 +56,14 @@ def test_snapshot_and_logs_rebuild_the_exact_state(compression):
     initial_state, updates = run_steps(RunConfig(compression=compression))
     for state in (initial_state, updates[1].state):
         logs = [update.log for update in updates[state.version :]]
-        rebuilt = rebuild_state(LAYOUT, encode_snapshot(state), logs)
+        rebuilt = rebuild_state(LAYOUT, serialize_state(state), logs)
         assert rebuilt.version == 4
-        assert encode_snapshot(rebuilt) == encode_snapshot(updates[-1].state)
+        assert serialize_state(rebuilt) == serialize_state(updates[-1].state)
 
 
 def test_replay_is_exact_without_vector_instructions(tmp_path):
     initial_state, updates = run_steps(RunConfig())
-    for index, data in enumerate([encode_snapshot(initial_state), *(u.log for u in updates)]):
+    for index, data in enumerate([serialize_state(initial_state), *(u.log for u in updates)]):
         (tmp_path / str(index)).write_bytes(data)
     optional_features = np.show_config("dicts")["SIMD Extensions"].get("found", [])
     environment = os.environ | {
@@ -73,14 +75,14 @@ def test_replay_is_exact_without_vector_instructions(tmp_path):
     output = subprocess.check_output(
         [sys.executable, "-c", REPLAY_SCRIPT, tmp_path], env=environment
     )
-    assert output == encode_snapshot(updates[-1].state)
+    assert output == serialize_state(updates[-1].state)
 
 
 def test_parallel_optimizer_gives_the_same_bits(monkeypatch):
     expected = run_steps(RunConfig())[1][-1].state
     monkeypatch.setattr(parallel, "PARALLEL_MIN_ELEMENTS", 0)
     monkeypatch.setattr(torch, "get_num_threads", lambda: 3)
-    assert encode_snapshot(run_steps(RunConfig())[1][-1].state) == encode_snapshot(expected)
+    assert serialize_state(run_steps(RunConfig())[1][-1].state) == serialize_state(expected)
 
 
 @pytest.mark.parametrize("compression", COMPRESSIONS)
@@ -97,9 +99,9 @@ def test_worker_reaches_the_replica_hash_from_deltas(compression):
 def test_update_does_not_modify_its_inputs(compression):
     config = RunConfig(compression=compression)
     state = run_steps(config, 1)[1][0].state
-    snapshot, gradient = encode_snapshot(state), torch.ones(LAYOUT.parameter_count)
+    snapshot, gradient = serialize_state(state), torch.ones(LAYOUT.parameter_count)
     apply_gradient(state, LAYOUT, config, gradient, 100.0)
-    assert encode_snapshot(state) == snapshot
+    assert serialize_state(state) == snapshot
     assert (gradient == 1).all()
 
 
@@ -121,7 +123,26 @@ def test_truncated_records_are_refused():
     with pytest.raises(StateError, match="update log is malformed"):
         replay_update(initial_state, LAYOUT, updates[0].log[:-1])
     with pytest.raises(StateError, match="snapshot is malformed"):
-        decode_snapshot(encode_snapshot(initial_state)[:-1])
+        decode_snapshot(serialize_state(initial_state)[:-1])
+
+
+@pytest.mark.parametrize("chunk_size", [64, 1001, 2**22])
+def test_snapshot_is_decoded_from_chunks_of_any_size(chunk_size):
+    snapshot, decoder = serialize_state(run_steps(RunConfig(), 1)[1][0].state), SnapshotDecoder()
+    for offset in range(0, len(snapshot), chunk_size):
+        decoder.append_chunk(snapshot[offset : offset + chunk_size])
+    assert serialize_state(decoder.get_state()) == snapshot
+    decoder.append_chunk(b"\0")
+    with pytest.raises(StateError, match="snapshot is malformed"):
+        decoder.get_state()
+
+
+def test_damaged_header_raises_nothing_before_the_hash_of_the_blob_is_known():
+    snapshot = serialize_state(create_initial_state(LAYOUT, RunConfig()))
+    for index in range(64):
+        SnapshotDecoder().append_chunk(snapshot[:index] + b"\xff" + snapshot[index + 1 :])
+    with pytest.raises(StateError, match="snapshot is malformed"):
+        decode_snapshot(snapshot.replace(b"format_version\x01", b"format_version\x09", 1))
 
 
 def test_non_finite_norm_is_refused():

@@ -22,7 +22,8 @@ from stagewise.storage.errors import LogDamagedError, RecordError
 from stagewise.storage.files import iterate_entries, read_checkpoint
 from stagewise.storage.ledger_state import LedgerState, StoredStage
 from stagewise.storage.sqlite_log import LedgerFile
-from stagewise.training.state import StateError, rebuild_state
+from stagewise.training.snapshot import rebuild_state
+from stagewise.training.state import StateError
 
 MAX_REBUILD_ATTEMPTS = 5
 

@@ -28,12 +28,12 @@ from stagewise.storage.blobs import BlobStore
 from stagewise.storage.errors import BlobUnavailableError
 from stagewise.storage.files import read_blob
 from stagewise.storage.ledger_state import LedgerState, StoredStage
-from stagewise.training.state import StateError, rebuild_state
+from stagewise.training.snapshot import rebuild_state
+from stagewise.training.state import StateError
 from stagewise.transport.peers import Peers
 from stagewise.transport.system import create_host
 
-DOWNLOAD_CONCURRENCY = 2
-"""Each download holds one stage's weights in memory."""
+DOWNLOAD_CONCURRENCY = 4
 
 
 @dataclass(frozen=True)
@@ -126,7 +126,7 @@ async def download_weights(
             try:
                 blob_id = (await peers.call(name, request, ExportedWeights)).blob_id
                 async with download_slots:
-                    await store.fetch_blob(blob_id, name)
+                    await store.repair_blob(blob_id, name)
             except (ConnectionError, RequestError, BlobUnavailableError) as error:
                 causes.append(f"{name}: {error}")
                 continue

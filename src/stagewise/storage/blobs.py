@@ -2,14 +2,16 @@
 
 A file is trusted only after its hash was checked in this process, so an empty, old or damaged disk
 is a cache miss. Small new blobs travel inside the one request to the backup. The backup pulls
-anything else that it lacks, in chunks and on a separate connection.
+anything else that it lacks, in chunks and on a separate connection. Checks and copies of a blob
+hold a few chunks in memory.
 """
 
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Awaitable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from itertools import count
+from typing import Protocol, TypeVar
 
 from blake3 import blake3
 
@@ -19,6 +21,7 @@ from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import BlobId
 from stagewise.protocol.storage import BlobChunk, LeaseBlobs, ReadBlobChunk, StoreBlobs
 from stagewise.storage.blob_buffer import BlobBuffer
+from stagewise.storage.blob_download import BlobDownloader, cancel_tasks, consume_outcome
 from stagewise.storage.blob_id import (
     BLOB_DIRECTORY,
     get_blob_expiry,
@@ -28,25 +31,37 @@ from stagewise.storage.blob_id import (
 )
 from stagewise.storage.errors import BlobUnavailableError
 from stagewise.storage.ledger_state import LedgerState
-from stagewise.storage.quorum import Quorum
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers
 
 BLOB_MISSING_CODE = "blob_missing"
 CHUNK_BYTES = 4 << 20
-CHUNK_WINDOW = 4
-"""Chunk requests in flight: 16 MiB fills 1 Gbit/s at a round trip of 130 ms."""
+WRITE_CHUNK_BYTES = 32 << 20
 MAX_INLINE_BYTES = 8 << 20
 MAX_CONCURRENT_REPAIRS = 4
+MAX_YIELD_SECONDS = 1.0
+"""The longest wait of one background chunk for the writes of a step."""
 MIN_PARALLEL_HASH_BYTES = 64 << 20
 
 logger = logging.getLogger(__name__)
 
 
-def create_blob_id(expiry: int, data: Buffer) -> BlobId:
-    """Return the ID of `data`, which the record that ends attempt `expiry` may still introduce."""
-    thread_count = blake3.AUTO if len(data) >= MIN_PARALLEL_HASH_BYTES else 1
-    return f"{expiry}-{blake3(data, max_threads=thread_count).hexdigest()}"
+class ChunkConsumer(Protocol):
+    """Receives a blob before its hash is checked, so it must not fail on damaged content."""
+
+    def append_chunk(self, chunk: bytes) -> None: ...
+
+
+Consumer = TypeVar("Consumer", bound=ChunkConsumer)
+
+
+def create_blob_id(expiry: int, *parts: Buffer) -> BlobId:
+    """Return the ID of a blob that the record that ends attempt `expiry` may still introduce."""
+    is_large = sum(map(len, parts)) >= MIN_PARALLEL_HASH_BYTES
+    hasher = blake3(max_threads=blake3.AUTO if is_large else 1)
+    for part in parts:
+        hasher.update(part)
+    return f"{expiry}-{hasher.hexdigest()}"
 
 
 class BlobStore:
@@ -56,13 +71,14 @@ class BlobStore:
         self._host = host
         self._peers = peers
         self._name = name
-        self._peer_names = [other for other in Quorum(config.cluster).names if other != name]
-        self._failover_seconds = config.cluster.failover_seconds
+        self._downloader = BlobDownloader(host, peers, name, config.cluster, CHUNK_BYTES)
         self._intact: set[BlobId] = set()
         self._outgoing: dict[BlobId, Buffer] = {}
         """New blobs that a backup may pull before they are on this disk."""
         self._lease_deadlines: dict[BlobId, float] = {}
-        self._loads: dict[BlobId, asyncio.Task[Buffer]] = {}
+        self._repairs: dict[BlobId, asyncio.Task[None]] = {}
+        self._background_ids: set[BlobId] = set()
+        self._foreground_writes: list[asyncio.Future[None]] = []
 
     async def handle_request(self, message: Message) -> Message:
         """Return the reply to `message`, or raise `RequestError`."""
@@ -84,14 +100,50 @@ class BlobStore:
         raise RequestError("unexpected_message", f"no handler for {type(message).__name__}")
 
     async def fetch_blob(self, blob_id: BlobId, source: str | None = None) -> Buffer:
-        """Return a checked blob, from this disk or else from a verifier, preferably `source`.
+        """Like `stream_blob`, and return the whole content."""
+        return (await self.stream_blob(blob_id, BlobBuffer, source)).get_content()
 
-        A blob from a verifier is stored first. Raises `BlobUnavailableError`, or `OSError`.
+    async def stream_blob(
+        self, blob_id: BlobId, create_consumer: Callable[[], Consumer], source: str | None = None
+    ) -> Consumer:
+        """Return a consumer that has received an intact copy, after `repair_blob` if necessary."""
+        if not await self._check_stored_blob(blob_id, consumer := create_consumer()):
+            consumer = create_consumer()
+            await self.repair_blob(blob_id, source)
+            if not await self._check_stored_blob(blob_id, consumer):
+                raise BlobUnavailableError(f"{self._name} cannot read its new copy of {blob_id}")
+        return consumer
+
+    async def repair_blob(self, blob_id: BlobId, source: str | None = None) -> None:
+        """Unless this disk has an intact copy, download one, preferably from `source`.
+
+        Raises `BlobUnavailableError`, or `OSError`.
         """
-        if blob_id not in self._loads:
-            task = self._loads[blob_id] = asyncio.create_task(self._load_blob(blob_id, source))
-            task.add_done_callback(lambda _: _consume_outcome(self._loads.pop(blob_id)))
-        return await asyncio.shield(self._loads[blob_id])
+        if blob_id not in self._repairs:
+            task = self._repairs[blob_id] = asyncio.create_task(self._run_repair(blob_id, source))
+            task.add_done_callback(lambda _: consume_outcome(self._repairs.pop(blob_id)))
+        await asyncio.shield(self._repairs[blob_id])
+
+    async def write_in_background(self, blob_id: BlobId, parts: list[Buffer]) -> None:
+        """Store a blob between the writes of steps. Empties `parts`, to free each one early."""
+
+        async def split_parts() -> AsyncIterator[Buffer]:
+            while parts:
+                part = memoryview(parts.pop(0))
+                for offset in range(0, len(part), WRITE_CHUNK_BYTES):
+                    await self._yield_to_foreground()
+                    yield part[offset : offset + WRITE_CHUNK_BYTES]
+
+        await self._host.disk.write_stream(get_blob_path(blob_id), split_parts())
+        self._intact.add(blob_id)
+
+    async def replicate_in_background(self, blob_id: BlobId, backup: str | None) -> None:
+        """Like `replicate_blobs` for one stored blob, between the writes of steps."""
+        self._background_ids.add(blob_id)
+        try:
+            await self.replicate_blobs({}, [blob_id], backup)
+        finally:
+            self._background_ids.discard(blob_id)
 
     async def replicate_blobs(
         self, new: Mapping[BlobId, Buffer], required: Sequence[BlobId], backup: str | None
@@ -105,7 +157,14 @@ class BlobStore:
         operations = [self._write_blobs(new), self._repair_blobs(old, backup)]
         if backup is not None:
             operations.append(self._send_to_backup(new, old, backup))
-        await _run_all(operations)
+        finished: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        if new:
+            self._foreground_writes.append(finished)
+            finished.add_done_callback(self._foreground_writes.remove)
+        try:
+            await _run_all(operations)
+        finally:
+            finished.set_result(None)
 
     async def collect_garbage(self, state: LedgerState) -> None:
         """Delete the blobs that `state` does not name and that no later record can introduce."""
@@ -139,25 +198,29 @@ class BlobStore:
             await self._host.disk.write_files({get_blob_path(key): blobs[key] for key in blobs})
             self._intact.update(blobs)
 
-    async def _check_stored_blob(self, blob_id: BlobId) -> bool:
+    async def _yield_to_foreground(self) -> None:
+        if self._foreground_writes:
+            await asyncio.wait(self._foreground_writes, timeout=MAX_YIELD_SECONDS)
+
+    async def _check_stored_blob(
+        self, blob_id: BlobId, consumer: ChunkConsumer | None = None
+    ) -> bool:
         """Hash the file in chunks, and delete it if it is damaged."""
+
+        def process_chunk(chunk: bytes) -> None:
+            hasher.update(chunk)
+            if consumer is not None:
+                consumer.append_chunk(chunk)
+
         hasher = blake3()
         for offset in count(0, CHUNK_BYTES):
             chunk = await self._read_file(blob_id, offset, CHUNK_BYTES)
             if chunk is None:
                 return False
-            await self._host.run_blocking(hasher.update, chunk)
+            await self._host.run_blocking(process_chunk, chunk)
             if len(chunk) < CHUNK_BYTES:
                 break
         return await self._record_check(blob_id, blob_id.endswith(hasher.hexdigest()))
-
-    async def _read_blob(self, blob_id: BlobId) -> Buffer | None:
-        buffer, offsets = BlobBuffer(), count(0, CHUNK_BYTES)
-        while (chunk := await self._read_file(blob_id, next(offsets), CHUNK_BYTES)) is not None:
-            buffer.append_chunk(chunk)
-            if len(chunk) < CHUNK_BYTES:
-                return buffer.get_content()
-        return None
 
     async def _read_file(self, blob_id: BlobId, offset: int, size: int) -> bytes | None:
         try:
@@ -182,9 +245,7 @@ class BlobStore:
 
         async def drain_queue() -> None:
             while queue:
-                blob_id = queue.popleft()
-                if not await self._check_stored_blob(blob_id):
-                    await self.fetch_blob(blob_id, source)
+                await self.repair_blob(queue.popleft(), source)
 
         await _run_all([drain_queue() for _ in range(min(len(queue), MAX_CONCURRENT_REPAIRS))])
 
@@ -225,60 +286,16 @@ class BlobStore:
         _validate_blob_ids([request.blob_id])
         if (blob := self._outgoing.get(request.blob_id)) is not None:
             return BlobChunk(bytes(blob[request.offset : request.offset + CHUNK_BYTES]))
+        if request.blob_id in self._background_ids and request.offset > 0:
+            await self._yield_to_foreground()
         if (data := await self._read_file(request.blob_id, request.offset, CHUNK_BYTES)) is None:
             raise BlobUnavailableError(f"{self._name} does not have blob {request.blob_id}")
         return BlobChunk(data)
 
-    async def _load_blob(self, blob_id: BlobId, source: str | None) -> Buffer:
-        data = await self._read_blob(blob_id)
-        if data is not None:
-            is_intact = await self._host.run_blocking(is_blob_intact, blob_id, data)
-            if await self._record_check(blob_id, is_intact):
-                return data
-        data = await self._download_from_any(blob_id, source)
-        await self._write_blobs({blob_id: data})
-        return data
-
-    async def _download_from_any(self, blob_id: BlobId, source: str | None) -> Buffer:
-        """Request the first chunk from all verifiers at once, so that no silent one delays it."""
-        groups = [[source], self._peer_names] if source else [self._peer_names]
-        for names in groups:
-            requests = {
-                asyncio.create_task(self._request_chunk(name, blob_id, 0)): name for name in names
-            }
-            timeout = self._failover_seconds if names is not self._peer_names else None
-            try:
-                while requests and (await _wait_for_first(requests, timeout)):
-                    request = next(request for request in requests if request.done())
-                    data = await self._download_blob(requests.pop(request), blob_id, request)
-                    if data is not None:
-                        return data
-            finally:
-                _cancel_tasks(requests)
-        raise BlobUnavailableError(f"no reachable verifier has an intact copy of blob {blob_id}")
-
-    async def _request_chunk(self, name: str, blob_id: BlobId, offset: int) -> bytes:
-        request = ReadBlobChunk(blob_id, offset)
-        return (await self._peers.call(name, request, BlobChunk, "blob-chunks")).data
-
-    async def _download_blob(
-        self, name: str, blob_id: BlobId, first_request: asyncio.Task[bytes]
-    ) -> Buffer | None:
-        buffer, window = BlobBuffer(), deque([first_request])
-        offsets = count(CHUNK_BYTES, CHUNK_BYTES)
-        try:
-            while len(chunk := await window.popleft()) == CHUNK_BYTES:
-                buffer.append_chunk(chunk)
-                while len(window) < CHUNK_WINDOW:
-                    request = self._request_chunk(name, blob_id, next(offsets))
-                    window.append(asyncio.create_task(request))
-        except (OSError, RequestError):
-            return None
-        finally:
-            _cancel_tasks(window)
-        buffer.append_chunk(chunk)
-        data = buffer.get_content()
-        return data if await self._host.run_blocking(is_blob_intact, blob_id, data) else None
+    async def _run_repair(self, blob_id: BlobId, source: str | None) -> None:
+        if not await self._check_stored_blob(blob_id):
+            await self._downloader.download_blob(blob_id, source)
+            self._intact.add(blob_id)
 
 
 def _validate_blob_ids(blob_ids: Iterable[str]) -> None:
@@ -290,27 +307,10 @@ def _are_blobs_intact(blobs: Mapping[BlobId, bytes]) -> bool:
     return all(is_blob_intact(blob_id, data) for blob_id, data in blobs.items())
 
 
-def _consume_outcome(task: asyncio.Task) -> None:
-    """Prevent the warning about an exception that no waiter retrieves."""
-    if not task.cancelled():
-        task.exception()
-
-
-def _cancel_tasks(tasks: Iterable[asyncio.Task]) -> None:
-    for task in tasks:
-        task.cancel()
-        task.add_done_callback(_consume_outcome)
-
-
-async def _wait_for_first(tasks: Iterable[asyncio.Task], timeout: float | None) -> bool:
-    done, _ = await asyncio.wait(tasks, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
-    return bool(done)
-
-
 async def _run_all(operations: Iterable[Awaitable[None]]) -> None:
     """Run `operations` concurrently. The first exception cancels the others and propagates."""
     tasks = [asyncio.ensure_future(operation) for operation in operations]
     try:
         await asyncio.gather(*tasks)
     finally:
-        _cancel_tasks(tasks)
+        cancel_tasks(tasks)

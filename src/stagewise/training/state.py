@@ -1,13 +1,11 @@
-"""The training state of one stage, its transition, and its durable forms.
+"""The training state of one stage, its transition, and the log of a transition.
 
-A snapshot holds a complete state. An update log holds one step's gradient, optimizer coefficients
-and replica delta. `apply_gradient` and `replay_update` run the same exact arithmetic on those
-values, so a snapshot and the logs after it reproduce a state bit for bit, on any CPU and under any
-later configuration.
+An update log holds one step's gradient, optimizer coefficients and replica delta. `apply_gradient`
+and `replay_update` run the same exact arithmetic on those values, so a snapshot and the logs after
+it reproduce a state bit for bit, on any CPU and under any later configuration.
 """
 
 import math
-from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Literal, TypeVar
 
@@ -15,7 +13,7 @@ import msgspec
 import numpy as np
 from torch import Tensor
 
-from stagewise.codecs.floats import FLOAT_TYPES, decode_floats, view_bytes
+from stagewise.codecs.floats import FLOAT_TYPES, view_bytes
 from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.config import RunConfig
 from stagewise.model.initialization import create_initial_weights
@@ -54,13 +52,6 @@ class StateUpdate:
     replica_delta: memoryview
 
 
-class _Snapshot(msgspec.Struct):
-    format_version: Literal[1]
-    version: int
-    tensors: tuple[memoryview, memoryview, memoryview, memoryview]
-    """The weights, the first moment, the second moment and the replica."""
-
-
 class _UpdateLog(msgspec.Struct):
     format_version: Literal[1]
     version: int
@@ -75,7 +66,7 @@ class _UpdateLog(msgspec.Struct):
     """Empty for the `float32` codec, whose replica is the weights."""
 
 
-def _create_state(
+def create_state(
     version: int, weights: Tensor, first_moment: Tensor, second_moment: Tensor, replica: Tensor
 ) -> StageState:
     weights_hash = hash_weights(weights)
@@ -107,7 +98,7 @@ def create_initial_state(layout: StageLayout, config: RunConfig) -> StageState:
     weights = create_initial_weights(layout, config.training.seed)
     replica = ReplicaCodec(layout, config.compression.weights).create_replica(weights)
     first_moment, second_moment = (allocate_floats(len(weights)).zero_() for _ in range(2))
-    return _create_state(0, weights, first_moment, second_moment, replica)
+    return create_state(0, weights, first_moment, second_moment, replica)
 
 
 def apply_gradient(
@@ -134,7 +125,7 @@ def apply_gradient(
     codec = ReplicaCodec(layout, config.compression.weights)
     delta = codec.encode_delta(weights, state.replica)
     replica = weights if codec.name == "float32" else codec.apply_delta(state.replica, delta)
-    result = _create_state(state.version + 1, weights, first_moment, second_moment, replica)
+    result = create_state(state.version + 1, weights, first_moment, second_moment, replica)
     log = _UpdateLog(
         format_version=1,
         version=result.version,
@@ -161,32 +152,7 @@ def replay_update(state: StageState, layout: StageLayout, log: Buffer) -> StageS
     if update.replica_codec != "float32":
         codec = ReplicaCodec(layout, update.replica_codec)
         replica = codec.apply_delta(state.replica, update.replica_delta)
-    result = _create_state(update.version, weights, first_moment, second_moment, replica)
+    result = create_state(update.version, weights, first_moment, second_moment, replica)
     if (result.weights_hash, result.replica_hash) != (update.weights_hash, update.replica_hash):
         raise StateError(f"the replay of version {update.version} does not match the logged hashes")
     return result
-
-
-def encode_snapshot(state: StageState) -> memoryview:
-    """Serialize a complete state, at 16 bytes for each parameter."""
-    tensors = (
-        view_bytes(state.weights),
-        view_bytes(state.first_moment),
-        view_bytes(state.second_moment),
-        view_bytes(state.replica),
-    )
-    return concatenate_buffers(encode_parts(_Snapshot(1, state.version, tensors)))
-
-
-def decode_snapshot(snapshot: Buffer) -> StageState:
-    """Return the state that `encode_snapshot` serialized."""
-    record = _decode_record(snapshot, _Snapshot, "snapshot")
-    return _create_state(record.version, *(decode_floats(t, "float32") for t in record.tensors))
-
-
-def rebuild_state(layout: StageLayout, snapshot: Buffer, logs: Iterable[Buffer]) -> StageState:
-    """Return the state after replaying `logs`, in order, on `snapshot`."""
-    state = decode_snapshot(snapshot)
-    for log in logs:
-        state = replay_update(state, layout, log)
-    return state

@@ -6,17 +6,27 @@ for with a table of megabytes that it reallocates, and every step has new names.
 
 import asyncio
 import contextlib
+import functools
 import os
 import shutil
-from collections.abc import Iterable, Mapping
+from collections.abc import AsyncIterable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from stagewise.files import create_directory, sync_directory, write_and_rename
+from stagewise.files import (
+    create_directory,
+    open_temporary_file,
+    rename_file,
+    sync_directory,
+    sync_file,
+    write_and_rename,
+)
 from stagewise.protocol.parts import Buffer
 
 _TEMPORARY_DIRECTORY_NAME = ".incomplete"
 _THREAD_COUNT = 4
+_SYNC_INTERVAL_BYTES = 128 << 20
+"""Bounds the unwritten data of a stream, behind which the sync of a ledger record can wait."""
 
 
 class SystemDisk:
@@ -29,11 +39,32 @@ class SystemDisk:
         self._has_written = False
 
     async def write_files(self, files: Mapping[str, Buffer]) -> None:
-        if not self._has_written:
-            self._has_written = True
-            shutil.rmtree(self._temporary_directory, ignore_errors=True)
+        self._delete_incomplete_files()
         paths = {self._get_path(name): data for name, data in files.items()}
         await asyncio.wrap_future(self._executor.submit(self._write_files, paths))
+
+    async def write_stream(self, name: str, chunks: AsyncIterable[Buffer]) -> None:
+        self._delete_incomplete_files()
+        path, stack, unsynced_size = self._get_path(name), contextlib.ExitStack(), 0
+        directory = Path(os.path.dirname(path))
+        # With one thread, the clean-up after a cancellation follows the write that still runs.
+        executor = ThreadPoolExecutor(1, "stream")
+        run_in_thread = functools.partial(asyncio.get_running_loop().run_in_executor, executor)
+        try:
+            await run_in_thread(create_directory, self._temporary_directory)
+            await run_in_thread(create_directory, directory)
+            temporary_file = open_temporary_file(self._temporary_directory)
+            file = await run_in_thread(stack.enter_context, temporary_file)
+            async for chunk in chunks:
+                unsynced_size += await run_in_thread(file.write, chunk)
+                if unsynced_size >= _SYNC_INTERVAL_BYTES:
+                    await run_in_thread(sync_file, file)
+                    unsynced_size = 0
+            await run_in_thread(rename_file, file, path)
+            await run_in_thread(sync_directory, directory)
+        finally:
+            executor.submit(stack.close)
+            executor.shutdown(wait=False)
 
     async def read_file(self, name: str, offset: int = 0, size: int | None = None) -> bytes | None:
         path = self._get_path(name)
@@ -47,11 +78,18 @@ class SystemDisk:
         return await asyncio.wrap_future(self._executor.submit(_measure_files, path))
 
     async def measure_free_space(self) -> int:
+        self._delete_incomplete_files()
         return await asyncio.wrap_future(self._executor.submit(self._measure_free_space))
 
     async def delete_files(self, names: Iterable[str]) -> None:
         paths = [self._get_path(name) for name in names]
         await asyncio.wrap_future(self._executor.submit(_delete_files, paths))
+
+    def _delete_incomplete_files(self) -> None:
+        """Delete, before the first write, what a killed process has left."""
+        if not self._has_written:
+            self._has_written = True
+            shutil.rmtree(self._temporary_directory, ignore_errors=True)
 
     def _get_path(self, name: str) -> str:
         path = os.path.normpath(os.path.join(self._directory, name))

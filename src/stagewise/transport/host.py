@@ -6,7 +6,7 @@ same node code on fakes of these protocols.
 """
 
 import random
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import AsyncIterable, Callable, Iterable, Mapping
 from typing import Protocol, TypeVar, TypeVarTuple
 
 from stagewise.protocol.parts import Buffer
@@ -45,6 +45,9 @@ class Disk(Protocol):
 
         After a crash or an `OSError` (such as a full disk), any subset may have been written.
         """
+
+    async def write_stream(self, name: str, chunks: AsyncIterable[Buffer]) -> None:
+        """Like `write_files`, for one file of any size. If `chunks` raises, nothing is written."""
 
     async def read_file(self, name: str, offset: int = 0, size: int | None = None) -> bytes | None:
         """Return up to `size` bytes from `offset` (default: all), or None if there is no file."""

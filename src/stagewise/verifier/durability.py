@@ -1,30 +1,27 @@
 """The durable state of one stage: a snapshot, the updates since, and the detector state.
 
 A verifier trusts only what the ledger's hashes confirm, so an old, empty or damaged disk is a
-cache miss. Snapshots are written in the background, and a later commit adopts them.
+cache miss. Snapshots are written in the background, and a later commit adopts them. The first one
+is of the initial state, so it is written while the workers download their weights.
 """
 
 import asyncio
 import logging
 from dataclasses import dataclass
+from typing import TypeGuard
 
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import RequestError
+from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import AttemptId, BlobId, StageCommit
 from stagewise.protocol.settings import hash_config
 from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.blobs import BlobStore, create_blob_id
 from stagewise.storage.errors import BlobUnavailableError
 from stagewise.storage.ledger_state import LedgerState, StoredStage
-from stagewise.training.state import (
-    StageState,
-    StateUpdate,
-    create_initial_state,
-    decode_snapshot,
-    encode_snapshot,
-    replay_update,
-)
+from stagewise.training.snapshot import SnapshotDecoder, encode_snapshot
+from stagewise.training.state import StageState, StateUpdate, create_initial_state, replay_update
 from stagewise.transport.host import Host
 from stagewise.transport.peers import get_verifier_addresses
 
@@ -49,6 +46,7 @@ class StageStorage:
         self._config = config
         self._layout = layout
         self._blobs = blobs
+        self._unreplicated_snapshot: _Snapshot | None = None
         self._new_snapshot: _Snapshot | None = None
         self._settings_hash = hash_config(config)
 
@@ -57,7 +55,7 @@ class StageStorage:
         run_blocking = self._host.run_blocking
         if stored is None:
             return await run_blocking(create_initial_state, self._layout, self._config)
-        state = await run_blocking(decode_snapshot, await self._blobs.fetch_blob(stored.snapshot))
+        state = await self._load_snapshot(stored.snapshot)
         for blob_id in stored.updates:
             log = await self._blobs.fetch_blob(blob_id)
             state = await run_blocking(replay_update, state, self._layout, log)
@@ -93,8 +91,8 @@ class StageStorage:
         detector_id = create_blob_id(attempt_number, detector)
         blobs = {detector_id: detector, **attachments}
         update_id = None
-        if stored is not None:
-            snapshot, required = self._select_chain(stored, attempt_number)
+        if (chain := self._select_chain(stored, attempt_number)) is not None:
+            snapshot, required = chain
             update_id = await self._host.run_blocking(create_blob_id, attempt_number, update.log)
             try:
                 await self._blobs.replicate_blobs(
@@ -104,9 +102,9 @@ class StageStorage:
                 logger.warning("stage %d writes a new snapshot: %s", stage_index, error)
                 update_id = self._new_snapshot = None
         if update_id is None:
-            snapshot = await self._store_snapshot(
-                update.state, attempt_number, placement.backup, blobs
-            )
+            parts = encode_snapshot(update.state)
+            snapshot = await self._write_snapshot(update.state.version, parts, attempt_number)
+            await self._blobs.replicate_blobs(blobs, [snapshot.blob_id], placement.backup)
         return StageCommit(
             weights_hash=update.state.weights_hash,
             replica_hash=update.state.replica_hash,
@@ -121,8 +119,10 @@ class StageStorage:
 
     def is_snapshot_due(self, ledger: LedgerState) -> bool:
         stored = ledger.stages[self._layout.stage_index]
-        if stored is None or self._get_usable_snapshot(stored, ledger.attempt_count):
+        if _is_adoptable(self._new_snapshot, stored, ledger.attempt_count):
             return False
+        if stored is None:
+            return True
         interval = self._config.storage.snapshot_interval_steps
         offset = self._compute_snapshot_offset(ledger)
         return (stored.version + offset) // interval > (
@@ -130,9 +130,22 @@ class StageStorage:
         ) // interval
 
     async def store_background_snapshot(self, ledger: LedgerState, state: StageState) -> None:
-        expiry = ledger.attempt_count + SNAPSHOT_LIFETIME_ATTEMPTS
-        backup = ledger.placements[self._layout.stage_index].backup
-        self._new_snapshot = await self._store_snapshot(state, expiry, backup, {})
+        """Hold `state` only until it is on this disk. A retry does not write another file."""
+        stage_index, snapshot = self._layout.stage_index, self._unreplicated_snapshot
+        version, parts = state.version, encode_snapshot(state)
+        del state
+        if not _is_adoptable(snapshot, ledger.stages[stage_index], ledger.attempt_count):
+            expiry = ledger.attempt_count + SNAPSHOT_LIFETIME_ATTEMPTS
+            snapshot = await self._write_snapshot(version, parts, expiry)
+        parts.clear()
+        self._unreplicated_snapshot = snapshot
+        backup = ledger.placements[stage_index].backup
+        try:
+            await self._blobs.replicate_in_background(snapshot.blob_id, backup)
+        except BlobUnavailableError:
+            self._unreplicated_snapshot = None
+            raise
+        self._new_snapshot, self._unreplicated_snapshot = snapshot, None
 
     async def repair_copies(self, ledger: LedgerState) -> None:
         """Give the owner and the backup every live blob of the stage that they lack."""
@@ -164,29 +177,35 @@ class StageStorage:
         interval = self._config.storage.snapshot_interval_steps
         return rank * interval // machines.count(machines[stage_index])
 
-    def _get_usable_snapshot(self, stored: StoredStage, attempt_number: int) -> _Snapshot | None:
-        snapshot = self._new_snapshot
-        if snapshot is None or snapshot.version <= stored.snapshot_version:
-            return None
-        return snapshot if attempt_number <= get_blob_expiry(snapshot.blob_id) else None
-
     def _select_chain(
-        self, stored: StoredStage, attempt_number: int
-    ) -> tuple[_Snapshot, list[BlobId]]:
+        self, stored: StoredStage | None, attempt_number: int
+    ) -> tuple[_Snapshot, list[BlobId]] | None:
         """Return the newest snapshot, and all the blobs that rebuild `stored` from it."""
-        snapshot = self._get_usable_snapshot(stored, attempt_number) or _Snapshot(
-            stored.snapshot, stored.snapshot_version
-        )
-        updates = stored.updates[snapshot.version - stored.snapshot_version :]
+        if _is_adoptable(self._new_snapshot, stored, attempt_number):
+            snapshot = self._new_snapshot
+        elif stored is not None:
+            snapshot = _Snapshot(stored.snapshot, stored.snapshot_version)
+        else:
+            return None
+        updates = stored.updates[snapshot.version - stored.snapshot_version :] if stored else ()
         return snapshot, [snapshot.blob_id, *updates]
 
-    async def _store_snapshot(
-        self, state: StageState, expiry: int, backup: str | None, others: dict[BlobId, bytes]
-    ) -> _Snapshot:
-        content = await self._host.run_blocking(encode_snapshot, state)
-        blob_id = await self._host.run_blocking(create_blob_id, expiry, content)
-        await self._blobs.replicate_blobs({**others, blob_id: content}, [], backup)
-        return _Snapshot(blob_id, state.version)
+    async def _load_snapshot(self, blob_id: BlobId) -> StageState:
+        decoder = await self._blobs.stream_blob(blob_id, SnapshotDecoder)
+        return await self._host.run_blocking(decoder.get_state)
+
+    async def _write_snapshot(self, version: int, parts: list[Buffer], expiry: int) -> _Snapshot:
+        blob_id = await self._host.run_blocking(create_blob_id, expiry, *parts)
+        await self._blobs.write_in_background(blob_id, parts)
+        return _Snapshot(blob_id, version)
+
+
+def _is_adoptable(
+    snapshot: _Snapshot | None, stored: StoredStage | None, attempt_number: int
+) -> TypeGuard[_Snapshot]:
+    if snapshot is None or (stored is not None and snapshot.version <= stored.snapshot_version):
+        return False
+    return attempt_number <= get_blob_expiry(snapshot.blob_id)
 
 
 def is_same_version(state: StageState, stored: StoredStage | None) -> bool:

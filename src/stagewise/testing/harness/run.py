@@ -30,7 +30,7 @@ from stagewise.testing.harness.report import RunTotals, WorkerRecord
 from stagewise.testing.harness.scenario import Scenario, patch_learning_rate
 from stagewise.testing.harness.workers import SimulatedWorker
 from stagewise.testing.harness.workload import Workload
-from stagewise.training.state import rebuild_state
+from stagewise.training.snapshot import rebuild_state
 from stagewise.transport.host import Result
 
 POLL_SECONDS = 0.01

@@ -9,7 +9,7 @@ import asyncio
 import errno
 import functools
 import posixpath
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar
 
@@ -159,6 +159,9 @@ class FakeFiles(_DiskClient):
 
     async def write_files(self, files: Mapping[str, Buffer]) -> None:
         await self._run_operation(functools.partial(self._write_files, dict(files)))
+
+    async def write_stream(self, name: str, chunks: AsyncIterable[Buffer]) -> None:
+        await self.write_files({name: b"".join([chunk async for chunk in chunks])})
 
     async def read_file(self, name: str, offset: int = 0, size: int | None = None) -> bytes | None:
         data = await self._run_operation(lambda: self._disk.files.get(name))

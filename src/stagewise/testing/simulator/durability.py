@@ -11,7 +11,8 @@ from stagewise.storage.blob_id import get_blob_path
 from stagewise.testing.simulator.cluster import Cluster
 from stagewise.testing.simulator.machine import Machine
 from stagewise.testing.simulator.world import ViolationError
-from stagewise.training.state import StageState, rebuild_state
+from stagewise.training.snapshot import rebuild_state
+from stagewise.training.state import StageState
 
 
 class DurabilityChecker:

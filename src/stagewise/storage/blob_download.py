@@ -1,0 +1,95 @@
+"""Copies a blob from another verifier to this disk, with only a few chunks in memory."""
+
+import asyncio
+import contextlib
+from collections import deque
+from collections.abc import AsyncGenerator, Iterable
+from itertools import count
+
+from blake3 import blake3
+
+from stagewise.config import ClusterConfig
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.records import BlobId
+from stagewise.protocol.storage import BlobChunk, ReadBlobChunk
+from stagewise.storage.blob_id import get_blob_path
+from stagewise.storage.errors import BlobUnavailableError
+from stagewise.transport.host import Host
+from stagewise.transport.peers import Peers, get_verifier_addresses
+
+CHUNK_WINDOW = 4
+"""Chunk requests in flight: 16 MiB fills 1 Gbit/s at a round trip of 130 ms."""
+
+
+class BlobDownloader:
+    """A file appears only if its content has the hash in its name."""
+
+    def __init__(
+        self, host: Host, peers: Peers, name: str, cluster: ClusterConfig, chunk_bytes: int
+    ) -> None:
+        self._host = host
+        self._peers = peers
+        self._peer_names = [other for other in get_verifier_addresses(cluster) if other != name]
+        self._failover_seconds = cluster.failover_seconds
+        self._chunk_bytes = chunk_bytes
+
+    async def download_blob(self, blob_id: BlobId, source: str | None) -> None:
+        """Try `source`, and then all verifiers at once, so that no silent one delays the copy.
+
+        Raises `BlobUnavailableError`, or `OSError` for this disk.
+        """
+        for names in [[source], self._peer_names] if source else [self._peer_names]:
+            requests = {self._request_chunk(name, blob_id, 0): name for name in names}
+            timeout = self._failover_seconds if names is not self._peer_names else None
+            try:
+                while requests and (await _wait_for_first(requests, timeout)):
+                    request = next(request for request in requests if request.done())
+                    chunks = self._receive_chunks(requests.pop(request), blob_id, request)
+                    with contextlib.suppress(BlobUnavailableError):
+                        async with contextlib.aclosing(chunks):
+                            await self._host.disk.write_stream(get_blob_path(blob_id), chunks)
+                        return
+            finally:
+                cancel_tasks(requests)
+        raise BlobUnavailableError(f"no reachable verifier has an intact copy of blob {blob_id}")
+
+    def _request_chunk(self, name: str, blob_id: BlobId, offset: int) -> asyncio.Task[BlobChunk]:
+        request = ReadBlobChunk(blob_id, offset)
+        return asyncio.create_task(self._peers.call(name, request, BlobChunk, "blob-chunks"))
+
+    async def _receive_chunks(
+        self, name: str, blob_id: BlobId, first_request: asyncio.Task[BlobChunk]
+    ) -> AsyncGenerator[bytes, None]:
+        hasher, window = blake3(), deque([first_request])
+        offsets, is_last = count(self._chunk_bytes, self._chunk_bytes), False
+        try:
+            while not is_last:
+                chunk = (await window.popleft()).data
+                is_last = len(chunk) < self._chunk_bytes
+                while not is_last and len(window) < CHUNK_WINDOW:
+                    window.append(self._request_chunk(name, blob_id, next(offsets)))
+                await self._host.run_blocking(hasher.update, chunk)
+                yield chunk
+        except (OSError, RequestError) as error:
+            raise BlobUnavailableError(f"{name}: {error}") from None
+        finally:
+            cancel_tasks(window)
+        if not blob_id.endswith(hasher.hexdigest()):
+            raise BlobUnavailableError(f"the copy of blob {blob_id} on {name} is damaged")
+
+
+def consume_outcome(task: asyncio.Task) -> None:
+    """Prevent the warning about an exception that no waiter retrieves."""
+    if not task.cancelled():
+        task.exception()
+
+
+def cancel_tasks(tasks: Iterable[asyncio.Task]) -> None:
+    for task in tasks:
+        task.cancel()
+        task.add_done_callback(consume_outcome)
+
+
+async def _wait_for_first(tasks: Iterable[asyncio.Task], timeout: float | None) -> bool:
+    done, _ = await asyncio.wait(tasks, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+    return bool(done)
