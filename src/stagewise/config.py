@@ -113,6 +113,15 @@ class SchedulingConfig(Section, frozen=True, kw_only=True):
     """The first step waits until each stage has this many workers."""
 
 
+class VerificationConfig(Section, frozen=True, kw_only=True):
+    """How much workers check each other. The verifier's statistical checks have no settings."""
+
+    audit_fraction: Fraction = 1.0
+    """The probability that a peer repeats a microbatch of which nothing is suspect."""
+    min_live_workers: PositiveInt = 2
+    """A stage with fewer workers stalls. With 1, a lone worker's results are not audited."""
+
+
 class StorageConfig(Section, frozen=True, kw_only=True):
     """What the verifiers keep on disk."""
 
@@ -198,6 +207,7 @@ class RunConfig(Section, frozen=True, kw_only=True):
     compression: CompressionConfig = CompressionConfig()
     data: DataConfig = DataConfig()
     scheduling: SchedulingConfig = SchedulingConfig()
+    verification: VerificationConfig = VerificationConfig()
     storage: StorageConfig = StorageConfig()
     cluster: ClusterConfig = ClusterConfig()
     monitoring: MonitoringConfig = MonitoringConfig()

@@ -23,7 +23,7 @@ from stagewise.protocol.records import (
     create_eviction,
 )
 from stagewise.protocol.settings import hash_config
-from stagewise.protocol.status import Stall
+from stagewise.protocol.status import DIVERGENCE_PREFIX, Stall
 from stagewise.protocol.trusted import (
     Abort,
     Aborted,
@@ -42,11 +42,13 @@ from stagewise.transport.peers import Peers
 
 logger = logging.getLogger(__name__)
 
-# Removing one worker's share changes about a quarter of all uploads, so rounds are expensive.
-MAX_REDUCE_ROUNDS = 3
 # A `Prepare` counts as a stall after this time, or this multiple of the previous step's.
 MIN_PREPARE_STALL_SECONDS = 3.0
 PREPARE_STALL_RATIO = 4
+
+
+class _TooFewAdmittedError(AttemptRefusedError):
+    """Verification left too few microbatches for a step."""
 
 
 class Attempt:
@@ -73,6 +75,7 @@ class Attempt:
         self._sample_ids = state.plan_samples(config.training.microbatch_count)
         self._seal: AttemptSeal | None = None
         self._refusal: Stall | None = None
+        self._eviction_count = len(state.evictions)
         self._phase_seconds: dict[str, float] = {}
         self._phase_start_time = asyncio.get_running_loop().time()
 
@@ -87,7 +90,7 @@ class Attempt:
             await self._commit_step(commit)
         except AttemptRefusedError as refusal:
             self._refusal = refusal.stall
-            await self._refuse_attempt(refusal.stall)
+            self._refusal = await self._refuse_attempt(refusal)
         return self._refusal
 
     async def _run_flow(self) -> AttemptSeal:
@@ -114,7 +117,7 @@ class Attempt:
     async def _reduce_gradients(self, seal: AttemptSeal) -> list[ReduceReport]:
         """Return the reports of the first round that leaves the admitted set unchanged."""
         seal.remove_evicted(self._ledger.state.evictions)
-        for _ in range(MAX_REDUCE_ROUNDS):
+        while True:
             admitted = seal.admitted
             self._check_admitted_count(seal)
             requests = [
@@ -126,8 +129,6 @@ class Attempt:
             seal.remove_evicted(self._ledger.state.evictions)
             if seal.admitted == admitted:
                 return reports
-        cause = f"weight gradients were still rejected after {MAX_REDUCE_ROUNDS} rounds"
-        raise AttemptRefusedError(seal.find_worst_stage()[0], cause)
 
     async def _prepare_step(self, seal: AttemptSeal, reports: Sequence[ReduceReport]) -> Commit:
         """Have every stage store its next state. Return the record that would commit it."""
@@ -135,7 +136,8 @@ class Attempt:
         gradient_norm = math.sqrt(sum(report.squared_norm for report in reports)) / admitted_count
         loss = reports[-1].loss_sum / admitted_count
         if not math.isfinite(gradient_norm + loss):
-            raise AttemptRefusedError(None, f"loss {loss}, gradient norm {gradient_norm}")
+            cause = f"the loss is {loss}, and the gradient norm {gradient_norm}"
+            raise AttemptRefusedError(None, DIVERGENCE_PREFIX + cause)
         routes = self._encode_routes(seal)
         routes_id = create_blob_id(self._id.number, routes)
         requests = [Prepare(self._id, index, gradient_norm, {}) for index in self._stage_indices]
@@ -168,10 +170,9 @@ class Attempt:
         except RecordError as error:  # The operator evicted a contributor in the meantime.
             raise AttemptRefusedError(None, str(error)) from error
 
-    async def _refuse_attempt(self, stall: Stall) -> None:
+    async def _refuse_attempt(self, refusal: AttemptRefusedError) -> Stall:
         """Keep the evidence of this attempt, at every stage that can still store it."""
-        logger.info("attempt %d is refused: %s", self._id.number, stall)
-        clean = []
+        stall, clean = refusal.stall, []
         if self._seal is not None:
             self._seal.remove_evicted(self._ledger.state.evictions)
             clean = self._seal.admitted
@@ -181,15 +182,29 @@ class Attempt:
             try:
                 return (await self._caller.call_stages([request], Aborted))[0]
             except AttemptRefusedError:
-                return Aborted(None, [])
+                return Aborted(None, [], "a verifier failed")
 
         replies = await asyncio.gather(*map(abort_stage, self._stage_indices))
         await self._record_evictions(replies)
+        if isinstance(refusal, _TooFewAdmittedError):
+            stall = self._explain_removals(stall, replies)
+        logger.info("attempt %d is refused: %s", self._id.number, stall)
         detectors = tuple(reply.detector for reply in replies)
         unix_time = self._host.get_unix_time()
         await self._ledger.append(
             Refusal(self._id, stall.cause, stall.stage_index, detectors, unix_time)
         )
+        return stall
+
+    def _explain_removals(self, stall: Stall, replies: Sequence[Aborted]) -> Stall:
+        """Name what the audits found. If no worker is at fault, the model is."""
+        problems = [reply.problem for reply in (replies[stall.stage_index or 0], *replies)]
+        if len(self._ledger.state.evictions) > self._eviction_count:
+            problems.append("a worker was evicted")
+        if (problem := next(filter(None, problems), None)) is not None:
+            return Stall(stall.stage_index, f"{stall.cause}: {problem}")
+        cause = f"{stall.cause}, and all its workers share the anomaly (or all are hostile)"
+        return Stall(stall.stage_index, DIVERGENCE_PREFIX + cause)
 
     def find_stall(self) -> Stall | None:
         """Return why the open attempt does not commit, as far as no verifier reports it."""
@@ -221,7 +236,7 @@ class Attempt:
         required = max(1, math.ceil(self._config.training.min_admitted_fraction * planned_count))
         if len(seal.routes) < required:
             stage_index, removed_count = seal.find_worst_stage()
-            raise AttemptRefusedError(
+            raise _TooFewAdmittedError(
                 stage_index,
                 f"only {len(seal.routes)} of {planned_count} microbatches passed verification, "
                 f"and a step needs {required}; {removed_count} failed at this stage",

@@ -14,7 +14,7 @@ from stagewise.coordinator.status import estimate_max_attempt_seconds
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.records import Assignment, Enrolment, InvitationBinding, Placement, Settings
 from stagewise.protocol.settings import get_shared_settings
-from stagewise.protocol.status import RunState, Stall
+from stagewise.protocol.status import DIVERGENCE_PREFIX, RunState, Stall
 from stagewise.protocol.trusted import StageReport
 from stagewise.storage.errors import RecordError
 from stagewise.storage.footprint import estimate_current_footprints
@@ -66,8 +66,10 @@ class Leader:
             return "finished"
         if state.is_paused and self._attempt is None:
             return "paused"
-        if not self.find_stalls():
+        if not (stalls := self.find_stalls()):
             return "training"
+        if stalls[0].cause.startswith(DIVERGENCE_PREFIX):
+            return "diverged"
         return "starting" if state.attempt_count == 0 else "stalled"
 
     def find_stalls(self) -> list[Stall]:

@@ -114,7 +114,7 @@ class Coordinator:
             status = create_run_status(state, step_count, "stalled", stalls)
             return replace(status, is_current=False)
         run_state = leader.get_run_state()
-        stalls = leader.find_stalls() if run_state in ("starting", "stalled") else []
+        stalls = leader.find_stalls() if run_state in ("starting", "stalled", "diverged") else []
         reports = [leader.get_stage_report(index) for index in range(len(state.stages))]
         status = create_run_status(state, step_count, run_state, stalls, reports)
         return replace(status, warnings=self._ledger.list_conflicts() + status.warnings)

@@ -86,6 +86,7 @@ def _create_worker_status(
         uplink_bits_per_second=report.uplink_bits_per_second if report else None,
         evicted_step=eviction.step if eviction else None,
         evidence=eviction.evidence if eviction else None,
+        audited_step_count=ledger.audited_step_counts.get(worker_id, 0),
     )
 
 
@@ -107,5 +108,5 @@ def _create_stage_status(
         live_worker_count=sum(state not in ("offline", "evicted") for state in states),
         active_worker_count=states.count("active"),
         stall_cause=stall_cause,
-        second_opinion_count=report.second_opinion_count if report else None,
+        second_opinion_count=report.audit_count if report else None,
     )

@@ -184,7 +184,12 @@ class LocalCluster:
         )
         worker_count = config.local.workers_per_stage
         scheduling = replace(config.scheduling, min_workers_per_stage=worker_count)
-        self.config = replace(config, cluster=cluster, scheduling=scheduling)
+        # The operator trusts this machine, so it may have one worker for each stage.
+        min_count = min(config.verification.min_live_workers, worker_count)
+        verification = replace(config.verification, min_live_workers=min_count)
+        self.config = replace(
+            config, cluster=cluster, scheduling=scheduling, verification=verification
+        )
         if existing:
             check_continuation(existing, self.config)
             _, state = read_longest_ledger(run_directory)

@@ -2,16 +2,16 @@
 
 `run_backward` computes only the input gradient, which the previous stage is waiting for.
 `compute_weight_gradient` runs once the admitted microbatches are known, as matrix products
-over exactly their rows. An idle worker starts that sum early for a large share, and discards the
-whole sum if one of its microbatches is dropped.
+over exactly their rows.
 
 The derivatives are written out, without autograd. Saved tensors are plain rows, so the three
 passes can batch their keys differently. Matrix products and attention run in `dtype`. The
 residual stream, the norms and the softmax of the loss are float32.
 """
 
+import copy
 from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import torch
 from torch import Tensor
@@ -25,8 +25,6 @@ from stagewise.numerics.buffers import allocate_floats
 CHUNK_ROWS_PER_CHANNEL = 8
 """The weight gradient is summed over chunks of this many rows for each hidden channel. The rows of
 a narrow model then stay in the cache, and a wide model makes few passes over its gradient."""
-MIN_ADVANCED_CHUNK_COUNT = 4
-"""A smaller share is summed too quickly to gain from an early start, which a drop wastes."""
 
 
 class _StageArrays(NamedTuple):
@@ -36,14 +34,6 @@ class _StageArrays(NamedTuple):
     layers: list[LayerTensors]
     final_norm: Array
     head: Array
-
-
-class _PartialSum(NamedTuple):
-    """The weight gradient of `keys`. `arrays` are views of `flat`."""
-
-    keys: set[int]
-    flat: Tensor
-    arrays: _StageArrays
 
 
 def select_operations(
@@ -80,16 +70,9 @@ class StageExecutor:
         self.attempt_number = 0
         self._weights: _StageArrays | None = None
         self._operations = select_operations(layout, self.device, dtype)
-        # Both passes append to their lists in execution order. Forward lists are stored reversed,
-        # so that every reader iterates from the stage's output to its input.
-        self._activations = TensorStore("forward", self._operations.concatenate_rows)
-        self._matrix_inputs = TensorStore("forward", self._operations.concatenate_rows)
-        self._gradients = TensorStore("backward", self._operations.concatenate_rows)
         chunk_row_count = CHUNK_ROWS_PER_CHANNEL * layout.model.hidden_size
         self._chunk_size = -(-chunk_row_count // layout.model.sequence_length)
-        self._unsummed_keys: list[int] = []
-        """The keys that `advance_weight_gradient` can still add, in the order of their passes."""
-        self._partial_sum: _PartialSum | None = None
+        self.clear()
 
     def load_weights(self, flat: Tensor) -> None:
         """Use `flat` for later passes. A float32 CPU executor does not copy it."""
@@ -98,9 +81,16 @@ class StageExecutor:
             flat = self._allocate_flat(self.dtype).copy_(flat)
         self._weights = self._import_stage(flat)
 
-    def create_temporary(self, dtype: torch.dtype) -> "StageExecutor":
-        """Return a new executor on the same device that computes in `dtype`, without weights."""
-        return StageExecutor(self.layout, self.device, dtype)
+    def create_sibling(self) -> Self:
+        """Return an executor on the same device, with no weights and no saved tensors."""
+        sibling = copy.copy(self)
+        sibling._weights = None
+        sibling.clear()
+        return sibling
+
+    def create_reviewer(self) -> "StageExecutor":
+        """Return the executor that repeats a peer's work."""
+        return self.create_sibling()
 
     def begin_attempt(self, step: int, attempt_number: int) -> None:
         self.step = step
@@ -109,10 +99,11 @@ class StageExecutor:
 
     def clear(self) -> None:
         """Release the saved tensors of all keys."""
-        self._activations.clear()
-        self._matrix_inputs.clear()
-        self._gradients.clear()
-        self._unsummed_keys, self._partial_sum = [], None
+        # Both passes append to their lists in execution order. Forward lists are stored reversed,
+        # so that every reader iterates from the stage's output to its input.
+        self._activations = TensorStore("forward", self._operations.concatenate_rows)
+        self._matrix_inputs = TensorStore("forward", self._operations.concatenate_rows)
+        self._gradients = TensorStore("backward", self._operations.concatenate_rows)
 
     def run_forward(self, keys: Sequence[int], inputs: Tensor, labels: Tensor | None) -> Tensor:
         """Return activations [batch, tokens, hidden], or losses [batch, tokens] at the last stage.
@@ -143,7 +134,7 @@ class StageExecutor:
             outputs = hidden.reshape(*batch_shape, -1)
         self._activations.save_tensors(keys, activations[::-1])
         self._matrix_inputs.save_tensors(keys, matrix_inputs[::-1])
-        self._discard_gradients(keys)
+        self._gradients.discard_keys(keys)
         return operations.export_tensor(outputs).cpu()
 
     def run_backward(self, keys: Sequence[int], output_gradients: Tensor | None) -> Tensor | None:
@@ -165,46 +156,24 @@ class StageExecutor:
             gradient = self._run_layer_backward(layer, gradient, activations, gradients)
         if self.layout.is_first:
             gradients.append(gradient)
-        self._discard_gradients(keys)
+        self._gradients.discard_keys(keys)
         self._gradients.save_tensors(keys, gradients)
-        self._unsummed_keys += keys
         if self.layout.is_first:
             return None
         return self._operations.export_tensor(gradient.reshape(hidden_shape)).cpu()
 
     def compute_weight_gradient(self, keys: Sequence[int]) -> Tensor:
         """Return the flat gradient summed over `keys`, which must have had a backward pass."""
-        if self._partial_sum is not None and not self._partial_sum.keys.issubset(keys):
-            self._partial_sum = None
-        self._unsummed_keys = []
-        return self._extend_partial_sum(keys).flat.cpu()
+        flat = self._allocate_flat(torch.float32).zero_()
+        totals = self._import_stage(flat)
+        for start in range(0, len(keys), self._chunk_size):
+            self._add_weight_gradient(keys[start : start + self._chunk_size], totals)
+        return flat.cpu()
 
-    def can_advance_weight_gradient(self) -> bool:
-        chunk_count = MIN_ADVANCED_CHUNK_COUNT if self._partial_sum is None else 1
-        return len(self._unsummed_keys) >= chunk_count * self._chunk_size
-
-    def advance_weight_gradient(self) -> None:
-        """Do one chunk of the next `compute_weight_gradient`, in case it names all these keys."""
-        keys = self._unsummed_keys[: self._chunk_size]
-        del self._unsummed_keys[: self._chunk_size]
-        self._partial_sum = self._extend_partial_sum(keys)
-
-    def _extend_partial_sum(self, keys: Sequence[int]) -> _PartialSum:
-        """Take the stored sum, so that an error cannot leave a part of a chunk in it."""
-        total, self._partial_sum = self._partial_sum, None
-        if total is None:
-            flat = self._allocate_flat(torch.float32).zero_()
-            total = _PartialSum(set(), flat, self._import_stage(flat))
-        new_keys = [key for key in keys if key not in total.keys]
-        for start in range(0, len(new_keys), self._chunk_size):
-            self._add_weight_gradient(new_keys[start : start + self._chunk_size], total.arrays)
-        total.keys.update(new_keys)
-        return total
-
-    def _discard_gradients(self, keys: Sequence[int]) -> None:
-        """A repeated pass outdates the gradients of `keys`, and any sum that includes them."""
-        if self._gradients.discard_keys(keys):
-            self._unsummed_keys, self._partial_sum = [], None
+    def compute_group_gradients(self, groups: Sequence[Sequence[int]]) -> Iterator[Tensor]:
+        """Yield the part of an uploaded weight gradient that is due to each group of keys."""
+        for keys in groups:
+            yield StageExecutor.compute_weight_gradient(self, keys)
 
     def _allocate_flat(self, dtype: torch.dtype) -> Tensor:
         if self.device.type == "cpu":

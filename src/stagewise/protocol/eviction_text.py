@@ -5,8 +5,8 @@ from datetime import UTC, datetime
 from stagewise.protocol.records import OPERATOR_CHECK, Evidence
 
 _EXPLANATIONS = {
-    "audit": "Other workers repeatedly recomputed its weight updates and got different results.",
-    "review": "Its results looked unusual, and other workers who recomputed them disagreed.",
+    "audit": "Other workers repeatedly recomputed its work and got different results.",
+    "review": "Its checks of other workers' results repeatedly differed from everyone else's.",
     "violation": "Its results were repeatedly far from what a correct computation gives.",
     "malformed": "It repeatedly sent results of the wrong size or with invalid numbers.",
     OPERATOR_CHECK: "The operator of the run removed it.",

@@ -83,6 +83,8 @@ class StageCommit(msgspec.Struct, frozen=True):
     detector: BlobId
     holders: tuple[str, ...]
     contributors: tuple[int, ...]
+    auditors: tuple[int, ...] = ()
+    """The workers whose repetitions confirmed the contributors' results."""
     settings_hash: str = ""
     """Of the settings with which the verifier ran the step."""
 

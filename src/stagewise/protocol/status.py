@@ -9,7 +9,9 @@ from stagewise.protocol.records import Evidence
 from stagewise.protocol.settings import SettingValues
 
 WorkerState = Literal["active", "shadow", "downloading", "offline", "evicted"]
-RunState = Literal["starting", "training", "stalled", "paused", "finished", "stopped"]
+RunState = Literal["starting", "training", "stalled", "diverged", "paused", "finished", "stopped"]
+DIVERGENCE_PREFIX = "the model has diverged: "
+"""Starts the cause of a stall for which no worker and no machine is to blame."""
 
 
 class Stall(msgspec.Struct, frozen=True):
@@ -30,6 +32,8 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     uplink_bits_per_second: float | None
     evicted_step: int | None
     evidence: Evidence | None
+    audited_step_count: int = 0
+    """The committed steps for which it repeated its peers' work."""
 
 
 class StageStatus(msgspec.Struct, frozen=True):

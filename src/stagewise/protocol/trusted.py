@@ -69,7 +69,7 @@ class FlowReport(Message, frozen=True):
     """For each microbatch whose first flag was raised here, the responsible worker."""
     convictions: list[Conviction]
     unflagged_drop_count: int = 0
-    """The microbatches that ended here without a flag: declined, disputed or a convict's."""
+    """The microbatches that ended here without a flag: declined, or an evicted worker's."""
 
 
 class Reduce(StageMessage, frozen=True):
@@ -82,9 +82,9 @@ class ReduceReport(Message, frozen=True):
     """The result of one round. The sums are valid only if `rejected` is empty."""
 
     rejected: list[int]
-    """Microbatches whose upload failed a check, or whose redone results were disputed."""
+    """Microbatches whose share an audit did not confirm."""
     added_workers: dict[int, list[int]]
-    """By microbatch, the workers that redid it since the `FlowReport`."""
+    """By microbatch, all its workers, if one took over from another."""
     squared_norm: float
     """Of the sum of the weight gradients."""
     loss_sum: float
@@ -118,6 +118,8 @@ class Aborted(Message, frozen=True):
 
     detector: BlobId | None
     convictions: list[Conviction]
+    problem: str | None = None
+    """What the stage's workers did wrong in the attempt, if anything."""
 
 
 class Poll(Message, frozen=True):
@@ -154,7 +156,7 @@ class StageReport(msgspec.Struct, frozen=True):
     stall_cause: str | None
     """None if the stage can run an attempt."""
     workers: list[WorkerReport]
-    second_opinion_count: int = 0
+    audit_count: int = 0
 
 
 class Capacity(msgspec.Struct, frozen=True):

@@ -13,12 +13,14 @@ from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import AttemptId, Evidence
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 MAX_NAME_LENGTH = 64
 MAX_DOWNLOAD_RATE = 2**31 - 1
 MAX_OWNER_WAIT_SECONDS = 1.0
 MAX_PAYLOAD_COUNT = 1024
-PRODUCT_FLOAT_TYPE = "bfloat16"
+MAX_TASK_SIZE = 8
+"""The microbatches in one `Forward` or `Backward`."""
+PERTURBATION_SIGNS = (1, -1)
 
 
 def create_join_statement(verifier: str, nonce: bytes) -> bytes:
@@ -73,7 +75,7 @@ class Ready(Message, frozen=True):
     """The worker accepts requests. It declares the weights that it already has."""
 
     replica_hashes: list[str]
-    """At most two, the newer first."""
+    """The newest first."""
     download_hash: str | None
     """The replica of an interrupted download, of which the worker has `download_size` bytes."""
     download_size: int
@@ -92,6 +94,8 @@ class Progress(Message, frozen=True):
     activity: str
     has_leader: bool = True
     """False while the verifier cannot follow the ledger, so that it may have lost the stage."""
+    audited_count: int = 0
+    """Like `accepted_count`, for the microbatches of its peers that it repeated."""
 
 
 class MeasureLink(Message, frozen=True):
@@ -106,6 +110,12 @@ class LinkSample(Message, frozen=True):
     padding: bytes
 
 
+class SelfTest(Message, frozen=True):
+    """The worker has a strike. It checks its weights and its device before its next task."""
+
+    reason: str
+
+
 class WeightsChunk(Message, frozen=True):
     """Part of a full replica. The last chunk installs the replica."""
 
@@ -117,13 +127,13 @@ class WeightsChunk(Message, frozen=True):
 class WeightsDelta(Message, frozen=True):
     """Derive the replica `replica_hash` from the replica `base_hash`.
 
-    It is sent while its step is still being stored, and that step may be refused. The worker
-    therefore keeps both replicas, until a `Forward` names one.
+    The worker keeps its newest `retained_count` replicas, for the attempts that are still open.
     """
 
     base_hash: str
     replica_hash: str
     delta: memoryview
+    retained_count: int
 
     def get_payload_size(self) -> int:
         return len(self.delta)
@@ -140,6 +150,8 @@ class Forward(Message, frozen=True):
     """Empty except at the last stage."""
     compress_results: bool = False
     """Reply with the residual code of each output, given its input."""
+    oldest_attempt_number: int = 0
+    """All earlier attempts have ended, and the worker releases them."""
 
     def get_hand_offs(self) -> list[bytes]:
         return self.inputs
@@ -177,27 +189,29 @@ class Tensors(Message, frozen=True):
         return sum(map(len, self.payloads))
 
 
-class Repeat(Message, frozen=True):
-    """Give a second opinion: repeat one pass of another worker's microbatch in both precisions."""
+class Operands(msgspec.Struct, frozen=True, array_like=True):
+    """What another worker received for some microbatches."""
 
+    inputs: list[bytes]
+    labels: list[bytes]
+    output_gradients: list[bytes] | None
+    """None if they have had only the forward pass."""
+
+    def get_payload_size(self) -> int:
+        return sum(map(len, (*self.inputs, *(self.output_gradients or ()))))
+
+
+class TakeOver(Message, frozen=True):
+    """Repeat a peer's passes, to continue with `Backward` or `Upload`. The reply is `Done`."""
+
+    attempt: AttemptId
     replica_hash: str
-    is_forward: bool
-    input: bytes
-    labels: bytes
-    output_gradient: bytes
-    """Empty if `is_forward`, and at the last stage."""
+    microbatches: list[int]
+    operands: Operands
+    oldest_attempt_number: int
 
     def get_payload_size(self) -> int:
-        return len(self.input) + len(self.output_gradient)
-
-
-class Repetition(Message, frozen=True):
-    """The reply to `Repeat`: the output or the input gradient, in float32 and in bfloat16."""
-
-    payloads: tuple[bytes, bytes]
-
-    def get_payload_size(self) -> int:
-        return sum(map(len, self.payloads))
+        return self.operands.get_payload_size()
 
 
 class Upload(Message, frozen=True):
@@ -209,18 +223,8 @@ class Upload(Message, frozen=True):
     seed: int
 
 
-class ProjectGradient(Message, frozen=True):
-    """Compute the weight gradient of exactly `microbatches`, and reply with its rotation sum."""
-
-    attempt: AttemptId
-    microbatches: list[int]
-    multipliers: bytes
-    """The float32 weight of each channel in its probe."""
-    probe_count: int
-
-
 class WeightGradient(Message, frozen=True):
-    """The reply to `Upload`, and to `ProjectGradient` as `PRODUCT_FLOAT_TYPE` values."""
+    """The reply to `Upload`."""
 
     payload: memoryview
 
@@ -228,5 +232,74 @@ class WeightGradient(Message, frozen=True):
         return len(self.payload)
 
 
-WORKER_MESSAGES = (Hello, Join, Ready, Drain, LinkSample, Tensors, Repetition, WeightGradient)
+class GradientSample(msgspec.Struct, frozen=True, array_like=True):
+    """Coordinates of a weight gradient, in the rotated basis of one upload."""
+
+    codec: str
+    codec_seed: int
+    indices: bytes
+    """Little-endian uint32."""
+    unit_exponents: bytes
+    """For each index, the int8 base-2 logarithm of the magnitude of its block."""
+
+    def get_payload_size(self) -> int:
+        return len(self.indices) + len(self.unit_exponents)
+
+
+class ChallengeUpload(Message, frozen=True):
+    """Declare exact values of an upload, and the part of them that is due to each of `groups`."""
+
+    attempt: AttemptId
+    sample: GradientSample
+    groups: list[list[int]]
+
+    def get_payload_size(self) -> int:
+        return self.sample.get_payload_size()
+
+
+class Claims(Message, frozen=True):
+    """The reply to `ChallengeUpload`, as float32 values."""
+
+    values: bytes
+    projections: bytes
+    """One row for each group."""
+
+
+class Audit(Message, frozen=True):
+    """Repeat a peer's passes, and its weight gradient if `gradient_sample` is set."""
+
+    attempt: AttemptId
+    replica_hash: str
+    operands: Operands
+    hand_off_seed: int
+    gradient_sample: GradientSample | None
+    projection_key: bytes
+    perturbation_seed: int | None = None
+    """If set, repeat them on perturbed weights too, once for each of `PERTURBATION_SIGNS`."""
+
+    def get_payload_size(self) -> int:
+        sample_size = self.gradient_sample.get_payload_size() if self.gradient_sample else 0
+        return self.operands.get_payload_size() + sample_size
+
+
+class Measurements(Message, frozen=True):
+    """The reply to `Audit`: one row of float32 values for each repetition.
+
+    A row measures the outputs, then any input gradients, then any weight gradient.
+    """
+
+    payload: bytes
+
+
+WORKER_MESSAGES = (
+    Hello,
+    Join,
+    Ready,
+    Drain,
+    LinkSample,
+    Tensors,
+    WeightGradient,
+    Claims,
+    Measurements,
+)
 """All that a worker may send. None has an unbounded list, which is slow and large when decoded."""

@@ -95,6 +95,7 @@ class LedgerState(msgspec.Struct):
     evictions: dict[int, EvictedWorker] = {}
     committed_step_counts: dict[int, int] = {}
     """By worker ID, for every enrolled worker."""
+    audited_step_counts: dict[int, int] = {}
     stages: list[StoredStage | None] = []
     detectors: list[BlobId | None] = []
     holders: list[tuple[str, ...]] = []
@@ -305,6 +306,8 @@ class LedgerState(msgspec.Struct):
         if stage.holders not in ([(owner, backup), (backup, owner)] if backup else [(owner,)]):
             raise RecordError(f"holders {stage.holders} are not {self.placements[stage_index]}")
         eligible = self.eligible_worker_ids[stage_index]
+        if not eligible.issuperset(stage.auditors):
+            raise RecordError(f"one of the auditors {stage.auditors} is evicted or not enrolled")
         if 0 < len(stage.contributors) == len(eligible.intersection(stage.contributors)):
             return
         for worker_id in stage.contributors:
@@ -372,7 +375,10 @@ class LedgerState(msgspec.Struct):
         self.stages = [*stages]
         self.detectors = [stage.detector for stage in record.stages]
         self.holders = [stage.holders for stage in record.stages]
-        self._count_contributions(stage.contributors for stage in record.stages)
+        contributors = (stage.contributors for stage in record.stages)
+        self.committed_step_counts = _count_workers(self.committed_step_counts, contributors)
+        auditors = (stage.auditors for stage in record.stages)
+        self.audited_step_counts = _count_workers(self.audited_step_counts, auditors)
         self._consume_samples(record)
         if version % self.storage.checkpoint_interval_steps == 0:
             self.checkpoints[version] = stages
@@ -411,12 +417,6 @@ class LedgerState(msgspec.Struct):
         self.checkpoints = {version: self.checkpoints[version] for version in versions}
         self.cursors = {version: self.cursors[version] for version in versions}
 
-    def _count_contributions(self, contributors: Iterable[tuple[int, ...]]) -> None:
-        # Counter increments in C, which halves the time of a replay with 480 workers.
-        if not isinstance(self.committed_step_counts, Counter):
-            self.committed_step_counts = Counter(self.committed_step_counts)
-        self.committed_step_counts.update(chain.from_iterable(contributors))
-
     def _consume_samples(self, record: Commit) -> None:
         retried, fresh = self._split_plan(record.planned_count)
         for sample_id in retried:
@@ -438,6 +438,13 @@ def _advance_stage(previous: StoredStage | None, stage: StageCommit, version: in
         stage.snapshot_version,
         updates,
     )
+
+
+def _count_workers(counts: dict[int, int], groups: Iterable[tuple[int, ...]]) -> dict[int, int]:
+    # Counter increments in C, which halves the time of a replay with 480 workers.
+    counts = counts if isinstance(counts, Counter) else Counter(counts)
+    counts.update(chain.from_iterable(groups))
+    return counts
 
 
 def _has_duplicates(values: list) -> bool:

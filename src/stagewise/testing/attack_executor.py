@@ -3,7 +3,7 @@
 The worker treats it as any other executor, so no product code knows of attacks.
 """
 
-import copy
+import functools
 import time
 from collections.abc import Callable, Sequence
 
@@ -49,7 +49,9 @@ class AttackingExecutor(StageExecutor):
         self._hooked_tensors = get_hooked_tensors(
             spec, layout.stage_index, layout.model.stage_count
         )
-        self._on_first_attack: Callable[[], None] | None = on_first_attack
+        self._report_attack = functools.cache(on_first_attack)
+        self._original = self
+        self._reviewer: StageExecutor | None = None
         self._sleep = sleep
         self._honest_weights = torch.empty(0)
         self._are_weights_corrupted = False
@@ -61,19 +63,24 @@ class AttackingExecutor(StageExecutor):
         self._honest_weights = flat
         self._are_weights_corrupted = False
 
-    def create_temporary(self, dtype: torch.dtype) -> StageExecutor:
-        """Return the executor of a second opinion, as the adversary's `reviewer` selects it."""
+    def create_reviewer(self) -> StageExecutor:
+        """Return the executor of an audit, as the adversary's `reviewer` selects it."""
         mode: ReviewerMode = getattr(self._adversary, "reviewer", "attack")
-        spec = self.spec if mode == "attack" else create_reviewer_spec(mode, dtype)
-        if spec is None or self.step < self.spec.start_step:
-            return super().create_temporary(dtype)
-        temporary = AttackingExecutor(
-            self.layout, str(self.device), dtype, spec, self._seed, self._report_attack, self._sleep
-        )
-        temporary.begin_attempt(self.step, self.attempt_number)
-        if mode == "attack":
-            temporary._adversary = copy.deepcopy(self._adversary)
-        return temporary
+        if self._reviewer is None:
+            spec = self.spec if mode == "attack" else create_reviewer_spec(mode, self.spec)
+            arguments = (self.layout, str(self.device), self.dtype)
+            if spec is None:
+                self._reviewer = StageExecutor(*arguments)
+            else:
+                callbacks = (self._report_attack, self._sleep)
+                self._reviewer = AttackingExecutor(*arguments, spec, self._seed, *callbacks)
+                self._reviewer._original = self
+        return self._reviewer.create_sibling()
+
+    def begin_attempt(self, step: int, attempt_number: int) -> None:
+        """The original executor follows its siblings, so that `on_first_attack` can read it."""
+        super().begin_attempt(step, attempt_number)
+        self._original.step, self._original.attempt_number = step, attempt_number
 
     def clear(self) -> None:
         super().clear()
@@ -170,11 +177,6 @@ class AttackingExecutor(StageExecutor):
     def _delay_result(self, seconds: float) -> None:
         self._report_attack()
         self._sleep(seconds)
-
-    def _report_attack(self) -> None:
-        callback, self._on_first_attack = self._on_first_attack, None
-        if callback is not None:
-            callback()
 
     def _store_rows(self, name: str, keys: Sequence[int], rows: Tensor | None) -> None:
         if rows is not None:

@@ -2,10 +2,12 @@
 
 import asyncio
 import logging
+from collections import defaultdict
 from collections.abc import Coroutine
 from typing import Any
 
 from stagewise.config import RunConfig
+from stagewise.detection.detector import StageDetector
 from stagewise.model.layout import create_layout
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.records import AttemptId
@@ -16,11 +18,10 @@ from stagewise.storage.mirror import LedgerMirror
 from stagewise.transport.host import Host
 from stagewise.transport.identity import derive_secret
 from stagewise.transport.inline import select_compute_host
-from stagewise.verification.detector import StageDetector
+from stagewise.verifier.attempt.flow import Inbox, Sender
+from stagewise.verifier.attempt.tasks import MULTIPLICATIONS_PER_VALUE
 from stagewise.verifier.durability import STORAGE_ERRORS, StageStorage
-from stagewise.verifier.flow import Inbox, Sender
-from stagewise.verifier.stage import Stage, get_next_attempt
-from stagewise.verifier.tasks import MULTIPLICATIONS_PER_VALUE
+from stagewise.verifier.stage import Stage, is_attempt_open
 
 logger = logging.getLogger(__name__)
 
@@ -50,9 +51,8 @@ class HostedStage:
         self._blobs = blobs
         self._load_status = "loading the stage's state"
         self._has_changed = asyncio.Event()
-        self._operation: asyncio.Task[Message] | None = None
-        self._operation_attempt: AttemptId | None = None
-        self._inbox: tuple[AttemptId, Inbox] | None = None
+        self._operations: dict[AttemptId, asyncio.Task[Message]] = {}
+        self._inboxes: defaultdict[AttemptId, Inbox] = defaultdict(Inbox)
         self._serving: asyncio.Task[None] | None = None
         self.stage: Stage | None = None
         self.has_finished_loading = asyncio.Event()
@@ -86,10 +86,13 @@ class HostedStage:
             self.has_finished_loading.set()
 
     def follow_ledger(self) -> None:
-        if self._operation is not None and self._operation_attempt != get_next_attempt(
-            self._ledger
-        ):
-            self._operation.cancel()
+        ledger = self._ledger
+        for attempt in list(self._operations):
+            if not is_attempt_open(attempt, ledger):
+                self._operations.pop(attempt).cancel()
+        for attempt in list(self._inboxes):
+            if attempt.epoch <= ledger.epoch and not is_attempt_open(attempt, ledger):
+                del self._inboxes[attempt]
         if self.stage is not None and not self._update_stage(self.stage):
             logger.info("stage %d is behind the ledger", self._layout.stage_index)
             self._unload_stage()
@@ -102,19 +105,19 @@ class HostedStage:
         return self.stage.create_report(self._ledger)
 
     def get_inbox(self, attempt: AttemptId) -> Inbox:
-        """Return the inbox of `attempt`. An earlier attempt gets one that nothing reads."""
-        if self._inbox is None or self._inbox[0] < attempt:
-            self._inbox = attempt, Inbox()
-        return self._inbox[1] if self._inbox[0] == attempt else Inbox()
+        """A neighbour's hand-offs can arrive before the `Plan`, and before its epoch."""
+        return self._inboxes[attempt]
 
     async def handle_request(self, request: StageMessage, send: Sender) -> Message:
-        """Run one phase of the current attempt, after ending the phase that still runs."""
+        """Run one phase of an attempt, after ending its phase that still runs."""
         self._get_stage(request)
-        while (previous := self._operation) is not None and not previous.done():
+        while (
+            previous := self._operations.get(request.attempt)
+        ) is not None and not previous.done():
             previous.cancel()
             await asyncio.wait([previous])
         operation = asyncio.ensure_future(self._start_phase(request, send))
-        self._operation, self._operation_attempt = operation, request.attempt
+        self._operations[request.attempt] = operation
         await asyncio.wait([operation])
         if operation.cancelled():
             raise RequestError("stalled", "the attempt ended before this stage finished")
@@ -133,8 +136,8 @@ class HostedStage:
         return self._generation == _get_generation(ledger) and stage.follow_ledger(ledger)
 
     def _get_stage(self, request: StageMessage) -> Stage:
-        if request.attempt != (expected := get_next_attempt(self._ledger)):
-            raise RequestError("stalled", f"the ledger expects {expected}, not {request.attempt}")
+        if not is_attempt_open(request.attempt, self._ledger):
+            raise RequestError("stalled", f"the ledger cannot end {request.attempt}")
         if self.stage is None:
             raise RequestError("stalled", self._load_status)
         return self.stage
@@ -163,6 +166,8 @@ class HostedStage:
         detector = await self._host.run_blocking(
             StageDetector, self._layout, self._config, self._secret, detector_state
         )
+        if detector_blob in self._ledger.stale_detectors:
+            detector.reset_baselines()
         logger.info("stage %d is loaded at version %d", stage_index, state.version)
         return Stage(
             self._host, self._config, self._layout, storage, state, detector, detector_blob
@@ -170,10 +175,10 @@ class HostedStage:
 
     def _unload_stage(self) -> None:
         if self.stage is not None:
-            self.stage.close_attempt()
+            self.stage.close_attempts()
         self.stage, self._load_status = None, "loading the stage's state"
         self.has_finished_loading.clear()
-        for task in (self._operation, self._serving):
+        for task in (*self._operations.values(), self._serving):
             if task is not None:
                 task.cancel()
 

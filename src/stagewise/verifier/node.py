@@ -27,8 +27,8 @@ from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers, get_node_addresses
 from stagewise.verifier.admission import Admissions
+from stagewise.verifier.attempt.flow import Sender
 from stagewise.verifier.export import WeightExporter
-from stagewise.verifier.flow import Sender
 from stagewise.verifier.hosting import HostedStage
 from stagewise.verifier.reachability import LinkProber
 from stagewise.verifier.resources import NO_LIMITS, ResourceLimits, measure_capacity, probe_disk

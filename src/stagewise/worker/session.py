@@ -66,6 +66,7 @@ class Session:
         if isinstance(message, Progress):
             self._progress.step, self._progress.activity = message.step, message.activity
             self._progress.accepted_count += message.accepted_count
+            self._progress.audited_count += message.audited_count
             self._leaderless_count = 0 if message.has_leader else self._leaderless_count + 1
             return None
         if isinstance(message, WeightsChunk):
@@ -79,7 +80,8 @@ class Session:
     async def _execute_requests(self) -> None:
         while not self._connection.is_closed:
             if not self._queue:
-                await self._wait_for_request()
+                self._has_requests.clear()
+                await self._has_requests.wait()
                 continue
             batch, futures = self._take_batch()
             try:
@@ -98,18 +100,6 @@ class Session:
                         future.set_result(reply)
             if self._queue:
                 await _yield_to_transport()
-
-    async def _wait_for_request(self) -> None:
-        self._has_requests.clear()
-        while (idle_work := self._engine.get_idle_work()) is not None:
-            await _yield_to_transport()
-            if self._has_requests.is_set():
-                return
-            try:
-                await self._host.run_blocking(idle_work)
-            except Exception as error:
-                logger.warning("the early weight gradient failed: %r", error)
-        await self._has_requests.wait()
 
     def _take_batch(self) -> tuple[list[Message], list[asyncio.Future[Message]]]:
         batch: list[Message] = []

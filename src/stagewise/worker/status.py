@@ -14,5 +14,7 @@ class WorkerProgress:
     step: int | None = None
     accepted_count: int = 0
     """Microbatches of this worker in committed steps, since it started."""
+    audited_count: int = 0
+    """Microbatches of its peers that it repeated for those steps."""
     downloaded_bytes: int = 0
     download_total_bytes: int = 0

@@ -1,16 +1,13 @@
-"""How an adversary answers when it is asked for a second opinion."""
+"""How an adversary answers when it is asked for an audit."""
 
 import dataclasses
 
-import torch
 from torch import Tensor
 
 from stagewise.testing.adversaries.base import Adversary, AttackContext, ReviewerMode
 from stagewise.testing.attack import AttackSpec
 
 CONTRADICTING_FACTOR = 2.0
-CONFIRMING_FACTOR = 1000.0
-"""On the bfloat16 repetition alone. The apparent rounding then explains any result."""
 
 
 @dataclasses.dataclass(kw_only=True)
@@ -26,13 +23,12 @@ class FalseReviewer(Adversary):
         return weights
 
 
-def create_reviewer_spec(mode: ReviewerMode, dtype: torch.dtype) -> AttackSpec | None:
-    """Return the attack that `mode` applies to the repetition in `dtype`, or None if honest."""
+def create_reviewer_spec(mode: ReviewerMode, spec: AttackSpec) -> AttackSpec | None:
+    """Return the attack that `mode` applies to the audits of `spec`, or None if they are honest."""
     match mode:
         case "contradict":
-            return AttackSpec("scale", options={"factor": CONTRADICTING_FACTOR})
-        case "confirm" if dtype is torch.bfloat16:
-            return AttackSpec("scale", options={"factor": CONFIRMING_FACTOR})
+            options = {"factor": CONTRADICTING_FACTOR}
+            return AttackSpec("scale", start_step=spec.start_step, options=options)
         case "withhold":
-            return AttackSpec("withhold")
+            return AttackSpec("withhold", start_step=spec.start_step)
     return None

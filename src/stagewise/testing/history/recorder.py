@@ -8,15 +8,16 @@ from blake3 import blake3
 from stagewise.codecs.residual import ResidualCodec
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
+from stagewise.detection.detector import StageDetector
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol.base import Message
 from stagewise.protocol.status import RunStatus
 from stagewise.protocol.worker import (
     Admission,
+    Audit,
     Backward,
     Forward,
     Progress,
-    Repeat,
     Tensors,
     Upload,
     WeightGradient,
@@ -38,7 +39,6 @@ from stagewise.testing.history.events import (
     read_events,
 )
 from stagewise.testing.history.tap import TappedMessage
-from stagewise.verification.detector import StageDetector
 from stagewise.verifier import hosting
 
 Task = Forward | Backward | Upload
@@ -74,7 +74,7 @@ class WorkerRecorder:
         if isinstance(message, Task):
             replica_hash = message.replica_hash if isinstance(message, Forward) else None
             return TaskReceived(verifier, message.attempt, replica_hash, node=self._name)
-        if isinstance(message, Repeat):
+        if isinstance(message, Audit):
             return RepeatReceived(message.replica_hash, node=self._name)
         if isinstance(message, Progress) and message.step != self._committed_step_count:
             self._committed_step_count = message.step

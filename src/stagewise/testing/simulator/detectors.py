@@ -5,24 +5,21 @@ calls to each detector.
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
 from contextlib import AbstractContextManager
 from unittest import mock
 
 from blake3 import blake3
+from torch import Tensor
 
 from stagewise.config import RunConfig
+from stagewise.detection.detector import StageDetector
+from stagewise.detection.hand_offs.inspector import Inspector
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import Message
-from stagewise.protocol.records import AttemptId, BlobId, Commit
+from stagewise.protocol.records import AttemptId, BlobId
 from stagewise.protocol.trusted import Abort, Reduce, Seal
 from stagewise.testing.simulator.loop import VirtualTimeLoop
-from stagewise.testing.simulator.reference import ClippedShare
 from stagewise.testing.simulator.world import ViolationError
-from stagewise.verification.context import AttemptContext
-from stagewise.verification.detector import StageDetector
-from stagewise.verification.inspector import Inspector
-from stagewise.verification.uploads import UploadObservation, UploadVerdict
 from stagewise.verifier import hosting
 
 
@@ -33,8 +30,6 @@ class DetectorChecker:
         self.recorded_ids: dict[int, list[BlobId | None]] = {}
         """By attempt number, the state of each stage that the preceding records name."""
         self._loop = loop
-        self._clipped_shares: dict[str, list[ClippedShare]] = {}
-        """By the hash of the detector state that followed the verdicts."""
         self._seals: defaultdict[AttemptId, list[set[int]]] = defaultdict(list)
 
     def add_message(self, message: Message) -> None:
@@ -52,13 +47,9 @@ class DetectorChecker:
                 if isinstance(message, Seal):
                     seals.append(set(microbatches))
 
-    def get_clipped_shares(self, commit: Commit) -> list[list[ClippedShare]]:
-        """Return, by stage index, the uploads of `commit` that the detector clipped."""
-        return [self._clipped_shares[stage.detector.partition("-")[2]] for stage in commit.stages]
-
     def observe_detectors(self) -> AbstractContextManager[object]:
         """Return a context in which verifiers create detectors that report to this checker."""
-        check_lineage, shares_by_state = self._check_lineage, self._clipped_shares
+        check_lineage = self._check_lineage
 
         class ObservedDetector(StageDetector):
             def __init__(
@@ -67,29 +58,17 @@ class DetectorChecker:
                 super().__init__(layout, config, secret, state)
                 self.stage_index = layout.stage_index
                 self.state_hashes = {blake3(state).hexdigest()} if state else set()
-                self.sample_ids: Sequence[int] = ()
-                self.clipped_shares: list[ClippedShare] = []
-
-            def seal_uploads(self, uploads: list[UploadObservation]) -> list[UploadVerdict]:
-                verdicts = super().seal_uploads(uploads)
-                self.clipped_shares = [
-                    ([self.sample_ids[index] for index in upload.microbatches], verdict.scales)
-                    for upload, verdict in zip(uploads, verdicts, strict=True)
-                    if verdict.scales
-                ]
-                return verdicts
 
             def encode_state(self) -> bytes:
                 state = super().encode_state()
-                state_hash = blake3(state).hexdigest()
-                self.state_hashes.add(state_hash)
-                shares_by_state[state_hash] = self.clipped_shares
+                self.state_hashes.add(blake3(state).hexdigest())
                 return state
 
-            def begin_attempt(self, context: AttemptContext) -> Inspector:
-                check_lineage(context.attempt_number, self.stage_index, self.state_hashes)
-                self.sample_ids = context.sample_ids
-                return super().begin_attempt(context)
+            def begin_attempt(
+                self, attempt_number: int, version: int, replica: Tensor
+            ) -> Inspector:
+                check_lineage(attempt_number, self.stage_index, self.state_hashes)
+                return super().begin_attempt(attempt_number, version, replica)
 
         return mock.patch.object(hosting, "StageDetector", ObservedDetector)
 

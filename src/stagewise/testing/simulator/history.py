@@ -23,7 +23,7 @@ from stagewise.protocol.records import (
 from stagewise.protocol.trusted import Prepared
 from stagewise.protocol.worker import Admission, Forward, Tensors
 from stagewise.testing.simulator.world import ViolationError
-from stagewise.verifier.work_items import DIGEST_SIZE
+from stagewise.verifier.attempt.work_items import DIGEST_SIZE
 
 
 class HistoryChecker:

@@ -24,9 +24,6 @@ _TOLERANCE = 1e-4
 # AdamW divides by the root of the second moment, which amplifies rounding in small gradients.
 _WEIGHT_TOLERANCE = 1e-2
 
-ClippedShare = tuple[list[int], dict[str, float]]
-"""The samples of one upload, and the factor by which the detector scaled each clipped tensor."""
-
 
 class ReferenceChecker:
     """Follows the committed states of all stages."""
@@ -43,21 +40,12 @@ class ReferenceChecker:
         self,
         commit: Commit,
         sample_ids: list[int],
-        clipped_shares: Sequence[Sequence[ClippedShare]],
         states: Sequence[StageState],
     ) -> None:
         """Check that `states` result from one step over exactly `sample_ids`."""
         replicas = [state.replica.clone().requires_grad_() for state in self._states]
         loss = self._compute_loss_sum(replicas, sample_ids) / len(sample_ids)
         loss.backward()
-        for index, shares in enumerate(clipped_shares):
-            layout, replica = create_layout(self._config.model, index), replicas[index]
-            for share_sample_ids, scales in shares:
-                share_loss = self._compute_loss_sum(replicas, share_sample_ids) / len(sample_ids)
-                share_tensors = layout.split(torch.autograd.grad(share_loss, replica)[0])
-                assert replica.grad is not None
-                for name, scale in scales.items():
-                    layout.split(replica.grad)[name] -= (1 - scale) * share_tensors[name]
         if not math.isclose(commit.loss, loss.item(), rel_tol=_TOLERANCE):
             raise ViolationError(
                 "P1", f"{commit.attempt} has loss {commit.loss}, not {loss.item()}"

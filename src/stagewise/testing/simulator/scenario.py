@@ -17,9 +17,9 @@ _SMALL_CONSTANTS = {
     "storage.chain.MAX_BATCH_COUNT": 2,
     "storage.chain.SCRUB_PASS_SECONDS": 5.0,
     "verifier.durability.SNAPSHOT_LIFETIME_ATTEMPTS": 2,
-    "verifier.tasks.INSPECTION_BATCH_ELEMENTS": 1024,
+    "verifier.attempt.tasks.INSPECTION_BATCH_ELEMENTS": 1024,
     "verifier.node.SCRUB_SECONDS": 5.0,
-    "verifier.replica_feed.CHUNK_SIZE": 8192,
+    "verifier.scheduling.replica_feed.CHUNK_SIZE": 8192,
 }
 
 

@@ -325,7 +325,5 @@ class Simulation:
     def _check_commit(self, commit: Commit) -> None:
         sample_ids = self.history.take_samples(commit)
         self.history.check_routes(commit, self.durability.read_routes(), sample_ids)
-        clipped_shares = self._detectors.get_clipped_shares(commit)
-        self._counts["clipped_uploads"] += sum(map(len, clipped_shares))
         states = self.durability.rebuild_states()
-        self._reference.check_step(commit, sample_ids, clipped_shares, states)
+        self._reference.check_step(commit, sample_ids, states)

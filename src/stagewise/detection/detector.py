@@ -1,0 +1,110 @@
+"""Holds a stage's detector state, and folds the results of its attempts into it. No I/O.
+
+Each attempt evaluates its results with its own immutable `Inspector`, so several can be open.
+"""
+
+import statistics
+from collections.abc import Container, Sequence
+
+from torch import Tensor
+
+from stagewise.config import RunConfig
+from stagewise.detection import eviction_policy
+from stagewise.detection.eviction_policy import WorkerRecord
+from stagewise.detection.hand_offs.inspector import Inspector
+from stagewise.detection.hand_offs.observation import Observation
+from stagewise.detection.state import DetectorState, decode_state, encode_state
+from stagewise.model.layout import StageLayout
+from stagewise.protocol.records import AttemptId, Conviction, Evidence
+
+_EMPTY_RECORD = WorkerRecord()
+
+
+class StageDetector:
+    """The baselines of one stage, and the record of each of its workers."""
+
+    def __init__(
+        self, layout: StageLayout, config: RunConfig, secret: bytes, state: bytes | None
+    ) -> None:
+        """Start from `state`, a result of `encode_state`, or from nothing if it is None."""
+        self._layout = layout
+        self._hand_off_codec = config.compression.hand_off
+        self._secret = secret
+        self.state = DetectorState() if state is None else decode_state(state)
+        self._evicted_ids: Container[int] = ()
+        self.attempt_number = 0
+        """Of the newest attempt that has opened."""
+
+    def begin_attempt(self, attempt_number: int, version: int, replica: Tensor) -> Inspector:
+        """Freeze the baselines for an attempt on the weights of `version`."""
+        self.attempt_number = attempt_number
+        is_untrained = self._layout.model.checkpoint is None and version == 0
+        operands = (self._secret, replica, self.state.baselines, is_untrained)
+        return Inspector(self._layout, self._hand_off_codec, *operands)
+
+    def end_attempt(
+        self,
+        inspector: Inspector,
+        forward: list[Observation],
+        backward: list[Observation],
+        claim_log_norms: Sequence[float],
+    ) -> None:
+        """Move the baselines toward clean results. `claim_log_norms` has one for each worker."""
+        state = self.state
+        state.baselines = (
+            inspector.update_baseline(state.baselines[0], forward, True),
+            inspector.update_baseline(state.baselines[1], backward, False),
+        )
+        if claim_log_norms:
+            median = statistics.median_low(claim_log_norms)
+            previous = median if state.claim_log_norm is None else state.claim_log_norm
+            state.claim_log_norm = (previous + median) / 2
+
+    def get_record(self, worker_id: int) -> WorkerRecord:
+        return self.state.records.get(worker_id, _EMPTY_RECORD)
+
+    def is_suspect(self, worker_id: int) -> bool:
+        return eviction_policy.is_suspect(self.get_record(worker_id), self.attempt_number)
+
+    def count_extra_auditors(self, worker_id: int) -> int:
+        return eviction_policy.count_extra_auditors(self.get_record(worker_id), self.attempt_number)
+
+    def add_strike(self, worker_id: int, attempt: AttemptId, check: str, detail: str) -> bool:
+        """Return whether the strike is independent of the last one, and so counts."""
+        record = self.get_record(worker_id)
+        evidence = Evidence(check, attempt.step, attempt.step, 0.0, 0.0, detail)
+        self.state.records[worker_id] = updated = eviction_policy.add_strike(
+            record, evidence, attempt.number, self.attempt_number
+        )
+        return updated is not record
+
+    def add_failure(self, worker_id: int) -> None:
+        record = self.get_record(worker_id)
+        self.state.records[worker_id] = eviction_policy.add_failure(record, self.attempt_number)
+
+    def pass_shadow_share(self, worker_id: int) -> None:
+        if (record := self.state.records.get(worker_id)) is not None:
+            self.state.records[worker_id] = eviction_policy.pass_shadow_share(record)
+
+    def get_convictions(self) -> list[Conviction]:
+        """Return each decision to evict, until it is durable."""
+        decisions = (eviction_policy.decide_eviction(*item) for item in self.state.records.items())
+        return [decision for decision in decisions if decision is not None]
+
+    def is_evicted(self, worker_id: int) -> bool:
+        """Return whether the eviction is decided, even if it is not durable yet."""
+        decision = eviction_policy.decide_eviction(worker_id, self.get_record(worker_id))
+        return decision is not None or worker_id in self._evicted_ids
+
+    def follow_ledger(self, attempt_count: int, evicted_ids: Container[int]) -> None:
+        """Delete the records of the workers whose eviction is durable."""
+        self.attempt_number = max(self.attempt_number, attempt_count - 1)
+        self._evicted_ids, records = evicted_ids, self.state.records
+        self.state.records = {key: item for key, item in records.items() if key not in evicted_ids}
+
+    def reset_baselines(self) -> None:
+        """Forget what describes the weights, after they were replaced. The records stay."""
+        self.state = DetectorState(records=self.state.records)
+
+    def encode_state(self) -> bytes:
+        return encode_state(self.state)

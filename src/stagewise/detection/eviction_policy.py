@@ -1,0 +1,95 @@
+"""The only rule that evicts a worker, and the only one that keeps it from admitted work.
+
+A *strike* is a result that is shown to be wrong. Strikes evict only across independent events:
+work counts if its attempt opened after the worker was told of its last strike, and so after it
+reloaded its weights and tested its device. A *failure* is a strike, or anything else that cost the
+run time, such as a timeout. Failures never evict, but each one lengthens the worker's backoff.
+Time is counted in attempts. Both scores fall with time alone, never with good results.
+"""
+
+import msgspec
+
+from stagewise.protocol.records import Conviction, Evidence
+
+MAX_STRIKE_SCORE = 4
+STRIKE_DECAY_ATTEMPTS = 50
+"""Five strikes within 50 attempts evict, or six within 100. A device with a transient fault once
+in 1,000 steps gets there within 10,000 steps with a probability of about 4e-6."""
+BACKOFF_ATTEMPTS = (4, 32, 256, 512)
+"""By the number of earlier failures."""
+FAILURE_DECAY_ATTEMPTS = 500
+
+
+class DecayingScore(msgspec.Struct, frozen=True, array_like=True):
+    """A count that falls linearly from `value`, which it had in attempt `attempt_number`."""
+
+    value: float = 0.0
+    attempt_number: int = 0
+
+    def get_value(self, attempt_number: int, decay_attempts: int) -> float:
+        return max(0.0, self.value - max(0, attempt_number - self.attempt_number) / decay_attempts)
+
+    def add_one(self, attempt_number: int, decay_attempts: int) -> "DecayingScore":
+        return DecayingScore(self.get_value(attempt_number, decay_attempts) + 1, attempt_number)
+
+
+class WorkerRecord(msgspec.Struct, frozen=True, omit_defaults=True):
+    """All that is stored about one worker's conduct."""
+
+    strikes: DecayingScore = DecayingScore()
+    evidence: Evidence | None = None
+    """Describes the last strike. It is never cleared."""
+    failures: DecayingScore = DecayingScore()
+    backoff_end: int = 0
+    """The first attempt in which the worker may get admitted work again."""
+    needs_shadow_share: bool = False
+    """Set from a failure until the worker has delivered a shadow share."""
+
+
+def add_strike(
+    record: WorkerRecord, evidence: Evidence, work_attempt: int, newest_attempt: int
+) -> WorkerRecord:
+    """Count a wrong result of attempt `work_attempt`. The caller then tells the worker."""
+    if record.evidence is not None and work_attempt <= record.strikes.attempt_number:
+        return record
+    strikes = record.strikes.add_one(newest_attempt, STRIKE_DECAY_ATTEMPTS)
+    first = record.evidence if record.evidence and strikes.value > 1 else evidence
+    evidence = msgspec.structs.replace(
+        evidence, first_step=first.first_step, score=strikes.value, threshold=MAX_STRIKE_SCORE
+    )
+    record = add_failure(pass_shadow_share(record), newest_attempt)
+    return msgspec.structs.replace(record, strikes=strikes, evidence=evidence)
+
+
+def add_failure(record: WorkerRecord, attempt_number: int) -> WorkerRecord:
+    """Failures before the next shadow share have one cause, and count once."""
+    if record.needs_shadow_share:
+        return record
+    failures = record.failures.add_one(attempt_number, FAILURE_DECAY_ATTEMPTS)
+    level = min(failures.value, len(BACKOFF_ATTEMPTS))
+    return msgspec.structs.replace(
+        record,
+        failures=DecayingScore(level, attempt_number),
+        backoff_end=attempt_number + BACKOFF_ATTEMPTS[round(level) - 1],
+        needs_shadow_share=True,
+    )
+
+
+def pass_shadow_share(record: WorkerRecord) -> WorkerRecord:
+    return msgspec.structs.replace(record, needs_shadow_share=False)
+
+
+def is_suspect(record: WorkerRecord, attempt_number: int) -> bool:
+    """A suspect gets a shadow share in every attempt, and its confirmations do not count."""
+    return record.strikes.get_value(attempt_number, STRIKE_DECAY_ATTEMPTS) > 0
+
+
+def count_extra_auditors(record: WorkerRecord, attempt_number: int) -> int:
+    """After its first strike, all of a worker's work is audited, and by more peers."""
+    return (record.evidence is not None) + is_suspect(record, attempt_number)
+
+
+def decide_eviction(worker_id: int, record: WorkerRecord) -> Conviction | None:
+    if record.evidence is None or record.strikes.value <= MAX_STRIKE_SCORE:
+        return None
+    return Conviction(worker_id, record.evidence)

@@ -1,0 +1,104 @@
+"""The durable state of one stage's detector, and its stored form."""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from stagewise.detection.eviction_policy import MAX_STRIKE_SCORE, DecayingScore, WorkerRecord
+from stagewise.detection.hand_offs.baseline import Baseline, Moments, Statistics
+from stagewise.protocol.records import Evidence
+
+FORMAT_VERSION = 4
+VERSION_3_THRESHOLD = 20.0
+
+
+class DetectorState(msgspec.Struct):
+    """What the ledger record of every attempt names."""
+
+    format_version: int = FORMAT_VERSION
+    baselines: tuple[Baseline, Baseline] = (Baseline(), Baseline())
+    """Forward and backward."""
+    claim_log_norm: float | None = None
+    """The running average of `compute_claim_log_norm`."""
+    records: dict[int, WorkerRecord] = {}
+    """By worker ID. A worker without a failure has none."""
+
+
+class _Header(msgspec.Struct):
+    format_version: int
+
+
+class _Version3Scores(msgspec.Struct, array_like=True):
+    workers: dict[int, tuple[list[float], list[int]]]
+    """The score of each test, and the step at which it left zero."""
+    evictions: dict[int, Evidence]
+
+
+class _Version3Test(msgspec.Struct, array_like=True):
+    scores: _Version3Scores
+
+
+class _Version3Direction(msgspec.Struct, array_like=True):
+    moments: Moments | None
+    statistics: Statistics | None
+    strikes: _Version3Test
+    ranks: _Version3Test
+    disputes: _Version3Scores
+    weight_sample: np.ndarray | None
+
+
+class _Version3Uploads(msgspec.Struct):
+    evidence: _Version3Scores
+
+
+class _Version3(msgspec.Struct):
+    forward: _Version3Direction
+    backward: _Version3Direction
+    uploads: bytes
+
+
+def encode_state(state: DetectorState) -> bytes:
+    return msgspec.msgpack.encode(state, enc_hook=_encode_array)
+
+
+def decode_state(data: bytes) -> DetectorState:
+    try:
+        version = msgspec.msgpack.decode(data, type=_Header).format_version
+        if version == FORMAT_VERSION:
+            return msgspec.msgpack.decode(data, type=DetectorState, dec_hook=_decode_array)
+        if version == 3:
+            return _migrate_version_3(data)
+    except msgspec.DecodeError as error:
+        raise ValueError(f"the detector state is malformed: {error}") from error
+    raise ValueError(f"the detector state has version {version}, expected 3 or {FORMAT_VERSION}")
+
+
+def _migrate_version_3(data: bytes) -> DetectorState:
+    """Keep the baselines, the pending evictions, and each worker's fraction of the threshold."""
+    old = msgspec.msgpack.decode(data, type=_Version3, dec_hook=_decode_array)
+    directions = (old.forward, old.backward)
+    forward, backward = (Baseline(d.moments, d.statistics, d.weight_sample) for d in directions)
+    state = DetectorState(baselines=(forward, backward))
+    strikes = [scores for item in directions for scores in (item.strikes.scores, item.disputes)]
+    entries = [(key, *item) for scores in strikes for key, item in scores.workers.items()]
+    for worker_id, values, steps in sorted(entries, key=lambda entry: max(entry[1])):
+        score = MAX_STRIKE_SCORE * min(max(values) / VERSION_3_THRESHOLD, 1)
+        evidence = Evidence("violation", min(steps), max(steps), score, MAX_STRIKE_SCORE, "")
+        state.records[worker_id] = WorkerRecord(DecayingScore(score, max(steps)), evidence)
+    # Honest workers have scores in the other tests too, so only their decisions carry over.
+    others = [item.ranks.scores for item in directions]
+    others.append(msgspec.msgpack.decode(old.uploads, type=_Version3Uploads).evidence)
+    for scores in (*strikes, *others):
+        for worker_id, evidence in scores.evictions.items():
+            state.records[worker_id] = WorkerRecord(DecayingScore(MAX_STRIKE_SCORE + 1), evidence)
+    return state
+
+
+def _encode_array(array: np.ndarray) -> tuple[tuple[int, ...], bytes]:
+    return array.shape, array.astype("<f4", casting="equiv", copy=False).tobytes()
+
+
+def _decode_array(_: type, encoded: Any) -> np.ndarray:
+    shape, data = encoded
+    return np.frombuffer(data, "<f4").reshape(shape).copy()

@@ -1,1 +1,0 @@
-"""The detector: gate, strikes, checksum and bounded influence. No I/O."""

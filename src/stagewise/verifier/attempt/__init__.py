@@ -1,0 +1,1 @@
+"""One attempt at one stage: the flow, the uploads and their audits."""

@@ -1,0 +1,94 @@
+"""Builds what is audited: groups of microbatches, each with the claims that a peer can test."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from stagewise.codecs.stage import StageCodecs
+from stagewise.detection.audits.claims import Claim, ResultName, measure_cells
+from stagewise.detection.audits.disputes import Review
+from stagewise.protocol.trusted import Direction
+from stagewise.protocol.worker import Audit, GradientSample
+from stagewise.verifier.attempt.tasks import StageTasks
+from stagewise.verifier.attempt.work_items import WorkItem, collect_operands
+
+MAX_GROUP_SIZE = 6
+"""In microbatches. Smaller groups spread better over the auditors, and larger ones cost less."""
+
+
+class GradientClaim(NamedTuple):
+    """The part of an upload that a worker attributes to one group."""
+
+    worker_id: int
+    sample: GradientSample
+    projection_key: bytes
+    projections: np.ndarray
+    log_norm: float
+    is_violation: bool
+
+
+@dataclass(eq=False)
+class AuditCase:
+    """One request that any peer can answer, and the answers so far."""
+
+    request: Audit
+    claims: list[Claim]
+    reviews: dict[int, Review] = field(default_factory=dict)
+    asked_ids: set[int] = field(default_factory=set)
+    declined_ids: set[int] = field(default_factory=set)
+    """The peers whose repetition was not finite."""
+    is_contradicted: bool = False
+
+    @property
+    def measurement_count(self) -> int:
+        return sum(len(claim.indices) for claim in self.claims)
+
+    @property
+    def claimant_ids(self) -> set[int]:
+        return {claim.worker_id for claim in self.claims}
+
+
+def create_audit_case(
+    tasks: StageTasks, group: Sequence[WorkItem], gradient: GradientClaim | None, seed: int
+) -> AuditCase:
+    """Lay the claims out in the order of `Measurements`. Blocks, and is safe in any thread."""
+    operands = collect_operands(group)
+    claims = _create_hand_off_claims(tasks.codecs, group, Direction.FORWARD, seed, 0)
+    sample, key = (gradient.sample, gradient.projection_key) if gradient else (None, b"")
+    case = AuditCase(Audit(tasks.attempt, tasks.replica_hash, operands, seed, sample, key), claims)
+    if operands.output_gradients is not None and not tasks.codecs.layout.is_first:
+        start = case.measurement_count
+        claims += _create_hand_off_claims(tasks.codecs, group, Direction.BACKWARD, seed, start)
+    if gradient is not None:
+        centers = gradient.projections
+        unit = 1 + np.sqrt(np.square(centers, dtype=np.float64).mean())
+        indices = case.measurement_count + np.arange(len(centers))
+        columns = (indices, centers, np.zeros_like(centers), np.full(len(centers), unit))
+        claims.append(Claim(gradient.worker_id, "weight gradient", *columns, gradient.is_violation))
+    return case
+
+
+def _create_hand_off_claims(
+    codecs: StageCodecs, group: Sequence[WorkItem], direction: Direction, seed: int, start: int
+) -> list[Claim]:
+    """Return one claim for each worker that sent one of the group's results in `direction`."""
+    results = [work.results[direction] for work in group]
+    payloads = [result.payload for result in results]
+    name: ResultName = "loss" if codecs.layout.is_last else "activation"
+    if direction is Direction.FORWARD:
+        cells = codecs.decode_output_cells(payloads)
+    else:
+        name, cells = "input gradient", codecs.decode_input_gradient_cells(payloads)
+    columns = measure_cells(*cells, seed)
+    indices = start + np.arange(columns[0].size).reshape(len(group), -1)
+    claims = []
+    for worker_id in dict.fromkeys(result.worker_id for result in results):
+        rows = [row for row, result in enumerate(results) if result.worker_id == worker_id]
+        is_violation = any(flag.is_violation for row in rows if (flag := results[row].flag))
+        centers, radii, units = columns[:, rows].reshape(3, -1)
+        claims.append(
+            Claim(worker_id, name, indices[rows].ravel(), centers, radii, units, is_violation)
+        )
+    return claims

@@ -1,0 +1,197 @@
+"""Has peers repeat an audit case until its claims are confirmed or a dispute is settled.
+
+Auditors are drawn in secret, after the claims are fixed. Silence means another draw, and in the
+end no confirmation. A contradiction goes to a quorum, and then to every worker of the stage.
+"""
+
+import asyncio
+import statistics
+
+import msgspec
+import numpy as np
+
+from stagewise.detection.audits.claims import TOLERANCE, Claim
+from stagewise.detection.audits.disputes import (
+    Review,
+    Ruling,
+    compute_quorum,
+    does_review_confirm,
+    evaluate_dispute,
+)
+from stagewise.protocol.worker import PERTURBATION_SIGNS, Measurements
+from stagewise.verifier.attempt.audit_cases import AuditCase
+from stagewise.verifier.attempt.tasks import StageTasks
+from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
+
+RESERVE_WEIGHT = 3
+"""Workers without admitted work are drawn more often, but not always: they may be the colluders."""
+MIN_AUDIT_SECONDS = 0.01
+"""Shorter transfers count as equal."""
+
+
+class Auditors:
+    """The audits of one attempt at one stage."""
+
+    def __init__(self, tasks: StageTasks) -> None:
+        self._tasks = tasks
+        self._pool = tasks.pool
+        self._refuted: set[tuple[int, str]] = set()
+        """The worker and the result name of each claim that a quorum has refuted."""
+        self._dispute_locks: dict[int, asyncio.Lock] = {}
+        self.credited_counts: dict[int, int] = {}
+        """By worker ID, the microbatches that it has repeated with a right result."""
+        self.problem: str | None = None
+        """Why a claim was not confirmed, unless the work itself is not reproducible."""
+
+    async def find_unconfirmed(self, case: AuditCase, auditor_count: int) -> list[Claim]:
+        """Return the claims that must not be used. A repeated call reuses the earlier reviews."""
+        is_suspect, is_evicted = self._pool.detector.is_suspect, self._pool.detector.is_evicted
+        case.reviews = {key: item for key, item in case.reviews.items() if not is_evicted(key)}
+        while not (disputed := _find_contradicted(case)):
+            missing_count = auditor_count - sum(not is_suspect(key) for key in case.reviews)
+            if not (links := self._draw_auditors(case, missing_count)):
+                break
+            await self.request_reviews(case, links)
+        if disputed:
+            # One dispute settles the worker's other groups too.
+            async with self._dispute_locks.setdefault(disputed[0].worker_id, asyncio.Lock()):
+                return await self._settle_dispute(case, disputed)
+        if case.reviews:
+            for worker_id in case.declined_ids:
+                self._pool.detector.add_failure(worker_id)
+            return []
+        if not case.asked_ids and self._tasks.verification.min_live_workers == 1:
+            return []
+        if not case.declined_ids:
+            self.problem = "no other worker answered the audits"
+        return case.claims
+
+    async def request_reviews(
+        self, case: AuditCase, links: list[WorkerLink], is_dispute: bool = False
+    ) -> None:
+        # The requests are sent before the first await, so that the next draw sees their load.
+        replies = {link: self._send_audit(case, link, is_dispute) for link in links}
+        row_count = 1 + is_dispute * len(PERTURBATION_SIGNS)
+        for link, future in replies.items():
+            if (reply := await future) is None:
+                self._pool.detector.add_failure(link.worker_id)
+            elif self._tasks.check_sizes(
+                link, [reply.payload], [4 * row_count * case.measurement_count]
+            ):
+                rows = np.frombuffer(reply.payload, "<f4").reshape(row_count, -1)
+                self._add_review(case, link.worker_id, rows)
+
+    def _send_audit(
+        self, case: AuditCase, link: WorkerLink, is_dispute: bool
+    ) -> asyncio.Future[Measurements | None]:
+        request, row_count = case.request, 1 + is_dispute * len(PERTURBATION_SIGNS)
+        if is_dispute:
+            seed = self._tasks.host.random.getrandbits(63)
+            request = msgspec.structs.replace(request, perturbation_seed=seed)
+        case.asked_ids.add(link.worker_id)
+        return link.send_request(request, Measurements, _compute_cost(case, row_count))
+
+    def _add_review(self, case: AuditCase, worker_id: int, rows: np.ndarray) -> None:
+        if not np.isfinite(rows).all():
+            case.declined_ids.add(worker_id)
+        elif (first := case.reviews.get(worker_id)) is not None:
+            case.reviews[worker_id] = Review(first.measurements, rows)  # It cannot retract.
+        else:
+            review = case.reviews[worker_id] = Review(rows[0], rows[1:] if len(rows) > 1 else None)
+            count = len(case.request.operands.inputs)
+            self._pool.audit_count += count
+            if all(does_review_confirm(claim, review) for claim in case.claims):
+                self.credited_counts[worker_id] = self.credited_counts.get(worker_id, 0) + count
+            else:
+                case.is_contradicted = True
+
+    async def _settle_dispute(self, case: AuditCase, disputed: list[Claim]) -> list[Claim]:
+        if all((claim.worker_id, claim.result_name) in self._refuted for claim in disputed):
+            return disputed
+        quorum = compute_quorum(self._pool.enrolled_count, len(self._pool.links))
+        first_auditors = [
+            link
+            for link in self._pool.list_live_links(case.request.replica_hash)
+            if (review := case.reviews.get(link.worker_id)) and review.perturbed is None
+        ]
+        panel = first_auditors + self._draw_auditors(case, quorum + 1 - len(case.reviews))
+        while True:
+            await self.request_reviews(case, panel, is_dispute=True)
+            rulings = await self._tasks.host.run_blocking(_evaluate_claims, case, quorum)
+            if all(ruling.is_final for ruling in rulings.values()):
+                break
+            if not (panel := self._draw_auditors(case, quorum, is_last_resort=True)):
+                break
+        for claim, ruling in rulings.items():
+            self._apply_ruling(claim, ruling)
+        return [claim for claim, ruling in rulings.items() if not ruling.is_confirmed]
+
+    def _apply_ruling(self, claim: Claim, ruling: Ruling) -> None:
+        for worker_id, error in ruling.outvoted.items():
+            is_claimant = worker_id == claim.worker_id
+            subject = "its" if is_claimant else "its repetition of a peer's"
+            detail = (
+                f"{subject} {claim.result_name} had a relative error of {error:.2g} against a "
+                f"quorum of workers, and the tolerance is {TOLERANCE:g}"
+            )
+            check = "audit" if is_claimant else "review"
+            self._pool.add_strike(worker_id, self._tasks.attempt, check, detail)
+        if claim.worker_id in ruling.outvoted:
+            self._refuted.add((claim.worker_id, claim.result_name))
+            self.problem = f"worker {claim.worker_id} sent a wrong {claim.result_name}"
+        elif not ruling.is_confirmed and ruling.is_reproducible:
+            self._pool.detector.add_failure(claim.worker_id)
+            self.problem = f"workers disagree on a {claim.result_name}, and no quorum decides it"
+
+    def _draw_auditors(
+        self, case: AuditCase, count: int, is_last_resort: bool = False
+    ) -> list[WorkerLink]:
+        """Draw up to `count` more peers. Slow or unreliable ones are asked only if needed."""
+        if count <= 0:
+            return []
+        pool, excluded = self._pool, case.asked_ids | case.claimant_ids
+        live = pool.list_live_links(case.request.replica_hash)
+        prompt = pool.select_prompt_links(live)
+        tiers = [pool.select_reliable_links(prompt)]
+        if is_last_resort or not case.reviews:
+            tiers += (prompt, live)
+        tiers = [[link for link in tier if link.worker_id not in excluded] for tier in tiers]
+        candidates = next(filter(None, tiers), [])
+        weights = self._weigh_auditors(candidates, _compute_cost(case, 1))
+        generator = self._tasks.host.random
+        return sorted(candidates, key=lambda link: generator.expovariate(weights[link]))[:count]
+
+    def _weigh_auditors(
+        self, links: list[WorkerLink], cost: RequestCost
+    ) -> dict[WorkerLink, float]:
+        """Avoid workers that would answer late. Speed above the median gains no weight."""
+        seconds = {
+            link: MIN_AUDIT_SECONDS
+            + link.compute_transfer_seconds(cost)
+            * (1 + sum(request.cost.kind is RequestKind.AUDIT for request in link.pending))
+            for link in links
+        }
+        median = statistics.median(seconds.values() or [0])
+        return {
+            link: min(1, median / seconds[link]) ** 3
+            * (1 if link.worker_id in self._pool.selected else RESERVE_WEIGHT)
+            for link in links
+        }
+
+
+def _compute_cost(case: AuditCase, row_count: int) -> RequestCost:
+    sizes = case.request.get_payload_size(), 4 * row_count * case.measurement_count
+    return RequestCost(RequestKind.AUDIT, *sizes, row_count * len(case.request.operands.inputs))
+
+
+def _find_contradicted(case: AuditCase) -> list[Claim]:
+    return [
+        claim
+        for claim in (case.claims if case.is_contradicted else ())
+        if not all(does_review_confirm(claim, review) for review in case.reviews.values())
+    ]
+
+
+def _evaluate_claims(case: AuditCase, quorum: int) -> dict[Claim, Ruling]:
+    claims = _find_contradicted(case)
+    return {claim: evaluate_dispute(claim, case.reviews, quorum) for claim in claims}

@@ -1,0 +1,100 @@
+"""Binds an upload to one claim for each group of its microbatches.
+
+The upload has arrived before the worker learns the sampled coordinates. Their exact values must
+quantize to the uploaded codes. The worker then splits the values' projections over the groups, and
+the last group gets the remainder, so a forged upload leaves at least one claim false.
+"""
+
+import numpy as np
+
+from stagewise.detection.audits.claims import TOLERANCE
+from stagewise.detection.audits.measurements import (
+    BUCKET_SIZE,
+    PROJECTION_COUNT,
+    derive_projection_key,
+    get_sample_indices,
+    get_sample_units,
+    project_coordinates,
+)
+from stagewise.detection.audits.sampling import (
+    UploadSample,
+    compute_claim_log_norm,
+    draw_upload_sample,
+)
+from stagewise.protocol.worker import ChallengeUpload, Claims
+from stagewise.verifier.attempt.audit_cases import MAX_GROUP_SIZE, GradientClaim
+from stagewise.verifier.attempt.tasks import EncodedGradient, StageTasks
+from stagewise.verifier.attempt.work_items import WorkItem
+from stagewise.verifier.scheduling.link import RequestCost, RequestKind
+
+
+class _InconsistentUploadError(Exception):
+    """The worker's own messages contradict each other, so no peer is needed to blame it."""
+
+
+def split_into_groups(share: list[WorkItem]) -> list[list[WorkItem]]:
+    """Use at least two groups, so that no single auditor confirms a whole upload."""
+    count = min(len(share), max(2, -(-len(share) // MAX_GROUP_SIZE)))
+    return [share[offset::count] for offset in range(count)]
+
+
+async def challenge_upload(
+    tasks: StageTasks, groups: list[list[WorkItem]], encoded: EncodedGradient
+) -> list[GradientClaim] | None:
+    """Return the claim of each group, or None if the worker gives no consistent answer."""
+    link, run_blocking = groups[0][0].link, tasks.host.run_blocking
+    codec, seed = tasks.codecs.get_gradient_codec(encoded.codec), tasks.host.random.getrandbits(128)
+    operands = (tasks.codecs.layout, codec, encoded.payload, encoded.seed, seed)
+    try:
+        if (sample := await run_blocking(draw_upload_sample, *operands)) is None:
+            raise _InconsistentUploadError("the weight gradient is not finite")
+        microbatches = [[work.microbatch for work in group] for group in groups[:-1]]
+        request = ChallengeUpload(tasks.attempt, sample.coordinates, microbatches)
+        value_count = len(sample.coordinates.unit_exponents)
+        projection_count = -(-value_count // BUCKET_SIZE) * PROJECTION_COUNT
+        sizes = [4 * value_count, 4 * projection_count * len(microbatches)]
+        cost = RequestCost(
+            RequestKind.CHALLENGE, request.get_payload_size(), sum(sizes), sum(map(len, groups))
+        )
+        reply = await link.send_request(request, Claims, cost)
+        if not (reply and tasks.check_sizes(link, [reply.values, reply.projections], sizes)):
+            return None
+        return await run_blocking(_parse_claims, tasks, groups, encoded, sample, reply)
+    except _InconsistentUploadError as error:
+        tasks.pool.add_strike(link.worker_id, tasks.attempt, "audit", str(error))
+        return None
+
+
+@np.errstate(all="ignore")
+def _parse_claims(
+    tasks: StageTasks,
+    groups: list[list[WorkItem]],
+    encoded: EncodedGradient,
+    sample: UploadSample,
+    reply: Claims,
+) -> list[GradientClaim]:
+    coordinates, values = sample.coordinates, np.frombuffer(reply.values, "<f4")
+    key = derive_projection_key(coordinates, reply.values)
+    total = project_coordinates(values, coordinates, key)
+    declared = np.frombuffer(reply.projections, "<f4").reshape(-1, len(total))
+    projections = np.vstack((declared, total - declared.sum(0, np.float64)))
+    if not np.isfinite(projections).all():
+        raise _InconsistentUploadError("the declared values of the weight gradient are not finite")
+    mismatch = tasks.codecs.get_gradient_codec(encoded.codec).find_mismatch(
+        encoded.payload,
+        encoded.seed,
+        get_sample_indices(coordinates),
+        values,
+        TOLERANCE * get_sample_units(coordinates),
+        sample.whole_block_count,
+    )
+    if mismatch is not None:
+        raise _InconsistentUploadError(f"the upload differs from its declared values: {mismatch}")
+    log_norms = [
+        compute_claim_log_norm(row, sample.upload_rms, len(group))
+        for row, group in zip(projections, groups, strict=True)
+    ]
+    return [
+        GradientClaim(groups[0][0].link.worker_id, coordinates, key, row, log_norm, False)
+        for row, log_norm in zip(projections, log_norms, strict=True)
+    ]

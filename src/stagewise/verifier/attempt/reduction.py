@@ -1,0 +1,137 @@
+"""Collects, verifies and sums the weight gradients of exactly the admitted microbatches.
+
+An upload is one worker's sum over a fixed set of microbatches. If a later round removes one of
+them, the whole upload is discarded and the worker sends a new one, so a microbatch is never
+partly applied and never subtracted. That also makes it safe to collect uploads early, for the set
+that this stage expects the coordinator to admit.
+"""
+
+import asyncio
+from collections.abc import Container
+
+from torch import Tensor
+
+from stagewise.protocol.trusted import ReduceReport
+from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.attempt.gradient_sum import compute_squared_norm, sum_uploads
+from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict, audit_unused_results
+from stagewise.verifier.attempt.shares import Shares
+from stagewise.verifier.attempt.upload_requests import UploadRequests
+from stagewise.verifier.attempt.work_items import WorkItem, group_by_worker
+
+# Every worker that redoes a part of a share sends a full-size upload.
+REDO_WORKER_COUNT = 3
+
+
+class Reduction:
+    """The rounds of one attempt at one stage."""
+
+    def __init__(self, shares: Shares, auditors: Auditors) -> None:
+        self._shares = shares
+        self._tasks = shares.tasks
+        self._auditors = auditors
+        self.upload_requests = UploadRequests(shares)
+        self.accepted: list[ShareAudit] = []
+        self._rejected: set[int] = set()
+        self._background_tasks: list[asyncio.Task] = []
+        self.admitted: list[int] = []
+        self.gradient_sum: Tensor | None = None
+        """The sum over `admitted`, if the last round rejected nothing."""
+
+    def begin_collection(self, passed: list[int], expects_admission: bool) -> None:
+        """Start the audits and the uploads, while the backward pass is still at earlier stages."""
+        self._audit_others(set(passed))
+        if expects_admission:
+            self._background_tasks.append(asyncio.create_task(self._collect_uploads(passed)))
+
+    async def finish_audits(self, timeout_seconds: float) -> bool:
+        """Audit what a refusal leaves unused. Return whether that ended within the timeout."""
+        if self._background_tasks:
+            self._audit_others(())
+            await asyncio.wait(self._background_tasks, timeout=timeout_seconds)
+        return all(task.done() for task in self._background_tasks)
+
+    def cancel(self) -> None:
+        self.upload_requests.cancel()
+        for task in self._background_tasks:
+            task.cancel()
+            task.add_done_callback(lambda task: task.cancelled() or task.exception())
+
+    async def run_round(self, admitted: list[int]) -> ReduceReport:
+        admitted_set, work_items = set(admitted), self._shares.work_items
+        await asyncio.shield(asyncio.gather(*self._background_tasks))
+        self.upload_requests.is_early = False
+        self.admitted, self.gradient_sum = admitted, None
+        self._rejected &= admitted_set
+        self._audit_others(admitted_set)
+        current = [
+            audit
+            for audit in self.accepted
+            if all(work.microbatch in admitted_set for work in audit.share)
+        ]
+        covered = self._rejected | {work.microbatch for audit in current for work in audit.share}
+        self.accepted = []
+        async with asyncio.TaskGroup() as group:
+            for audit in current:
+                group.create_task(self._apply_verdict(audit))
+            await self._collect_uploads([index for index in admitted if index not in covered])
+        squared_norm = loss_sum = 0.0
+        if not self._rejected:
+            self.gradient_sum, squared_norm, loss_sum = await self._tasks.host.run_blocking(
+                self._compute_sums
+            )
+        added_workers = {
+            index: list(worker_ids)
+            for index in admitted
+            if len(worker_ids := work_items[index].worker_ids) > 1
+        }
+        convictions = self._tasks.pool.detector.get_convictions()
+        return ReduceReport(
+            sorted(self._rejected), added_workers, squared_norm, loss_sum, convictions
+        )
+
+    def _audit_others(self, microbatches: Container[int]) -> None:
+        work_items = self._shares.work_items
+        unused = [work for index, work in work_items.items() if index not in microbatches]
+        audit = audit_unused_results(self._tasks, self._auditors, unused)
+        self._background_tasks.append(asyncio.create_task(audit))
+
+    async def _collect_uploads(self, microbatches: list[int]) -> None:
+        work_items = [self._shares.work_items[index] for index in microbatches]
+        async with asyncio.TaskGroup() as group:
+            for share in group_by_worker(work_items):
+                group.create_task(self._collect_share(share))
+
+    async def _collect_share(self, share: list[WorkItem]) -> None:
+        if (encoded := await self.upload_requests.fetch_upload(share)) is None:
+            await self._redo_upload(share)
+        else:
+            await self._apply_verdict(ShareAudit(self._tasks, self._auditors, share, encoded))
+
+    async def _apply_verdict(self, audit: ShareAudit) -> None:
+        match await audit.decide_verdict():
+            case Verdict.ACCEPT:
+                self.accepted.append(audit)
+            case Verdict.REDO_UPLOAD:
+                await self._redo_upload(audit.share)
+            case Verdict.REJECT:
+                self._rejected.update(work.microbatch for work in audit.share)
+
+    async def _redo_upload(self, share: list[WorkItem]) -> None:
+        """Have peers supply the weight gradient, so that no other stage's uploads change."""
+        self._shares.deactivate_link(share[0].link)
+        part_count = min(REDO_WORKER_COUNT, len(share), max(1, len(self._shares.active.links)))
+        async with asyncio.TaskGroup() as group:
+            for offset in range(part_count):
+                self._shares.reassign_work(part := share[offset::part_count])
+                group.create_task(self._collect_share(part))
+
+    def _compute_sums(self) -> tuple[Tensor, float, float]:
+        """Return the sum of the uploads, its squared norm, and the sum of the admitted losses."""
+        codecs = self._tasks.codecs
+        decoders = [self._tasks.create_decoder(audit.encoded) for audit in self.accepted]
+        total, loss_sum = sum_uploads(codecs.layout, decoders), 0.0
+        if codecs.layout.is_last:
+            outputs = [self._shares.work_items[index].output for index in self.admitted]
+            loss_sum = float(codecs.decode_outputs(outputs).mean(dim=1).sum())
+        return total, compute_squared_norm(codecs.layout, total), loss_sum

@@ -1,0 +1,102 @@
+"""Tests a worker outside the step, on clean microbatches of an earlier attempt.
+
+No step waits for a shadow share, so it suits workers in backoff or on slow links. It has the size
+and the messages of an admitted share, and is verified like one: an honest worker returns to
+admitted work, and an attacker collects its next strike.
+"""
+
+import statistics
+from dataclasses import dataclass, field
+
+from stagewise.protocol.trusted import Direction
+from stagewise.verifier.attempt.audit_cases import AuditCase
+from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict, audit_unused_results
+from stagewise.verifier.attempt.tasks import EncodedGradient, StageTasks
+from stagewise.verifier.attempt.work_items import WorkItem
+from stagewise.verifier.scheduling.link import WorkerLink
+
+MAX_SOURCE_COUNT = 64
+
+
+@dataclass(frozen=True)
+class ShadowSources:
+    """Clean work of the last attempt that had any."""
+
+    work_items: list[WorkItem] = field(default_factory=list)
+    cases: list[AuditCase] = field(default_factory=list)
+    mean_share_size: float = 0.0
+
+
+class ShadowShares:
+    """The shadow shares that start with one attempt. They may outlast it."""
+
+    def __init__(self, tasks: StageTasks, sources: ShadowSources) -> None:
+        self._tasks = tasks
+        self._sources = sources
+        self._auditors = Auditors(tasks)
+
+    async def run_share(self, link: WorkerLink) -> None:
+        tasks, detector = self._tasks, self._tasks.pool.detector
+        if not self._sources.work_items or tasks.replica_hash not in link.replica_hashes:
+            return
+        record = detector.get_record(link.worker_id)
+        if record.evidence and record.evidence.check == "review":
+            await self._repeat_review(link)
+            if detector.get_record(link.worker_id).strikes != record.strikes:
+                return
+        share = self._draw_share(link)
+        link.is_busy = True
+        try:
+            is_delivered, encoded = await self._request_results(share)
+        finally:
+            link.is_busy = False
+        await self._flag_results(share)
+        if encoded is None:
+            is_right = await audit_unused_results(tasks, self._auditors, share)
+        else:
+            audit = ShareAudit(tasks, self._auditors, share, encoded)
+            is_right = await audit.decide_verdict() is Verdict.ACCEPT
+        # A slow worker's peers may have released these weights, which leaves no verdict.
+        is_outdated = len(tasks.pool.list_live_links(tasks.replica_hash)) < 2
+        if is_delivered and (is_right or is_outdated):
+            detector.pass_shadow_share(link.worker_id)
+
+    async def _repeat_review(self, link: WorkerLink) -> None:
+        """Let a reviewer that was outvoted review work whose claims are confirmed."""
+        for confirmed in self._sources.cases[:1]:
+            is_claimant = link.worker_id in confirmed.claimant_ids
+            if confirmed.request.replica_hash in link.replica_hashes and not is_claimant:
+                case = AuditCase(confirmed.request, confirmed.claims)
+                await self._auditors.request_reviews(case, [link])
+                await self._auditors.find_unconfirmed(case, 0)
+
+    def _draw_share(self, link: WorkerLink) -> list[WorkItem]:
+        sources = self._sources
+        uplinks = [work.link.uplink for work in sources.work_items]
+        size = sources.mean_share_size * link.uplink / statistics.harmonic_mean(uplinks)
+        count = min(max(1, round(size)), len(sources.work_items))
+        return [
+            WorkItem(work.microbatch, work.input, work.labels, link, work.output_gradient)
+            for work in self._tasks.host.random.sample(sources.work_items, count)
+        ]
+
+    async def _request_results(self, share: list[WorkItem]) -> tuple[bool, EncodedGradient | None]:
+        """Return whether all results came back, and the upload unless the link is too slow."""
+        tasks, link, capacity = self._tasks, share[0].link, self._tasks.pool.capacity
+        for request in (tasks.request_forward, tasks.request_backward):
+            if not await tasks.request_all(request, share):
+                return False, None
+        if not capacity.can_upload_shadow_share(link):
+            return True, None
+        encoded = await tasks.request_upload(share, capacity.choose_gradient_codec(link, True))
+        return encoded is not None, encoded
+
+    async def _flag_results(self, share: list[WorkItem]) -> None:
+        """Evaluate whatever came back in the cohort of its clean sources."""
+        for direction in Direction:
+            if returned := [work for work in share if direction in work.results]:
+                await self._tasks.inspect_results(direction, returned)
+                indices = {work.microbatch for work in returned}
+                peers = [w for w in self._sources.work_items if w.microbatch not in indices]
+                self._tasks.flag_results(direction, returned, peers)

@@ -1,0 +1,134 @@
+"""Verifies one worker's share: the statistics of its upload, its claims, and their audits."""
+
+import asyncio
+import enum
+from dataclasses import dataclass
+
+from stagewise.detection.audits.claims import Claim
+from stagewise.detection.audits.sampling import count_norm_auditors
+from stagewise.detection.hand_offs.observation import Flag
+from stagewise.verifier.attempt.audit_cases import (
+    MAX_GROUP_SIZE,
+    AuditCase,
+    GradientClaim,
+    create_audit_case,
+)
+from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.attempt.challenge import challenge_upload, split_into_groups
+from stagewise.verifier.attempt.tasks import EncodedGradient, StageTasks
+from stagewise.verifier.attempt.work_items import WorkItem
+
+
+class Verdict(enum.Enum):
+    """What becomes of a share."""
+
+    ACCEPT = enum.auto()
+    REDO_UPLOAD = enum.auto()
+    """Nothing speaks against its hand-offs, so a peer can supply the weight gradient."""
+    REJECT = enum.auto()
+
+
+@dataclass
+class _Group:
+    work_items: list[WorkItem]
+    claim: GradientClaim
+    is_sampled: bool
+    case: AuditCase | None = None
+
+
+class ShareAudit:
+    """One upload, and all that is known about its correctness."""
+
+    def __init__(
+        self, tasks: StageTasks, auditors: Auditors, share: list[WorkItem], encoded: EncodedGradient
+    ) -> None:
+        self.share = share
+        self.link = share[0].link
+        self.encoded = encoded
+        self._tasks = tasks
+        self._auditors = auditors
+        self._flag: Flag | None = None
+        self._groups: list[_Group] = []
+
+    @property
+    def claim_log_norm(self) -> float:
+        return self._groups[0].claim.log_norm
+
+    def list_cases(self) -> list[AuditCase]:
+        return [group.case for group in self._groups if group.case is not None]
+
+    async def decide_verdict(self) -> Verdict:
+        """A later call audits further if the worker or an auditor has had a strike since."""
+        if not self._groups and not await self._collect_claims():
+            return Verdict.REDO_UPLOAD
+        results = await asyncio.gather(*map(self._audit_group, self._groups))
+        names = {claim.result_name for claims in results for claim in claims}
+        if names == {"weight gradient"}:
+            return Verdict.REDO_UPLOAD
+        is_violation = self._flag is not None and self._flag.is_violation
+        return Verdict.REJECT if names or is_violation else Verdict.ACCEPT
+
+    async def _collect_claims(self) -> bool:
+        tasks, generator = self._tasks, self._tasks.host.random
+        groups = split_into_groups(generator.sample(self.share, len(self.share)))
+        claims, self._flag = await asyncio.gather(
+            challenge_upload(tasks, groups, self.encoded),
+            tasks.host.run_blocking(tasks.inspect_upload, self.share, self.encoded),
+        )
+        is_violation = self._flag is not None and self._flag.is_violation
+        for group, claim in zip(groups, claims or (), strict=False):
+            is_sampled = generator.random() < tasks.verification.audit_fraction
+            self._groups.append(
+                _Group(group, claim._replace(is_violation=is_violation), is_sampled)
+            )
+        return claims is not None
+
+    async def _audit_group(self, group: _Group) -> list[Claim]:
+        detector = self._tasks.pool.detector
+        worker_ids = {worker_id for work in group.work_items for worker_id in work.worker_ids}
+        extra_count = (
+            max(map(detector.count_extra_auditors, worker_ids))
+            + count_norm_auditors(group.claim.log_norm, detector.state.claim_log_norm)
+            + (self._flag is not None or any(work.is_flagged for work in self.share))
+        )
+        if not (extra_count or group.is_sampled or group.case or len(worker_ids) > 1):
+            return []
+        group.case = group.case or await open_case(self._tasks, group.work_items, group.claim)
+        return await self._auditors.find_unconfirmed(group.case, 1 + extra_count)
+
+
+async def open_case(
+    tasks: StageTasks, group: list[WorkItem], gradient: GradientClaim | None
+) -> AuditCase:
+    for work in group:
+        work.is_audited = True
+    seed = tasks.host.random.getrandbits(63)
+    return await tasks.hand_off_host.run_blocking(create_audit_case, tasks, group, gradient, seed)
+
+
+async def audit_unused_results(
+    tasks: StageTasks, auditors: Auditors, work_items: list[WorkItem]
+) -> bool:
+    """Audit a few of each worker's hand-offs that no upload covers. Return whether all are right.
+
+    A dropped microbatch is audited at every stage, so a worker gains nothing from corruption that
+    only a later stage flags. A flagged result gets its strike here, unless peers reproduce it.
+    """
+    groups: dict[tuple[int, ...], list[WorkItem]] = {}
+    pending = [work for work in work_items if work.results and not work.is_audited]
+    tasks.host.random.shuffle(pending)
+    for work in sorted(pending, key=lambda work: not work.is_flagged):
+        work.is_audited = True
+        senders = tuple(result.worker_id for result in work.results.values())
+        group = groups.setdefault(senders, [])
+        # A tainted input can make the repetition of its whole group inconclusive.
+        if len(group) < MAX_GROUP_SIZE and (
+            work.is_flagged or not group or not group[0].is_flagged
+        ):
+            group.append(work)
+
+    async def audit_group(group: list[WorkItem]) -> list[Claim]:
+        case = await open_case(tasks, group, None)
+        return await auditors.find_unconfirmed(case, 1 + group[0].is_flagged)
+
+    return not any(await asyncio.gather(*map(audit_group, groups.values())))

@@ -1,0 +1,51 @@
+"""Draws the workers of one attempt, and moves a lost worker's share to others."""
+
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.status import DIVERGENCE_PREFIX
+from stagewise.verifier.attempt.tasks import StageTasks
+from stagewise.verifier.attempt.work_items import WorkItem
+from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.pool import ActiveWorkers
+from stagewise.verifier.scheduling.routing import Router
+from stagewise.verifier.scheduling.workers import NO_WORKER_CAUSE
+
+
+class Shares:
+    """The `WorkItem` of each microbatch at one stage."""
+
+    def __init__(self, tasks: StageTasks, active: ActiveWorkers) -> None:
+        self.pool = tasks.pool
+        self.tasks = tasks
+        self.active = active
+        self.work_items: dict[int, WorkItem] = {}
+        capacities = self.pool.capacity.compute_capacities(active.links)
+        self._router = Router(capacities, tasks.host.random)
+
+    def draw_link(self) -> WorkerLink:
+        while (worker_id := self._router.draw_worker()) is not None:
+            if (link := self.active.links.get(worker_id)) is not None:
+                link.last_share_attempt = self.tasks.attempt.number
+                return link
+            self._router.remove_worker(worker_id)
+        if all(link.last_error_code == "non_finite" for link in self.active.planned_uplinks):
+            raise RequestError("stalled", DIVERGENCE_PREFIX + "no weight gradient is finite")
+        raise RequestError("stalled", NO_WORKER_CAUSE)
+
+    def find_complete_share(self, link: WorkerLink, microbatch_count: int) -> list[WorkItem]:
+        """Return the worker's work items, or none while it will probably get more."""
+        if link not in self.active or not self._router.is_share_complete(
+            link.worker_id, microbatch_count
+        ):
+            return []
+        return [work for work in self.work_items.values() if work.link is link]
+
+    def deactivate_link(self, link: WorkerLink) -> None:
+        if link in self.active:
+            self.pool.deactivate_link(link)
+
+    def reassign_work(self, work_items: list[WorkItem]) -> None:
+        """Give `work_items` to another worker. The results that were handed on stay valid."""
+        link = self.draw_link()
+        for work in work_items:
+            work.link = link
+        self.tasks.request_takeover(work_items)

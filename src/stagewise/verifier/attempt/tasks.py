@@ -1,0 +1,279 @@
+"""The tasks that a verifier gives a worker, and the statistical checks of their results."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from typing import TypeVar
+
+from stagewise.codecs.errors import CodecError
+from stagewise.codecs.gradient_decoder import GradientDecoder
+from stagewise.codecs.stage import StageCodecs
+from stagewise.config import VerificationConfig
+from stagewise.detection.hand_offs.observation import Flag, Observation
+from stagewise.detection.uploads.checksum import UploadChecksum
+from stagewise.protocol.base import Done
+from stagewise.protocol.parts import Buffer
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.trusted import Direction
+from stagewise.protocol.worker import (
+    MAX_TASK_SIZE,
+    Backward,
+    Forward,
+    TakeOver,
+    Tensors,
+    Upload,
+    WeightGradient,
+)
+from stagewise.transport.host import Host
+from stagewise.transport.inline import select_compute_host
+from stagewise.verifier.attempt.work_items import (
+    Result,
+    WorkItem,
+    collect_operands,
+    group_by_worker,
+    list_observations,
+)
+from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
+from stagewise.verifier.scheduling.pool import WorkerPool
+from stagewise.verifier.scheduling.replica_feed import Replica
+
+# Batching saves per-message overhead, but a result waits for the rest of its batch to transfer.
+MAX_TASK_TRANSFER_SECONDS = 0.005
+# Results are inspected in batches of about this many values, one thread for each. A smaller batch
+# costs more interpreter time for each result, and a larger one delays the event loop.
+INSPECTION_BATCH_ELEMENTS = 2**17
+# The approximate cost of decoding and inspecting one value of a hand-off or an upload.
+MULTIPLICATIONS_PER_VALUE = 256
+# On a faster uplink, compressing a result takes longer than sending the bytes that it saves.
+MAX_COMPRESSING_UPLINK_BYTES_PER_SECOND = 20e6
+
+Value = TypeVar("Value")
+TensorRequest = Callable[[list[WorkItem]], Awaitable[list[WorkItem] | None]]
+
+
+@dataclass(frozen=True, eq=False)
+class EncodedGradient:
+    """An uploaded weight gradient."""
+
+    codec: str
+    seed: int
+    payload: memoryview
+
+
+class StageTasks:
+    """Sends tasks and inspects results, on the weights and the baselines of one attempt.
+
+    The `request_` methods take work items of one worker.
+    """
+
+    def __init__(
+        self,
+        host: Host,
+        attempt: AttemptId,
+        oldest_attempt_number: int,
+        replica: Replica,
+        codecs: StageCodecs,
+        pool: WorkerPool,
+        verification: VerificationConfig,
+    ) -> None:
+        self.host = host
+        self.attempt = attempt
+        self.replica_hash = replica.replica_hash
+        self.codecs = codecs
+        self.pool = pool
+        self.verification = verification
+        self.inspector = pool.detector.begin_attempt(
+            attempt.number, replica.version, replica.values
+        )
+        self._checksum = UploadChecksum(codecs, replica.values, host.random.getrandbits(63))
+        self._oldest_attempt_number = oldest_attempt_number
+        self._compressed_size = self._decompressed_size = 0
+        element_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
+        self.inspection_batch_size = max(1, INSPECTION_BATCH_ELEMENTS // element_count)
+        self.hand_off_host = select_compute_host(host, MULTIPLICATIONS_PER_VALUE * element_count)
+
+    def get_compression_ratio(self) -> float:
+        """Return the relative size of the compressed results so far, or 1 if there were none."""
+        return self._compressed_size / self._decompressed_size if self._decompressed_size else 1.0
+
+    def split_into_batches(self, work_items: Sequence[WorkItem]) -> list[list[WorkItem]]:
+        """Split `work_items` into the batches of `request_forward` and `request_backward`."""
+        batches = []
+        for group in group_by_worker(work_items):
+            transferable = MAX_TASK_TRANSFER_SECONDS * group[0].link.uplink
+            size = max(1, min(MAX_TASK_SIZE, int(transferable / self.codecs.hand_off_size)))
+            batches += [group[start : start + size] for start in range(0, len(group), size)]
+        return batches
+
+    async def request_forward(self, work_items: Sequence[WorkItem]) -> list[WorkItem] | None:
+        """Return the work items that the worker did not decline, or None if it did not deliver."""
+        request = Forward(
+            self.attempt,
+            self.replica_hash,
+            [work.microbatch for work in work_items],
+            [work.input for work in work_items],
+            [work.labels for work in work_items],
+            self._should_compress(work_items[0].link),
+            self._oldest_attempt_number,
+        )
+        size = self.codecs.output_size
+        return await self._request_results(work_items, Direction.FORWARD, request, size)
+
+    async def request_backward(self, work_items: Sequence[WorkItem]) -> list[WorkItem] | None:
+        """Like `request_forward`, for work items whose forward pass this worker has run."""
+        request = Backward(
+            self.attempt,
+            [work.microbatch for work in work_items],
+            [work.output_gradient for work in work_items],
+            self._should_compress(work_items[0].link),
+        )
+        size = self.codecs.input_gradient_size
+        return await self._request_results(work_items, Direction.BACKWARD, request, size)
+
+    def request_takeover(self, work_items: Sequence[WorkItem]) -> None:
+        """Prepare a new worker for the next task of `work_items`. If this fails, so does that."""
+        microbatches = [work.microbatch for work in work_items]
+        request = TakeOver(
+            self.attempt,
+            self.replica_hash,
+            microbatches,
+            collect_operands(work_items),
+            self._oldest_attempt_number,
+        )
+        cost = RequestCost(RequestKind.AUDIT, request.get_payload_size(), 0, len(work_items))
+        work_items[0].link.send_request(request, Done, cost)
+
+    async def request_all(self, request: TensorRequest, work_items: list[WorkItem]) -> bool:
+        """Send `work_items` of one worker in batches. Return whether every result came back."""
+        batches = self.split_into_batches(work_items)
+        return await asyncio.gather(*map(request, batches)) == batches
+
+    async def request_upload(
+        self, work_items: Sequence[WorkItem], codec: str
+    ) -> EncodedGradient | None:
+        link, seed = work_items[0].link, self.host.random.getrandbits(31)
+        size = self.codecs.get_gradient_codec(codec).payload_size
+        request = Upload(self.attempt, [work.microbatch for work in work_items], codec, seed)
+        cost = RequestCost(RequestKind.UPLOAD, 0, size, len(work_items))
+        reply = await link.send_request(request, WeightGradient, cost)
+        if reply is None or not self.check_sizes(link, [reply.payload], [size]):
+            return None
+        return EncodedGradient(codec, seed, reply.payload)
+
+    async def map_batches(
+        self, function: Callable[[list[WorkItem]], list[Value]], work_items: list[WorkItem]
+    ) -> list[Value]:
+        """Return the result of a blocking `function` for each work item, using several threads."""
+        size = self.inspection_batch_size
+        if len(work_items) <= size:
+            return await self.hand_off_host.run_blocking(function, work_items)
+        batches = [work_items[start : start + size] for start in range(0, len(work_items), size)]
+        calls = (self.hand_off_host.run_blocking(function, batch) for batch in batches)
+        return [result for results in await asyncio.gather(*calls) for result in results]
+
+    async def inspect_results(self, direction: Direction, work_items: list[WorkItem]) -> None:
+        """Measure the results. Those of the forward pass must be measured first."""
+        observe = (
+            self._observe_forward if direction is Direction.FORWARD else self._observe_backward
+        )
+        observations = await self.map_batches(observe, work_items)
+        for work, observation in zip(work_items, observations, strict=True):
+            work.results[direction].observation = observation
+
+    def flag_results(
+        self, direction: Direction, work_items: Sequence[WorkItem], peers: Sequence[WorkItem] = ()
+    ) -> None:
+        """Compare the measured results with the baseline, in one cohort with those of `peers`."""
+        cohort = list_observations([*work_items, *peers], direction)
+        flags = self.inspector.find_flags(cohort, direction is Direction.FORWARD)
+        for work in work_items:
+            work.results[direction].flag = flags.get(work.microbatch)
+
+    def create_decoder(self, encoded: EncodedGradient) -> GradientDecoder:
+        codec = self.codecs.get_gradient_codec(encoded.codec)
+        return codec.create_decoder(encoded.payload, encoded.seed)
+
+    def inspect_upload(self, share: Sequence[WorkItem], encoded: EncodedGradient) -> Flag | None:
+        """Test an upload against the share's hand-offs. Blocks, and is safe in any thread."""
+        return self._checksum.evaluate_upload(
+            [work.input for work in share],
+            [work.labels for work in share],
+            [work.output for work in share],
+            [work.output_gradient for work in share],
+            [work.input_gradient for work in share],
+            self.create_decoder(encoded),
+        )
+
+    def check_sizes(
+        self, link: WorkerLink, payloads: Sequence[Buffer], expected: list[int]
+    ) -> bool:
+        """Return whether the sizes are as expected. Otherwise the reply is malformed."""
+        if (sizes := list(map(len, payloads))) != expected:
+            detail = f"the payload sizes were {sizes[:8]}, and {expected[:8]} were expected"
+            self._reject_malformed_reply(link, detail)
+        return sizes == expected
+
+    def _observe_forward(self, work_items: Sequence[WorkItem]) -> list[Observation]:
+        return self.inspector.observe_forward(
+            [work.results[Direction.FORWARD].worker_id for work in work_items],
+            [work.microbatch for work in work_items],
+            *self.codecs.view_forward(
+                [work.input for work in work_items], [work.output for work in work_items]
+            ),
+            self.codecs.decode_labels([work.labels for work in work_items]),
+        )
+
+    def _observe_backward(self, work_items: Sequence[WorkItem]) -> list[Observation]:
+        return self.inspector.observe_backward(
+            [work.results[Direction.BACKWARD].worker_id for work in work_items],
+            list_observations(work_items, Direction.FORWARD),
+            *self.codecs.view_backward(
+                [work.output_gradient for work in work_items],
+                [work.input_gradient for work in work_items],
+            ),
+        )
+
+    async def _request_results(
+        self,
+        work_items: Sequence[WorkItem],
+        direction: Direction,
+        request: Forward | Backward,
+        payload_size: int,
+    ) -> list[WorkItem] | None:
+        link, count = work_items[0].link, len(work_items)
+        loop = asyncio.get_running_loop()
+        was_idle, start_time = not link.pending, loop.time()
+        sizes = request.get_payload_size(), count * payload_size
+        cost = RequestCost(RequestKind.HAND_OFF, *sizes, count)
+        if (reply := await link.send_request(request, Tensors, cost)) is None:
+            return None
+        if was_idle:
+            link.record_latency(loop.time() - start_time, reply.get_payload_size(), count)
+        payloads = reply.payloads
+        if request.compress_results and self.codecs.residual is not None:
+            try:
+                payloads = await self.hand_off_host.run_blocking(
+                    self.codecs.residual.decompress, payloads, request.get_hand_offs()
+                )
+            except CodecError as error:
+                self._reject_malformed_reply(link, str(error))
+                return None
+            self._compressed_size += reply.get_payload_size()
+            self._decompressed_size += sum(map(len, payloads))
+        expected = [payload_size if payload else 0 for payload in payloads[:count]]
+        if not self.check_sizes(
+            link, payloads, expected + [payload_size] * (count - len(expected))
+        ):
+            return None
+        for work, payload in zip(work_items, payloads, strict=True):
+            if len(payload) == payload_size:
+                work.results[direction] = Result(link.worker_id, payload)
+        return [work for work in work_items if direction in work.results]
+
+    def _should_compress(self, link: WorkerLink) -> bool:
+        is_slow = link.uplink < MAX_COMPRESSING_UPLINK_BYTES_PER_SECOND
+        return is_slow and self.codecs.residual is not None
+
+    def _reject_malformed_reply(self, link: WorkerLink, detail: str) -> None:
+        self.pool.add_strike(link.worker_id, self.attempt, "malformed", detail)
+        link.connection.close(f"malformed reply: {detail}")

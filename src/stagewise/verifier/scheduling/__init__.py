@@ -1,0 +1,1 @@
+"""The workers of one stage across attempts: selection, shares, deadlines and weights."""

@@ -1,0 +1,120 @@
+"""Turns the measurements of a stage's links into each worker's share and upload codec.
+
+All inputs come from before the attempt, so no hand-off can influence its own route. The gain of
+each term is in journal/scheduler.md.
+"""
+
+import math
+import statistics
+from collections import deque
+from collections.abc import Collection, Mapping
+
+from stagewise.codecs.stage import StageCodecs
+from stagewise.config import RunConfig
+from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.routing import (
+    choose_gradient_codec,
+    compute_capacity,
+    compute_delay_factor,
+    compute_transfer_budget,
+    limit_capacities,
+)
+
+TIME_SAMPLE_COUNT = 4
+# Overheads below this multiple of the stage's median are scheduling noise.
+OVERHEAD_TOLERANCE = 3.0
+MIN_OVERHEAD_SECONDS = 0.002
+# Shorter transfers count as equal: the worker's computation takes as long.
+MIN_BUSY_SECONDS = 0.003
+# An upload may end one budget after the start of Reduce. At a stage with spare time it gets only
+# this fraction, so that the checks of all stages do not coincide.
+LATER_STAGE_BUDGET_RATIO = 0.75
+# A shadow share has no upload if that would take more budgets than this.
+MAX_SHADOW_BUDGET_RATIO = 4
+
+
+class CapacityModel:
+    """The timing of one stage within a step."""
+
+    def __init__(
+        self,
+        config: RunConfig,
+        codecs: StageCodecs,
+        upload_sizes: Mapping[str, int],
+    ) -> None:
+        self._microbatch_count = config.training.microbatch_count
+        self._codecs = codecs
+        self._upload_sizes = upload_sizes
+        self._min_upload_size = min(upload_sizes.values())
+        self._upload_budget_seconds = 0.0
+        self.compression_ratio = 1.0
+        """The size of the last flow's results, relative to their uncompressed size."""
+        self.lead_times: deque[float] = deque(maxlen=TIME_SAMPLE_COUNT)
+        """Recent times from sending the weight deltas to the first hand-off of the next step."""
+        self.spare_times: deque[float] = deque(maxlen=TIME_SAMPLE_COUNT)
+        """Recent times from the end of this stage's flow to the start of Reduce."""
+
+    def set_upload_budget(self, selected: Collection[WorkerLink], free_seconds: float) -> None:
+        """The budget is the smallest upload on the median uplink, or `free_seconds` if longer."""
+        self._upload_budget_seconds = compute_transfer_budget(
+            [link.uplink for link in selected],
+            self._min_upload_size,
+            math.ceil(len(selected) / 2),
+            free_seconds,
+        )
+
+    def choose_gradient_codec(self, link: WorkerLink, is_early: bool) -> str:
+        """An early upload starts when this stage's flow ends, before the Reduce phase."""
+        target_seconds = self._get_upload_target(is_early)
+        return choose_gradient_codec(self._upload_sizes, link.uplink, target_seconds)
+
+    def compute_upload_delay(self, link: WorkerLink) -> float:
+        """Return by how many seconds the worker's smallest upload exceeds the target."""
+        return self._min_upload_size / link.uplink - self._get_upload_target(is_early=True)
+
+    def can_upload_shadow_share(self, link: WorkerLink) -> bool:
+        max_seconds = MAX_SHADOW_BUDGET_RATIO * self._upload_budget_seconds
+        return self._min_upload_size <= link.uplink * max_seconds
+
+    def compute_capacities(self, links: Mapping[int, WorkerLink]) -> dict[int, float]:
+        """Return the relative share of each worker."""
+        overhead = statistics.median_low(link.overhead_seconds for link in links.values())
+        max_overhead = OVERHEAD_TOLERANCE * max(overhead, MIN_OVERHEAD_SECONDS)
+        delta_size = self._codecs.replica.delta_size
+        min_delta_seconds = delta_size / max(link.downlink for link in links.values())
+        busy_times = {
+            worker_id: self._compute_transfer_seconds(link)
+            + max(0.0, link.overhead_seconds - max_overhead)
+            for worker_id, link in links.items()
+        }
+        capacities = {
+            worker_id: compute_capacity(busy_times[worker_id], link.latency_seconds)
+            for worker_id, link in links.items()
+        }
+        pass_seconds = self._estimate_pass_seconds(capacities, busy_times)
+        lead_seconds = max(min(self.lead_times, default=math.inf), min_delta_seconds)
+        return {
+            worker_id: capacities[worker_id]
+            * compute_delay_factor(delta_size / link.downlink - lead_seconds, pass_seconds)
+            * compute_delay_factor(self.compute_upload_delay(link), self._upload_budget_seconds)
+            for worker_id, link in links.items()
+        }
+
+    def _estimate_pass_seconds(
+        self, capacities: Mapping[int, float], busy_times: Mapping[int, float]
+    ) -> float:
+        """Return for how long the median worker is busy with its share of one pass."""
+        shares = limit_capacities(capacities)
+        seconds = statistics.median(shares[key] * busy_times[key] for key in shares)
+        return self._microbatch_count * seconds / sum(shares.values())
+
+    def _compute_transfer_seconds(self, link: WorkerLink) -> float:
+        """Return how long one microbatch occupies the slower direction of the worker's link."""
+        size = self._codecs.hand_off_size
+        download_seconds = size / link.downlink
+        return max(self.compression_ratio * size / link.uplink, download_seconds, MIN_BUSY_SECONDS)
+
+    def _get_upload_target(self, is_early: bool) -> float:
+        budget_seconds = self._upload_budget_seconds
+        spare_seconds = min(self.spare_times, default=0.0) if is_early else 0.0
+        return max(budget_seconds, spare_seconds + LATER_STAGE_BUDGET_RATIO * budget_seconds)

@@ -1,0 +1,143 @@
+"""Decides when a worker is late. Lateness costs the worker its share, and never gives a strike."""
+
+import asyncio
+import logging
+import statistics
+
+from stagewise.config import RunConfig
+from stagewise.model.layout import StageLayout
+from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
+from stagewise.verifier.scheduling.pool import WorkerPool
+
+logger = logging.getLogger(__name__)
+
+TIMER_SECONDS = 0.05
+MIN_GRACE_SECONDS = 0.25
+# The wait before a stall is reported. It grows with the time of a pass.
+MIN_STALL_SECONDS, MAX_STALL_SECONDS = 1.0, 3.0
+# A worker that is this many times over its deadline, and at least this long, is unresponsive.
+UNRESPONSIVE_DEADLINE_RATIO = 8
+MIN_UNRESPONSIVE_SECONDS = 10.0
+# The first samples of a link have no rate to derive a deadline from, and no step waits for them.
+MAX_MEASUREMENT_SECONDS = 120.0
+# The slowest device that must stay connected. A pass of a 7B stage takes it 83 s.
+MIN_FLOPS_PER_SECOND = 5e9
+# A worker is late if a task has queued this long, and for this fraction of the previous flow, while
+# three quarters of the workers are idle.
+MIN_BACKLOG_SECONDS = 0.75
+BACKLOG_FLOW_FRACTION = 0.5
+# A worker controls its own measurements, so they extend its deadlines by at most this ratio.
+MAX_SLOWNESS_RATIO = 2
+# An upload's rate predicts its end once it has been arriving for this fraction of its deadline.
+RATE_OBSERVATION_FRACTION = 0.25
+
+
+class Deadlines:
+    """Time is counted in timer ticks, so a pause of the verifier makes no worker late."""
+
+    def __init__(self, config: RunConfig, layout: StageLayout, pool: WorkerPool) -> None:
+        self._pool = pool
+        self._timeout_seconds = config.scheduling.task_timeout_seconds
+        pass_flops = 2 * layout.parameter_count * config.model.sequence_length
+        self._max_pass_seconds = pass_flops / MIN_FLOPS_PER_SECOND
+
+    async def enforce_deadlines(self) -> None:
+        """Abandon late workers, and disconnect unresponsive ones, until cancelled."""
+        while True:
+            await asyncio.sleep(TIMER_SECONDS)
+            for link in list(self._pool.links.values()):
+                if link.pending:
+                    link.waited_seconds += TIMER_SECONDS
+                    if link.pending[0].cost.kind is RequestKind.HAND_OFF:
+                        link.hand_off_seconds += TIMER_SECONDS
+                        self._check_backlog(link)
+                    if link.is_uploading:
+                        link.upload_seconds += TIMER_SECONDS
+                    if link.waited_seconds > MIN_GRACE_SECONDS:
+                        self._check_deadline(link)
+
+    def find_stall_cause(self) -> str | None:
+        """Return a cause if an attempt waits for late workers that nobody can replace."""
+        stall_seconds = min(MIN_STALL_SECONDS + self._max_pass_seconds, MAX_STALL_SECONDS)
+        links = self._pool.links.values()
+        waits = [
+            link.waited_seconds
+            for link in filter(_is_awaited, links)
+            if link.waited_seconds > max(stall_seconds, self.compute_deadline(link))
+        ]
+        if not waits:
+            return None
+        return f"{len(waits)} of {len(links)} workers have not answered for {min(waits):.0f} s"
+
+    def compute_deadline(self, link: WorkerLink) -> float:
+        """Return the seconds that the oldest request may take, given its cost and the peers."""
+        cost = link.pending[0].cost
+        compute_seconds = self._estimate_compute_seconds(link, cost)
+        min_uplink = self._pool.get_planned_uplink(link) / MAX_SLOWNESS_RATIO
+        transfer_seconds = cost.request_size / link.downlink
+        transfer_seconds += cost.reply_size / max(link.uplink, min_uplink)
+        expected_seconds = compute_seconds + transfer_seconds
+        grace_seconds = min(self._timeout_seconds, max(MIN_GRACE_SECONDS, expected_seconds))
+        return 1.5 * expected_seconds + grace_seconds
+
+    def _estimate_compute_seconds(self, link: WorkerLink, cost: RequestCost) -> float:
+        """Scale the peers' time to the size of the request, and allow for a slower device."""
+        estimates = {
+            peer: peak.seconds * max(1, cost.microbatch_count / peak.microbatch_count)
+            for peer in self._pool.links.values()
+            if (peak := peer.compute_peaks.get(cost.kind)) is not None
+        }
+        if not estimates:
+            return 2 * self._timeout_seconds + cost.microbatch_count * self._max_pass_seconds
+        median = statistics.median_low(estimates.values())
+        return min(max(estimates.get(link, median), median), MAX_SLOWNESS_RATIO * median)
+
+    def _check_backlog(self, link: WorkerLink) -> None:
+        """Each task can be on time while a large share queues up behind a link that slowed down."""
+        pool = self._pool
+        seconds = link.hand_off_seconds - link.pending[0].start_hand_off_seconds
+        if (
+            pool.flow_seconds
+            and seconds > max(MIN_BACKLOG_SECONDS, BACKLOG_FLOW_FRACTION * pool.flow_seconds)
+            and len(link.pending) > 1
+            and _is_awaited(link)
+            and pool.can_replace(link)
+            and 4 * sum(bool(peer.pending) for peer in pool.selected.values()) <= len(pool.selected)
+        ):
+            logger.info("worker %d is late: a task has queued for %.2f s", link.worker_id, seconds)
+            pool.deactivate_link(link)
+
+    def _check_deadline(self, link: WorkerLink) -> None:
+        deadline, waited_seconds = self.compute_deadline(link), link.waited_seconds
+        min_limit = MIN_UNRESPONSIVE_SECONDS
+        if not (link.is_measured and link.replica_hashes):
+            min_limit = MAX_MEASUREMENT_SECONDS
+        limit = max(UNRESPONSIVE_DEADLINE_RATIO * deadline, min_limit)
+        # The slowest device may run all its requests as one batch.
+        microbatch_count = sum(request.cost.microbatch_count for request in link.pending)
+        if waited_seconds > limit + microbatch_count * self._max_pass_seconds:
+            link.connection.close(f"no reply to a task for {waited_seconds:.0f} s")
+        elif (
+            waited_seconds + _predict_remaining_seconds(link, deadline) > deadline
+            and _is_awaited(link)
+            and self._pool.can_replace(link, is_unresponsive=waited_seconds > limit)
+        ):
+            kind = link.pending[0].cost.kind.name
+            logger.info("worker %d is late: %s after %.2f s", link.worker_id, kind, waited_seconds)
+            self._pool.deactivate_link(link)
+
+
+def _is_awaited(link: WorkerLink) -> bool:
+    """Return whether an attempt waits for one of the worker's replies."""
+    return not link.is_busy and any(
+        request.cost.kind is not RequestKind.WEIGHTS and not request.result.done()
+        for request in link.pending
+    )
+
+
+def _predict_remaining_seconds(link: WorkerLink, deadline: float) -> float:
+    """Return the time that the rest of an upload takes at its rate so far, or 0 if unknown."""
+    if link.upload_seconds <= RATE_OBSERVATION_FRACTION * deadline:
+        return 0.0
+    remaining_ratio = link.pending[0].cost.reply_size / link.reply_byte_count - 1
+    return link.upload_seconds * max(0.0, remaining_ratio)

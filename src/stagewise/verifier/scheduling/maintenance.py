@@ -1,0 +1,92 @@
+"""Everything that a verifier does with a worker outside the steps: measure, update, shadow."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from stagewise.protocol.worker import LinkSample, MeasureLink
+from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
+from stagewise.verifier.scheduling.pool import ActiveWorkers, WorkerPool
+from stagewise.verifier.scheduling.replica_feed import ReplicaFeed
+
+MIN_LINK_SAMPLE_SIZE = 32 * 1024
+MAX_LINK_SAMPLE_SIZE = 1024 * 1024
+RETRY_SECONDS = 1.0
+# A worker without admitted work gets a shadow share this often, which also measures its uplink.
+SHADOW_INTERVAL_ATTEMPTS = 10
+
+ShadowShareRunner = Callable[[WorkerLink], Awaitable[None]]
+
+
+class WorkerMaintenance:
+    """Runs the background coroutines of each connected worker of a stage."""
+
+    def __init__(self, pool: WorkerPool, feed: ReplicaFeed, hand_off_size: int) -> None:
+        self._pool = pool
+        self._feed = feed
+        self._sample_size = min(max(hand_off_size, MIN_LINK_SAMPLE_SIZE), MAX_LINK_SAMPLE_SIZE)
+        self._newest_attempt: tuple[ActiveWorkers, ShadowShareRunner] | None = None
+        self._attempt_opened = asyncio.Event()
+        self._replicas_outdated = asyncio.Event()
+
+    def begin_attempt(self, active: ActiveWorkers, run_shadow_share: ShadowShareRunner) -> None:
+        """Start the shadow shares that are due, at the same time as the admitted ones."""
+        self._newest_attempt = active, run_shadow_share
+        _notify_waiters(self._attempt_opened)
+
+    def update_replicas(self) -> None:
+        for link in self._pool.links.values():
+            self._feed.push_last_delta(link)
+        _notify_waiters(self._replicas_outdated)
+
+    async def maintain_worker(self, link: WorkerLink) -> None:
+        """Run until the connection closes."""
+        await self._measure_uplink(link)
+        link.is_measured = True
+        async with asyncio.TaskGroup() as group:
+            loops = (self._synchronize_replicas(link), self._run_shadow_shares(link))
+            tasks = [group.create_task(coroutine) for coroutine in loops]
+            await asyncio.wait([link.connection.closed])
+            for task in tasks:
+                task.cancel()
+
+    async def _measure_uplink(self, link: WorkerLink) -> None:
+        cost = RequestCost(RequestKind.WEIGHTS, reply_size=self._sample_size)
+        await link.send_request(MeasureLink(self._sample_size), LinkSample, cost)
+
+    async def _synchronize_replicas(self, link: WorkerLink) -> None:
+        while True:
+            if await self._feed.synchronize_replica(link):
+                await self._replicas_outdated.wait()
+            else:
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def _run_shadow_shares(self, link: WorkerLink) -> None:
+        while True:
+            if self._newest_attempt is None or not self._is_shadow_share_due(link):
+                await self._attempt_opened.wait()
+                continue
+            link.last_share_attempt = self._pool.detector.attempt_number
+            # A disconnection must not cancel the evaluation of what the worker has sent.
+            await asyncio.shield(self._newest_attempt[1](link))
+
+    def _is_shadow_share_due(self, link: WorkerLink) -> bool:
+        assert self._newest_attempt is not None
+        detector = self._pool.detector
+        if link.last_share_attempt is None:  # Spread the periodic shares over the interval.
+            offset = 1 + link.worker_id % SHADOW_INTERVAL_ATTEMPTS
+            link.last_share_attempt = detector.attempt_number - offset
+        is_urgent = (
+            detector.is_suspect(link.worker_id)
+            or detector.get_record(link.worker_id).needs_shadow_share
+        )
+        interval = 1 if is_urgent else SHADOW_INTERVAL_ATTEMPTS
+        return (
+            detector.attempt_number >= link.last_share_attempt + interval
+            and link not in self._newest_attempt[0].planned_uplinks
+            and not (self._pool.is_active(link) or link.is_draining or link.is_overdue)
+        )
+
+
+def _notify_waiters(event: asyncio.Event) -> None:
+    event.set()
+    event.clear()

@@ -1,0 +1,183 @@
+"""The connected workers of one stage, and which of them each open attempt may use."""
+
+import logging
+import math
+from dataclasses import dataclass
+
+from stagewise.codecs.stage import StageCodecs
+from stagewise.config import RunConfig
+from stagewise.detection.detector import StageDetector
+from stagewise.detection.uploads.checksum import list_checkable_codecs
+from stagewise.protocol.base import Done
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.worker import SelfTest
+from stagewise.verifier.scheduling.capacity import CapacityModel
+from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
+from stagewise.verifier.scheduling.routing import compute_transfer_budget
+
+logger = logging.getLogger(__name__)
+
+# A transfer that takes less than this, or than these fractions of the flow, excludes no worker.
+FREE_TRANSFER_SECONDS = 0.05
+FREE_UPLOAD_FLOW_FRACTION = 0.1
+FREE_DELTA_FLOW_FRACTION = 0.5
+# Nor does a delta that takes at most this many times as long as on the fastest downlinks.
+MAX_DELTA_RATIO = 8
+# The self-test repeats a microbatch on the worker's CPU.
+SELF_TEST_COST = RequestCost(RequestKind.WEIGHTS, microbatch_count=8)
+
+
+@dataclass(eq=False)
+class ActiveWorkers:
+    """The workers to which one attempt can still give admitted work."""
+
+    links: dict[int, WorkerLink]
+    planned_uplinks: dict[WorkerLink, float]
+    """Of all its workers, when the attempt opened."""
+
+    def __contains__(self, link: WorkerLink) -> bool:
+        return self.links.get(link.worker_id) is link
+
+
+class WorkerPool:
+    """Selects workers by their records and their measured links."""
+
+    def __init__(self, config: RunConfig, codecs: StageCodecs, detector: StageDetector) -> None:
+        self._config = config
+        self._delta_size = codecs.replica.delta_size
+        configured = config.compression.weight_gradient
+        names = list_checkable_codecs(codecs.layout) if configured == "auto" else (configured,)
+        self.upload_sizes = {name: codecs.get_gradient_codec(name).payload_size for name in names}
+        self.detector = detector
+        self.capacity = CapacityModel(config, codecs, self.upload_sizes)
+        self.links: dict[int, WorkerLink] = {}
+        self.selected: dict[int, WorkerLink] = {}
+        """The workers that get admitted work in the next attempt."""
+        self.enrolled_count = 0
+        self.flow_seconds = 0.0
+        self.audit_count = 0
+        """The microbatches that peers have repeated since the stage was loaded."""
+        self._attempts: list[ActiveWorkers] = []
+
+    def add_link(self, link: WorkerLink) -> None:
+        if (previous := self.links.get(link.worker_id)) is not None:
+            previous.connection.close("the same worker key connected again")
+        self.links[link.worker_id] = link
+
+    def remove_link(self, link: WorkerLink) -> None:
+        if self.is_active(link):
+            self.deactivate_link(link)
+        for links in (self.links, self.selected):
+            if links.get(link.worker_id) is link:
+                del links[link.worker_id]
+
+    def list_live_links(self, replica_hash: str) -> list[WorkerLink]:
+        """Return the workers that have the weights, or will before their next task."""
+        return [
+            link
+            for link in self.links.values()
+            if link.is_measured
+            and replica_hash in link.replica_hashes
+            and not self.detector.is_evicted(link.worker_id)
+            and (not link.is_draining or self.is_active(link))
+        ]
+
+    def select_prompt_links(self, links: list[WorkerLink]) -> list[WorkerLink]:
+        """Return those of `links` that can start a task without delaying a step."""
+        links = [link for link in links if not (link.is_busy or link.is_overdue)]
+        if not links:
+            return []
+        budget_seconds = compute_transfer_budget(
+            [link.downlink / MAX_DELTA_RATIO for link in links],
+            self._delta_size,
+            self._config.verification.min_live_workers,
+            max(FREE_TRANSFER_SECONDS, FREE_DELTA_FLOW_FRACTION * self.flow_seconds),
+        )
+        return [link for link in links if self._delta_size <= link.downlink * budget_seconds]
+
+    def select_reliable_links(self, links: list[WorkerLink]) -> list[WorkerLink]:
+        """Leave out the workers in backoff, but no more than can be hostile."""
+        records = {link: self.detector.get_record(link.worker_id) for link in links}
+        by_backoff = sorted(links, key=lambda link: -records[link].backoff_end)
+        excluded = {
+            link
+            for link in by_backoff[: (len(self.links) + 1) // 3]
+            if records[link].backoff_end > self.detector.attempt_number
+        }
+        return [
+            link for link in links if not (link in excluded or records[link].needs_shadow_share)
+        ]
+
+    def select_workers(self, replica_hash: str) -> None:
+        """Select the reliable workers whose upload fits the budget."""
+        live = [link for link in self.list_live_links(replica_hash) if not link.is_draining]
+        prompt = self.select_prompt_links(live)
+        # An unreliable worker is better than none: its results are checked like any other.
+        candidates = self.select_reliable_links(prompt) or prompt
+        self.selected = {}
+        if not candidates:
+            return
+        upload_size = min(self.upload_sizes.values())
+        free_seconds = max(FREE_TRANSFER_SECONDS, FREE_UPLOAD_FLOW_FRACTION * self.flow_seconds)
+        worker_count = len(prompt) + sum(link.is_busy or link.is_overdue for link in live)
+        budget_seconds = compute_transfer_budget(
+            [link.uplink for link in candidates],
+            upload_size,
+            math.ceil(self._config.scheduling.participation * worker_count),
+            free_seconds,
+        )
+        for link in candidates:
+            if upload_size <= link.uplink * budget_seconds:
+                self.selected[link.worker_id] = link
+        self.capacity.set_upload_budget(self.selected.values(), free_seconds)
+
+    def begin_attempt(self) -> ActiveWorkers:
+        uplinks = {link: link.uplink for link in self.selected.values()}
+        self._attempts.append(ActiveWorkers(dict(self.selected), uplinks))
+        for link in self.links.values():
+            link.decay_peaks()
+        return self._attempts[-1]
+
+    def end_attempt(self, active: ActiveWorkers) -> None:
+        self._attempts.remove(active)
+        active.links.clear()
+
+    def is_active(self, link: WorkerLink) -> bool:
+        return any(link in active for active in self._attempts)
+
+    def get_planned_uplink(self, link: WorkerLink) -> float:
+        """Return the highest uplink for which an open attempt has sized the worker's share."""
+        return max((active.planned_uplinks.get(link, 0) for active in self._attempts), default=0)
+
+    def can_replace(self, link: WorkerLink, is_unresponsive: bool = False) -> bool:
+        """If most workers are late, the deadline is wrong, and reassigning would only add load."""
+        spare_count = sum(peer is not link and not peer.is_overdue for peer in self.links.values())
+        attempts = [active for active in self._attempts if link in active]
+        if is_unresponsive:
+            return spare_count > 0
+        min_count = max(len(self.links) / 2, self._config.verification.min_live_workers)
+        return spare_count >= min_count and all(
+            2 * (len(active.links) - 1) >= len(active.planned_uplinks) for active in attempts
+        )
+
+    def deactivate_link(self, link: WorkerLink) -> None:
+        """Give up on the worker in every open attempt, so that others take over its tasks."""
+        for active in self._attempts:
+            if link in active:
+                del active.links[link.worker_id]
+        self.detector.add_failure(link.worker_id)
+        link.abandon_requests()
+
+    def add_strike(self, worker_id: int, attempt: AttemptId, check: str, detail: str) -> None:
+        """Record a wrong result, and tell the worker before it gets any new attempt's task."""
+        if self.detector.add_strike(worker_id, attempt, check, detail):
+            logger.info(
+                "worker %d has a strike in attempt %d: %s", worker_id, attempt.number, detail
+            )
+            if (link := self.links.get(worker_id)) is not None:
+                self.request_self_test(link)
+
+    def request_self_test(self, link: WorkerLink) -> None:
+        evidence = self.detector.get_record(link.worker_id).evidence
+        if evidence is not None and self.detector.is_suspect(link.worker_id):
+            link.send_request(SelfTest(evidence.detail), Done, SELF_TEST_COST)

@@ -1,0 +1,115 @@
+"""Brings workers' replicas up to the committed weights: by deltas, or by a resumable download."""
+
+import asyncio
+from collections import deque
+from dataclasses import dataclass
+
+import msgspec
+from torch import Tensor
+
+from stagewise.codecs.replica import ReplicaCodec
+from stagewise.protocol.base import Done
+from stagewise.protocol.worker import WeightsChunk, WeightsDelta
+from stagewise.training.state import StageState
+from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
+
+CHUNK_SIZE = 256 * 1024
+CHUNK_WINDOW = 8
+MIN_DELTA_COUNT = 8
+
+
+@dataclass(frozen=True, eq=False)
+class Replica:
+    """The weights on which workers compute after `version` steps."""
+
+    version: int
+    replica_hash: str
+    values: Tensor
+
+
+class ReplicaFeed:
+    """The recent replicas of one stage, and the deltas that lead to the newest."""
+
+    def __init__(self, codec: ReplicaCodec, state: StageState, max_steps_in_flight: int) -> None:
+        self._codec = codec
+        self._replicas = deque([_get_replica(state)], maxlen=max_steps_in_flight)
+        # With one more, a shadow share can still be audited after its attempt has ended.
+        self._retained_count = max_steps_in_flight + 1
+        self._deltas: dict[str, WeightsDelta] = {}
+        """By the hash of the replica that each applies to, oldest first."""
+        self._max_delta_count = max(MIN_DELTA_COUNT, codec.full_size // codec.delta_size)
+        self._download: Replica | None = None
+
+    @property
+    def replica_hash(self) -> str:
+        return self._replicas[-1].replica_hash
+
+    def find_replica(self, version: int) -> Replica | None:
+        return next((replica for replica in self._replicas if replica.version == version), None)
+
+    def publish_state(self, state: StageState, delta: memoryview) -> None:
+        """Advance by one committed step."""
+        if state.replica_hash != self.replica_hash:
+            self._deltas[self.replica_hash] = WeightsDelta(
+                self.replica_hash, state.replica_hash, delta, self._retained_count
+            )
+            self._deltas.pop(state.replica_hash, None)
+        self._replicas.append(_get_replica(state))
+        if len(self._deltas) > self._max_delta_count:
+            del self._deltas[next(iter(self._deltas))]
+        if self._download is not None and not self._can_reach_newest(self._download.replica_hash):
+            self._download = None
+
+    def adopt_declared_replicas(self, link: WorkerLink) -> None:
+        if (hashes := link.declared.replica_hashes) and self._can_reach_newest(hashes[0]):
+            link.replica_hashes = hashes[: self._retained_count]
+
+    def push_last_delta(self, link: WorkerLink) -> None:
+        """Send the delta without waiting, if it is all that the worker lacks and it keeps up."""
+        delta = self._find_next_delta(link)
+        queued_count = sum(request.cost.kind is RequestKind.WEIGHTS for request in link.pending)
+        if delta and delta.replica_hash == self.replica_hash and queued_count < 2:
+            self._send_delta(link, delta)
+
+    async def synchronize_replica(self, link: WorkerLink) -> bool:
+        """Send what the worker lacks. Return False if it failed to apply something."""
+        while link.replica_hashes[:1] != [self.replica_hash]:
+            delta = self._find_next_delta(link)
+            if not await (self._send_delta(link, delta) if delta else self._send_replica(link)):
+                link.replica_hashes = []
+                return False
+        return True
+
+    def _can_reach_newest(self, replica_hash: str) -> bool:
+        return replica_hash == self.replica_hash or replica_hash in self._deltas
+
+    def _find_next_delta(self, link: WorkerLink) -> WeightsDelta | None:
+        return self._deltas.get(link.replica_hashes[0]) if link.replica_hashes else None
+
+    def _send_delta(self, link: WorkerLink, delta: WeightsDelta) -> asyncio.Future[Done | None]:
+        link.replica_hashes = [delta.replica_hash, *link.replica_hashes][: delta.retained_count]
+        return link.send_request(delta, Done, RequestCost(RequestKind.WEIGHTS, len(delta.delta)))
+
+    async def _send_replica(self, link: WorkerLink) -> bool:
+        """All downloads are of one replica for as long as possible, so that they can resume."""
+        replica = self._download = self._download or self._replicas[-1]
+        content, start = self._codec.encode_full(replica.values), 0
+        if link.declared.download_hash == replica.replica_hash:
+            start = min(max(link.declared.download_size, 0), len(content) - 1)
+        link.declared = msgspec.structs.replace(link.declared, download_hash=None)
+        replies = []
+        for offset in range(start, len(content), CHUNK_SIZE):
+            data = bytes(content[offset : offset + CHUNK_SIZE])
+            cost = RequestCost(RequestKind.WEIGHTS, len(data))
+            chunk = WeightsChunk(replica.replica_hash, offset, data)
+            replies.append(link.send_request(chunk, Done, cost))
+            if len(replies) >= CHUNK_WINDOW and await replies[-CHUNK_WINDOW] is None:
+                return False
+        if await replies[-1] is None:
+            return False
+        link.replica_hashes = [replica.replica_hash]
+        return True
+
+
+def _get_replica(state: StageState) -> Replica:
+    return Replica(state.version, state.replica_hash, state.replica)

@@ -1,0 +1,178 @@
+"""The workers of one stage over time: connections, weights, and what each volunteer is told."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable, Container, Mapping
+
+from stagewise.codecs.stage import StageCodecs
+from stagewise.config import RunConfig
+from stagewise.detection.detector import StageDetector
+from stagewise.protocol.base import Message, RequestError
+from stagewise.protocol.status import WorkerState
+from stagewise.protocol.trusted import WorkerReport
+from stagewise.protocol.worker import MAX_TASK_SIZE, Drain, Progress, Ready
+from stagewise.training.state import StageState
+from stagewise.transport.connection import Connection
+from stagewise.verifier.scheduling.deadlines import Deadlines
+from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.maintenance import MAX_LINK_SAMPLE_SIZE, WorkerMaintenance
+from stagewise.verifier.scheduling.pool import WorkerPool
+from stagewise.verifier.scheduling.replica_feed import Replica, ReplicaFeed
+
+# Workers take two seconds of silence as a sign that their verifier may have been replaced.
+PROGRESS_SECONDS = 0.7
+# After a start, a takeover or a refusal, the stage waits this long for most of its workers.
+SETTLE_SECONDS = 1.5
+SETTLED_FRACTION = 0.75
+NO_LEADER_ACTIVITY = "waiting for the run: the verifier cannot follow a coordinator"
+NO_WORKER_CAUSE = "no verified live worker"
+FRAME_OVERHEAD_BYTES = 64 * 1024
+
+
+class StageWorkers:
+    """Owns the pool, the replica feed and the background work for one stage's workers."""
+
+    def __init__(
+        self, config: RunConfig, codecs: StageCodecs, state: StageState, detector: StageDetector
+    ) -> None:
+        self._config = config
+        self.pool = WorkerPool(config, codecs, detector)
+        self.deadlines = Deadlines(config, codecs.layout, self.pool)
+        self.feed = ReplicaFeed(codecs.replica, state, 1)
+        self.maintenance = WorkerMaintenance(self.pool, self.feed, codecs.hand_off_size)
+        self.run_activity = ""
+        self._version = state.version
+        self._accepted_counts = Counter[int]()
+        self._audited_counts = Counter[int]()
+        """By worker ID, the committed microbatches that no `Progress` has reported yet."""
+        self.allow_settling()
+        self._new_links = asyncio.Queue[WorkerLink]()
+        largest_task = MAX_TASK_SIZE * codecs.hand_off_size
+        largest_reply = max(largest_task, MAX_LINK_SAMPLE_SIZE, *self.pool.upload_sizes.values())
+        self._max_frame_bytes = largest_reply + FRAME_OVERHEAD_BYTES
+
+    async def run(self, has_leader: Callable[[], bool]) -> None:
+        """Serve the workers until cancelled, and then disconnect them."""
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self.deadlines.enforce_deadlines())
+                group.create_task(self._send_progress(has_leader))
+                while True:
+                    group.create_task(self.maintenance.maintain_worker(await self._new_links.get()))
+        finally:
+            for link in list(self.pool.links.values()):
+                link.connection.close("this verifier no longer runs the stage")
+
+    def add_worker(self, worker_id: int, connection: Connection, declared: Ready) -> None:
+        link = WorkerLink(worker_id, connection, declared)
+
+        def handle_message(message: Message) -> None:
+            if not isinstance(message, Drain):
+                connection.close(f"a worker may not send {type(message).__name__} after Ready")
+                raise RequestError("unexpected_message", type(message).__name__)
+            link.is_draining = True
+
+        connection.handler = handle_message
+        connection.max_frame_bytes = self._max_frame_bytes
+        connection.closed.add_done_callback(lambda _: self.pool.remove_link(link))
+        self.feed.adopt_declared_replicas(link)
+        self.pool.add_link(link)
+        self.pool.request_self_test(link)
+        self._new_links.put_nowait(link)
+
+    def disconnect_evicted(self, evicted_ids: Container[int]) -> None:
+        for link in [link for link in self.pool.links.values() if link.worker_id in evicted_ids]:
+            self.pool.remove_link(link)
+            link.connection.close("evicted")
+
+    def publish_step(
+        self,
+        state: StageState,
+        delta: memoryview,
+        accepted_counts: Mapping[int, int],
+        audited_counts: Mapping[int, int],
+    ) -> None:
+        """The counts are the step's microbatches that each worker computed or repeated."""
+        self._version = state.version
+        self.feed.publish_state(state, delta)
+        self._accepted_counts.update(accepted_counts)
+        self._audited_counts.update(audited_counts)
+
+    def prepare_attempt(self, version: int) -> Replica:
+        """Select the workers for an attempt on the weights of `version`, or refuse it."""
+        if (replica := self.feed.find_replica(version)) is None:
+            raise RequestError("stalled", f"the verifier does not have weight version {version}")
+        if (shortage := self._select_workers(replica.replica_hash)) is not None:
+            raise RequestError("stalled", shortage)
+        return replica
+
+    def allow_settling(self) -> None:
+        """Give the workers a moment to reconnect, or to finish the tasks of a refused attempt."""
+        self._settle_time = asyncio.get_running_loop().time() + SETTLE_SECONDS
+
+    def find_stall_cause(self, enrolled_count: int, is_first_attempt: bool) -> str | None:
+        """Return why no attempt can open. Only the first one waits for a newcomer."""
+        live = self.pool.list_live_links(self.feed.replica_hash)
+        ready_count = sum(not (link.is_overdue or link.is_draining) for link in live)
+        joined_count = sum(link.is_measured for link in self.pool.links.values())
+        start_count = self._config.scheduling.min_workers_per_stage
+        if is_first_attempt and joined_count < start_count:
+            return f"waiting for workers: {joined_count} of {start_count} have joined"
+        min_count = self._config.verification.min_live_workers
+        quorum = max(min_count, SETTLED_FRACTION * start_count if is_first_attempt else 0)
+        if len(live) < min(quorum, joined_count) and not all(
+            link.replica_hashes for link in self.pool.links.values()
+        ):
+            return f"{len(live)} of {joined_count} workers have downloaded the weights"
+        if (shortage := self._select_workers(self.feed.replica_hash)) is not None:
+            return shortage
+        if asyncio.get_running_loop().time() < self._settle_time:
+            if not self.pool.flow_seconds and len(live) < SETTLED_FRACTION * enrolled_count:
+                return f"{len(live)} of {enrolled_count} workers have reconnected"
+            if ready_count < SETTLED_FRACTION * len(live):
+                return f"{ready_count} of {len(live)} workers are ready"
+        return None
+
+    def report_workers(self) -> list[WorkerReport]:
+        return [
+            WorkerReport(worker_id, self._get_state(link), 8 * link.uplink)
+            for worker_id, link in self.pool.links.items()
+        ]
+
+    def _select_workers(self, replica_hash: str) -> str | None:
+        """Return the cause of a stall, if there are too few."""
+        self.pool.select_workers(replica_hash)
+        live = self.pool.list_live_links(replica_hash)
+        ready_count = sum(not (link.is_overdue or link.is_draining) for link in live)
+        if not self.pool.selected:
+            return NO_WORKER_CAUSE
+        if ready_count < (min_count := self._config.verification.min_live_workers):
+            return (
+                f"too few workers to check each other: {ready_count} live, and "
+                f"verification.min_live_workers is {min_count}"
+            )
+        return None
+
+    def _get_state(self, link: WorkerLink) -> WorkerState:
+        if self.feed.replica_hash not in link.replica_hashes:
+            return "downloading"
+        return "active" if link.worker_id in self.pool.selected else "shadow"
+
+    def _describe_activity(self, link: WorkerLink) -> str:
+        """A worker is not told whether its tasks are admitted work."""
+        if self._get_state(link) == "downloading":
+            return "downloading the weights"
+        return self.run_activity or "training"
+
+    async def _send_progress(self, has_leader: Callable[[], bool]) -> None:
+        while True:
+            await asyncio.sleep(PROGRESS_SECONDS)
+            for link in list(self.pool.links.values()):
+                accepted_count = self._accepted_counts.pop(link.worker_id, 0)
+                audited_count = self._audited_counts.pop(link.worker_id, 0)
+                activity = self._describe_activity(link) if has_leader() else NO_LEADER_ACTIVITY
+                link.connection.notify(
+                    Progress(self._version, accepted_count, activity, has_leader(), audited_count)
+                )
+                if link.is_draining and not self.pool.is_active(link):
+                    link.connection.close("drained")

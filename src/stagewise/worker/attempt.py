@@ -1,0 +1,97 @@
+"""A worker's own share of one attempt: its passes, its uploads, and the claims about them."""
+
+import math
+from collections.abc import Callable, Sequence
+
+from torch import Tensor
+
+from stagewise.codecs.stage import StageCodecs
+from stagewise.detection.audits.measurements import derive_projection_key, project_coordinates
+from stagewise.model.executor import StageExecutor
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.worker import (
+    Backward,
+    ChallengeUpload,
+    Claims,
+    Forward,
+    TakeOver,
+    Tensors,
+    Upload,
+    WeightGradient,
+)
+from stagewise.worker.audits import run_passes, sample_gradient
+
+
+class WorkerAttempt:
+    """`executor` has the attempt's weights, and no other attempt uses it."""
+
+    def __init__(self, codecs: StageCodecs, executor: StageExecutor) -> None:
+        self._codecs = codecs
+        self._executor = executor
+        self._unchallenged: dict[int, Tensor] = {}
+        """The exact gradient of each upload, by codec seed."""
+
+    def run_forward(self, tasks: Sequence[Forward]) -> list[Tensors]:
+        codecs = self._codecs
+        outputs = self._executor.run_forward(
+            [index for task in tasks for index in task.microbatches],
+            codecs.decode_inputs([payload for task in tasks for payload in task.inputs]),
+            codecs.decode_labels([payload for task in tasks for payload in task.labels]),
+        )
+        payloads = self._decline_non_finite(codecs.encode_outputs(outputs), codecs.is_output_finite)
+        return self._create_replies(payloads, tasks)
+
+    def run_backward(self, tasks: Sequence[Backward]) -> list[Tensors]:
+        codecs = self._codecs
+        microbatches = [index for task in tasks for index in task.microbatches]
+        payloads = [payload for task in tasks for payload in task.output_gradients]
+        gradients = self._executor.run_backward(
+            microbatches, codecs.decode_output_gradients(payloads)
+        )
+        if gradients is None:
+            return self._create_replies([b""] * len(microbatches), tasks)
+        payloads = self._decline_non_finite(
+            codecs.encode_input_gradients(gradients), codecs.is_input_gradient_finite
+        )
+        return self._create_replies(payloads, tasks)
+
+    def take_over(self, request: TakeOver) -> None:
+        run_passes(self._executor, self._codecs, request.microbatches, request.operands)
+
+    def compute_upload(self, request: Upload) -> WeightGradient:
+        gradient = self._executor.compute_weight_gradient(request.microbatches)
+        if self._executor.checks_results and not math.isfinite(gradient.dot(gradient)):
+            raise RequestError("non_finite", "the device computed a non-finite weight gradient")
+        self._unchallenged[request.seed] = gradient
+        codec = self._codecs.get_gradient_codec(request.codec)
+        return WeightGradient(memoryview(codec.encode(gradient, request.seed)))
+
+    def answer_challenge(self, request: ChallengeUpload) -> Claims:
+        sample = request.sample
+        exact = sample_gradient(self._codecs, self._unchallenged.pop(sample.codec_seed), sample)
+        values = exact.astype("<f4").tobytes()
+        key = derive_projection_key(sample, values)
+        projections = [
+            project_coordinates(sample_gradient(self._codecs, gradient, sample), sample, key)
+            for gradient in self._executor.compute_group_gradients(request.groups)
+        ]
+        return Claims(values, b"".join(row.astype("<f4").tobytes() for row in projections))
+
+    def _decline_non_finite(
+        self, payloads: list[bytes], is_finite: Callable[[bytes], bool]
+    ) -> list[bytes]:
+        """Send nothing in place of a result that would count as an attack."""
+        if not self._executor.checks_results:
+            return payloads
+        return [payload if is_finite(payload) else b"" for payload in payloads]
+
+    def _create_replies(
+        self, payloads: list[bytes], tasks: Sequence[Forward | Backward]
+    ) -> list[Tensors]:
+        remaining, replies = iter(payloads), []
+        for task in tasks:
+            results = [next(remaining) for _ in task.microbatches]
+            if task.compress_results and self._codecs.residual is not None:
+                results = self._codecs.residual.compress(results, task.get_hand_offs())
+            replies.append(Tensors(results))
+        return replies

@@ -1,0 +1,67 @@
+"""Repeats a group of a peer's microbatches, and measures the results for the verifier."""
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from stagewise.codecs.stage import StageCodecs
+from stagewise.detection.audits.measurements import (
+    HandOffProbe,
+    get_sample_indices,
+    project_coordinates,
+)
+from stagewise.model.executor import StageExecutor
+from stagewise.protocol.worker import (
+    PERTURBATION_SIGNS,
+    Audit,
+    GradientSample,
+    Measurements,
+    Operands,
+)
+
+PERTURBATION_SIZE = 2.0**-18
+"""Relative to each weight. It exceeds the rounding errors of float32 products about tenfold."""
+
+
+def run_audit(
+    reviewer: StageExecutor, codecs: StageCodecs, weights: Tensor, request: Audit
+) -> Measurements:
+    reviewer.load_weights(weights)
+    rows = [_measure_repetition(reviewer, codecs, request)]
+    for sign in PERTURBATION_SIGNS if request.perturbation_seed is not None else ():
+        generator = torch.Generator(weights.device).manual_seed(request.perturbation_seed or 0)
+        noise = torch.empty_like(weights).normal_(generator=generator)
+        reviewer.load_weights(noise.mul_(sign * PERTURBATION_SIZE).add_(1).mul_(weights))
+        rows.append(_measure_repetition(reviewer, codecs, request))
+    return Measurements(np.stack(rows).astype("<f4").tobytes())
+
+
+def run_passes(
+    executor: StageExecutor, codecs: StageCodecs, keys: list[int], operands: Operands
+) -> list[Tensor]:
+    """Return the outputs, followed by the input gradients if there are any."""
+    inputs, labels = codecs.decode_inputs(operands.inputs), codecs.decode_labels(operands.labels)
+    outputs, gradients = executor.run_forward(keys, inputs, labels), None
+    if operands.output_gradients is not None:
+        output_gradients = codecs.decode_output_gradients(operands.output_gradients)
+        gradients = executor.run_backward(keys, output_gradients)
+    return [outputs] if gradients is None else [outputs, gradients]
+
+
+def sample_gradient(codecs: StageCodecs, gradient: Tensor, sample: GradientSample) -> np.ndarray:
+    codec = codecs.get_gradient_codec(sample.codec)
+    return codec.sample_coordinates(gradient, sample.codec_seed, get_sample_indices(sample))
+
+
+def _measure_repetition(reviewer: StageExecutor, codecs: StageCodecs, request: Audit) -> np.ndarray:
+    keys = list(range(len(request.operands.inputs)))
+    reviewer.begin_attempt(request.attempt.step, request.attempt.number)
+    parts = []
+    for result in run_passes(reviewer, codecs, keys, request.operands):
+        values = result.numpy().reshape(*result.shape[:2], -1)
+        probe = HandOffProbe(request.hand_off_seed, values.shape)
+        parts.append(probe.measure_values(values).ravel())
+    if (sample := request.gradient_sample) is not None:
+        values = sample_gradient(codecs, reviewer.compute_weight_gradient(keys), sample)
+        parts.append(project_coordinates(values, sample, request.projection_key))
+    return np.concatenate(parts)
