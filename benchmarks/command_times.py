@@ -56,6 +56,9 @@ def time_small_run(directory: Path) -> None:
         time_command("stopped run of 10 steps", *command, run)
     time_command("2,000 invitations", "invite", run, "--count=2000")
     time_command("stopped run of 10 steps", "export", run, "-o", output, output_path=output)
+    time_command("stopped run of 10 steps", "backup", run, "-o", output, output_path=output)
+    run_command("backup", run, "-o", backup := directory / "backup")
+    time_command("backup of 10 steps", "restore", backup, output, output_path=output)
 
 
 def time_large_corpus(directory: Path, gigabyte_count: int) -> None:
@@ -94,6 +97,7 @@ def time_deployment(directory: Path, step_count: int, stack: ExitStack) -> None:
     print_times(f"coordinator restart, {label}", restart_coordinator)
     time_command(label, "status", run.path)
     time_command(label, "pause", run.path)
+    time_command(label, "invitations", run.path)
     time_command(f"{label}, downloaded", "contributions", 0, run.path)
     time_command(f"{label}, on disk", "contributions", 0, bundle_path)
     time_command(label, "audit", bundle_path)

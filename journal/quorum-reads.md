@@ -17,7 +17,12 @@ because a mirror syncs its entries but not their confirmation.
 The copies suffice if they include current mirrors that intersect every majority, or two holders of
 any reported record, of which one may be old. An entry of the tail counts if a later entry of its
 epoch follows it, or a majority stores it. It is left out if the copies without it suffice by
-themselves, or the coordinators' logs reach it without a confirmation. Otherwise the command fails.
+themselves, where a coordinator's log without the confirmation counts as such a copy. Otherwise the
+command fails.
+
+The first version let that log decide alone. `tests/deployment/test_quorum_read.py`, which tries every
+subset of replies with one failed disk, refuted it for 2 to 5 verifiers: the log can be old by exactly
+one record.
 
 A majority takes precedence over the coordinator's log. In the other order, an export through the
 verifiers of a killed run could give one more step than a later export from its files.

@@ -5,6 +5,7 @@ run.toml               the run file
 credentials/operator/  the run's secret
 ledger.sqlite          every record up to the step: data cursor, enrolments and evictions
 blobs/                 the weights, optimizer state and detector state of every stage
+invitations/           the IDs of the invitations
 launcher/              `local` only: the record of who attacks
 """
 

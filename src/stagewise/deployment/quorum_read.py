@@ -127,8 +127,7 @@ class LedgerView:
             for copy in self._copies
             if copy.name in self._coordinator_names or copy.name not in holders
         ]
-        recent_names = {copy.name for copy in witnesses if copy.get_position()[1] >= entry.index}
-        return self._coordinator_names <= recent_names or self._include_holder(witnesses)
+        return self._include_holder(witnesses)
 
     def _include_holder(self, copies: list[LedgerCopy]) -> bool:
         """Return whether each reported record is in `copies`, even if one is from an old disk."""

@@ -1,0 +1,58 @@
+"""Every small combination of replies, with one failed disk, gives the reported record or fails."""
+
+import asyncio
+import itertools
+
+import pytest
+
+from stagewise.config import ClusterConfig, ModelConfig
+from stagewise.deployment.ledger_copies import LedgerCopy
+from stagewise.deployment.quorum_read import LedgerView
+from stagewise.protocol.records import Epoch, Genesis, Pause
+from stagewise.storage.entry import create_entry
+from stagewise.storage.ledger_state import LedgerState
+
+RECORDS = [Genesis("run", ModelConfig()), Epoch(1, "coordinator-0"), *[Pause(True)] * 3]
+# (confirmed length, length) of a node, after the last record was reported.
+CONFIRMED, UNCONFIRMED, LAGGING, OLD, EMPTY = (5, 5), (3, 5), (4, 4), (2, 2), (0, 0)
+
+
+def create_copy(name, confirmed_length, length):
+    state, entries = LedgerState(), []
+    for index, record in enumerate(RECORDS[:length]):
+        previous_hash = entries[-1].hash if entries else ""
+        entries.append(create_entry(index, min(index, 1), previous_hash, record))
+        if index < confirmed_length:
+            state.apply(record, entries[-1].hash)
+
+    async def read_batch(start):
+        return [entry.data for entry in entries[start:]]
+
+    return LedgerCopy(name, state, entries[confirmed_length:], read_batch)
+
+
+def read_length(runner, disks):
+    """`disks` has the coordinator first, and None for a missing node. None means a failure."""
+    names = ["coordinator-0", *(f"verifier-{index}" for index in range(len(disks) - 1))]
+    coordinator, *verifiers = (f"{name}.invalid:1" for name in names)
+    cluster = ClusterConfig(coordinators=(coordinator,), verifiers=tuple(verifiers))
+    copies = [create_copy(name, *disk) for name, disk in zip(names, disks, strict=True) if disk]
+    ledger = LedgerView(runner, cluster, copies, {})
+    return None if ledger.describe_uncertainty() else ledger.state.length
+
+
+@pytest.mark.parametrize("verifier_count", range(1, 6))
+def test_reported_record_is_never_missing(verifier_count):
+    majority = verifier_count // 2 + 1
+    intact = [CONFIRMED, *[UNCONFIRMED] * majority, *[LAGGING] * (verifier_count - majority)]
+    with asyncio.Runner() as runner:
+        for index, failed in itertools.product(range(len(intact)), (LAGGING, OLD, EMPTY)):
+            disks = [*intact[:index], failed, *intact[index + 1 :]]
+            assert verifier_count == 1 or read_length(runner, disks) == len(RECORDS)
+            for reachable in itertools.product(*((disk, None) for disk in disks)):
+                assert read_length(runner, reachable) in (None, len(RECORDS)), reachable
+
+
+def test_entry_that_reached_only_a_minority_is_left_out():
+    with asyncio.Runner() as runner:
+        assert read_length(runner, [(4, 5), (4, 5), LAGGING, LAGGING]) == 4
