@@ -12,15 +12,20 @@ from msgspec.structs import replace
 from stagewise.codecs.replica import hash_weights
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.deployment.run_file import read_settings
+from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.deployment.volunteer import KEY_FILE_NAME, read_invitation
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.model.huggingface import load_checkpoint_weights
 from stagewise.model.layout import create_layout
+from stagewise.protocol.settings import STORED_RUN_DEFAULTS, describe_changes, flatten_sections
+from stagewise.training.schedule import compute_learning_rate
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.invitation import open_ticket
 from stagewise.transport.peers import get_node_addresses
-from tests.cluster import run_command
+from tests.cluster import invoke_command, run_command
 from tests.compatibility.create_run import RELEASES_DIRECTORY
+from tests.deployment.update_logs import read_learning_rates
 
 RELEASES = sorted(directory.name for directory in RELEASES_DIRECTORY.iterdir())
 
@@ -52,12 +57,35 @@ def test_stored_run_is_audited_resumed_and_audited_again(run_directory):
     step_count = stored["committed_step_count"]
     assert any(worker["evicted_step"] is not None for worker in stored["workers"])
     run_command("audit", run_directory.path)
+    settings = STORED_RUN_DEFAULTS | flatten_sections(read_settings(run_directory.run_file))
+    optimizer = run_directory.read_config().optimizer
+    stored_stages = read_longest_ledger(run_directory)[1].stages
     run_command("local", "--run-dir", run_directory.path, "--steps", step_count + 2)
+    state = read_longest_ledger(run_directory)[1]
+    assert describe_changes(settings, state.settings) == [
+        f"training.step_count: {step_count} -> {step_count + 2}"
+    ]
+    # The audit replays the new updates on the stored weights and optimizer moments.
+    for old, new in zip(stored_stages, state.stages, strict=True):
+        assert (new.snapshot, new.updates[:-2]) == (old.snapshot, old.updates)
+    for rates in read_learning_rates(run_directory):
+        assert rates == pytest.approx(
+            {step: compute_learning_rate(optimizer, step) for step in rates}
+        )
     resumed = read_json(run_directory.summary_file)
     assert resumed["committed_step_count"] == step_count + 2
     assert resumed["losses"][:step_count] == stored["losses"]
     assert resumed["workers"] == stored["workers"]
     run_command("audit", run_directory.path)
+
+
+def test_stored_run_rolls_back_to_its_checkpoint(run_directory):
+    stored = read_json(run_directory.summary_file)
+    invoke_command("rollback", run_directory.path, "--step=2", "--yes")
+    run_command("local", "--run-dir", run_directory.path)
+    repeated = read_json(run_directory.summary_file)
+    assert repeated["losses"] == pytest.approx(stored["losses"], rel=1e-3)
+    assert repeated["workers"] == stored["workers"]
 
 
 def test_stored_run_exports_its_committed_weights(run_directory, tmp_path):

@@ -22,6 +22,7 @@ from stagewise.protocol.records import (
     Eviction,
     Genesis,
     Refusal,
+    Rollback,
     WorkerIdentity,
 )
 from stagewise.protocol.status import Stall
@@ -147,12 +148,22 @@ def test_tensorboard_reads_the_losses(tmp_path):
 
 def test_wandb_run_has_the_run_id_and_only_the_leader_writes_it(tmp_path, monkeypatch):
     monkeypatch.setitem(sys.modules, "wandb", wandb := mock.Mock())
+    wandb.init.return_value.step = 0
     records = [Epoch(1, "coordinator-1"), create_commit(6), Epoch(2, "coordinator-0")]
     publish_records(tmp_path, [*records, create_commit(7, 4.0)], wandb_project="project")
     assert wandb.init.call_args.kwargs["id"] == "run-id"
     (log_call,) = wandb.init.return_value.log.call_args_list
     assert (log_call.args[0]["train/loss"], log_call.kwargs["step"]) == (4.0, 7)
     wandb.init.return_value.finish.assert_called_once()
+
+
+def test_wandb_gets_the_steps_after_a_rollback(tmp_path, monkeypatch):
+    monkeypatch.setitem(sys.modules, "wandb", wandb := mock.Mock())
+    wandb.init.return_value.step = 9
+    records = [Epoch(1, "coordinator-0"), Rollback(4, 0.0), create_commit(4)]
+    publish_records(tmp_path, records, wandb_project="project")
+    (log_call,) = wandb.init.return_value.log.call_args_list
+    assert (log_call.args[0]["step"], log_call.kwargs["step"]) == (4, 9)
 
 
 def test_loss_curve_is_bounded_and_preserves_the_mean():
@@ -193,9 +204,3 @@ def test_event_log_recovers_from_a_truncation_at_any_offset(tmp_path):
         publish_records(tmp_path, records, start=2, dashboard=False)
         positions = [get_position(event) for event in read_events(path)]
         assert positions == [(0, 0), (1, 0), (1, 1), (1, 2), (2, 0)]
-
-
-def test_event_log_of_the_first_release_is_continued_without_duplicates(tmp_path):
-    (tmp_path / "events.jsonl").write_text('{"format_version":1,"event":"commit","step":0}\n')
-    publish_records(tmp_path, [create_commit(0), create_commit(1)], start=2)
-    assert [event["step"] for event in read_events(tmp_path / "events.jsonl")] == [0, 1]

@@ -17,7 +17,7 @@ import msgspec
 
 from stagewise.audit.report import AuditReport
 from stagewise.config import ClusterConfig
-from stagewise.protocol.records import Commit
+from stagewise.protocol.records import Commit, Rollback
 from stagewise.storage.entry import Entry, check_link, decode_checked, parse_entries
 from stagewise.storage.errors import LogDamagedError, RecordError
 from stagewise.storage.etcd_log import EtcdLog
@@ -62,6 +62,9 @@ class Replay:
             raise LogDamagedError(f"{description} is invalid: {error}") from None
         if entry.epoch != state.epoch:
             raise LogDamagedError(f"entry {entry.index} has the stale epoch {entry.epoch}")
+        if isinstance(record, Rollback):
+            while len(self.steps) > len(state.routes):
+                self.steps.pop()
         if step is not None:
             self.steps.append(step)
             while len(self.steps) > len(state.routes):

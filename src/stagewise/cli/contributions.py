@@ -9,7 +9,7 @@ import click
 from stagewise.cli.options import pass_run_directory
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.protocol.records import Commit
+from stagewise.storage.checkpoints import summarize_steps
 
 
 @click.command("contributions")
@@ -23,12 +23,11 @@ def command(run_directory: RunDirectory, worker_id: int, is_json: bool) -> None:
         if worker_id not in state.workers:
             raise click.ClickException(f"worker {worker_id} is not enrolled in this run")
         stage_index = state.workers[worker_id].stage_index
-        steps = [
-            record.attempt.step
-            for entry in ledger.iterate_entries()
-            if isinstance(record := entry.decode_record(), Commit)
-            and worker_id in record.stages[stage_index].contributors
-        ]
+        has_contributed = summarize_steps(
+            ledger.iterate_entries(),
+            lambda commit: worker_id in commit.stages[stage_index].contributors,
+        )
+    steps = [step for step, is_contributor in enumerate(has_contributed) if is_contributor]
     eviction = state.evictions.get(worker_id)
     if is_json:
         worker = {"worker_id": worker_id, "stage_index": stage_index, "steps": steps}

@@ -16,6 +16,7 @@ from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.provisioning import provision_bundles
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_file import load_config
+from stagewise.deployment.run_update import prepare_update
 from stagewise.deployment.settings import format_value
 from stagewise.model.huggingface import has_tied_embeddings
 
@@ -79,7 +80,7 @@ def command(
     run_directory = RunDirectory(directory)
     if run_directory.has_ledger():
         raise DeploymentError(f"{directory} holds a run that has started. Use a new directory.")
-    base = run_directory.read_config() if run_directory.run_file.exists() else None
+    base = _read_base_config(run_directory)
     if from_run:
         base = _export_initial_weights(RunDirectory(from_run), from_step, run_directory)
     config = load_config(run_file, preset, overrides, base)
@@ -89,6 +90,7 @@ def command(
             config = load_config(
                 overrides=[f"cluster.{key}={format_value(addresses)}"], base=config
             )
+    config = prepare_update(run_directory, config)
     sampler = check_data(config)
     run_id = provision_bundles(run_directory, config).run_id
     click.echo(f"Wrote {run_directory.run_file} and the bundles of run {run_id}.\n")
@@ -102,6 +104,13 @@ def command(
     click.echo(_format_next_steps(run_directory, config))
     for warning in find_config_warnings(config, sampler):
         click.secho(f"\nWarning: {warning}", fg="yellow", err=True)
+
+
+def _read_base_config(run_directory: RunDirectory) -> RunConfig | None:
+    if not run_directory.run_file.exists():
+        return None
+    is_new = not run_directory.list_credential_names()
+    return load_config(run_directory.run_file) if is_new else run_directory.read_config()
 
 
 def _complete_addresses(arguments: Sequence[str], first_port: int) -> list[str]:

@@ -35,6 +35,7 @@ COMMAND_SUMMARIES = {
     "pause": "Pause a run after the current attempt.",
     "resume": "Resume a paused run.",
     "configure": "Change the settings of a running run.",
+    "rollback": "Return a run to a retained earlier step.",
     "evict": "Evict a worker permanently.",
     "audit": "Check the ledger and the stored weights.",
     "contributions": "List the committed steps that a worker contributed to.",

@@ -26,6 +26,7 @@ class ProgressDisplay:
         self._live = Live(Text("Starting the nodes..."), console=console, auto_refresh=False)
         self._next_step = initial_status.committed_step_count
         self._refused_count = initial_status.refused_attempt_count
+        self._discarded_count = initial_status.discarded_step_count
         self._evicted_ids = {
             worker.worker_id for worker in initial_status.workers if worker.state == "evicted"
         }
@@ -54,6 +55,11 @@ class ProgressDisplay:
             if worker.state == "evicted" and worker.worker_id not in self._evicted_ids:
                 self._evicted_ids.add(worker.worker_id)
                 self.print_line(format_eviction(worker), style="yellow")
+        if status.discarded_step_count > self._discarded_count:
+            self._discarded_count = status.discarded_step_count
+            self._next_step = status.committed_step_count
+            self._losses = [step.loss for step in status.recent_steps]
+            self.print_line(f"rolled back; the next step is {self._next_step}", style="yellow")
         new_steps = [step for step in status.recent_steps if step.step >= self._next_step]
         self._next_step = max(self._next_step, status.committed_step_count)
         self._losses += [step.loss for step in new_steps]

@@ -33,7 +33,7 @@ class LossCurve(msgspec.Struct, frozen=True):
     steps_per_point: int = 1
     points: tuple[LossPoint, ...] = ()
     record_index: int = 0
-    """The ledger index of the last commit in the curve."""
+    """The ledger index of the last commit or rollback in the curve."""
 
     def append_step(self, step: int, loss: float) -> "LossCurve":
         """Returns the extended curve. A step that is not after the last one changes nothing."""
@@ -46,6 +46,11 @@ class LossCurve(msgspec.Struct, frozen=True):
             points = tuple(_merge_points(points[i : i + 2]) for i in range(0, len(points), 2))
             steps_per_point *= 2
         return LossCurve(steps_per_point=steps_per_point, points=points)
+
+    def remove_steps(self, first_step: int) -> "LossCurve":
+        """Returns the curve without the points that include `first_step` or a later step."""
+        points = tuple(point for point in self.points if point.last_step < first_step)
+        return LossCurve(steps_per_point=self.steps_per_point if points else 1, points=points)
 
 
 class LossHistory:
@@ -64,9 +69,12 @@ class LossHistory:
         yield fill_gaps(self._write_event, (self.curve.record_index, 0), self._ledger_directory)
 
     def _write_event(self, event: Event) -> None:
-        if event["event"] != "commit":
-            return
-        if (curve := self.curve.append_step(event["step"], event["loss"])) is not self.curve:
+        curve = self.curve
+        if event["event"] == "commit":
+            curve = curve.append_step(event["step"], event["loss"])
+        elif event["event"] == "rollback":
+            curve = curve.remove_steps(event["step_count"])
+        if curve is not self.curve:
             self.curve = msgspec.structs.replace(curve, record_index=event["record_index"])
             replace_file(self._path, msgspec.json.encode(self.curve), is_durable=False)
 

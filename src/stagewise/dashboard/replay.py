@@ -25,9 +25,9 @@ def get_position(event: Event) -> Position:
 
 
 def fill_gaps(
-    write_event: WriteEvent, last_position: Position | None, ledger_directory: Path
+    write_event: WriteEvent, last_position: Position, ledger_directory: Path
 ) -> WriteEvent:
-    """Wraps `write_event`. If `last_position` is unknown, nothing before the next event is read."""
+    """Wraps `write_event`, whose output already has the events up to `last_position`."""
     # A crash may have interrupted the events of the last record.
     may_be_incomplete = True
 
@@ -37,10 +37,10 @@ def fill_gaps(
             write_event(event)
             return
         events = iter([event])
-        if last_position is not None and (may_be_incomplete or not _follows(event, last_position)):
+        if may_be_incomplete or not _follows(event, last_position):
             events = _read_events(ledger_directory, last_position[0], event["record_index"] + 1)
         for candidate in events:
-            if last_position is None or get_position(candidate) > last_position:
+            if get_position(candidate) > last_position:
                 write_event(candidate)
                 last_position = get_position(candidate)
         may_be_incomplete = False

@@ -120,7 +120,7 @@ def open_event_log(
         yield fill_gaps(write_event, last_position, ledger_directory)
 
 
-def _recover_event_log(path: Path) -> Position | None:
+def _recover_event_log(path: Path) -> Position:
     """Removes an incomplete last line, and returns the position of the last event that has one."""
     for file_path in (path, *(Path(f"{path}.{index}") for index in range(1, EVENT_LOG_FILE_COUNT))):
         if not file_path.exists() or file_path.stat().st_size == 0:
@@ -131,10 +131,8 @@ def _recover_event_log(path: Path) -> Position | None:
                 offset = content.rfind(_POSITION_KEY, 0, size)
                 match = _POSITION_PATTERN.match(content, offset) if offset >= 0 else None
                 position = (int(match[1]), int(match[2])) if match else None
-                # The commits in a log of release 0.1.0 have no position.
-                is_last = match is not None or content.rfind(b'"event":"commit"', 0, size) >= 0
             file.truncate(size)
-        if is_last:
+        if position is not None:
             return position
     return START_POSITION
 
@@ -175,7 +173,10 @@ def open_wandb(project: str, run_id: str, directory: Path) -> Iterator[WriteEven
             run = wandb.init(
                 project=project, id=run_id, resume="allow", dir=directory, settings=settings
             )
-        run.log(get_scalars(event), step=event["step"], commit=True)
+            run.define_metric("*", step_metric="step")
+        # W&B drops a row whose own step decreases, as the run's does after a rollback.
+        scalars = {"step": event["step"], **get_scalars(event)}
+        run.log(scalars, step=max(event["step"], run.step), commit=True)
 
     try:
         yield write_event

@@ -2,14 +2,11 @@
 
 from stagewise.config import ClusterConfig, ModelConfig, RunConfig
 from stagewise.deployment.limits import check_limits
-from stagewise.deployment.settings import SettingError, flatten_config, format_value
+from stagewise.deployment.settings import SettingError, format_value
 from stagewise.model.layout import create_layout
 from stagewise.protocol.framing import MAX_FRAME_BYTES
+from stagewise.protocol.settings import FIXED_KEY_PREFIXES, flatten_config
 
-IMMUTABLE_KEY_PREFIXES = ("model.", "training.seed", "compression.weights")
-"""The stored weights, their replicas and the sample IDs in the ledger depend on these keys.
-
-`[data]` is checked against the fingerprint in the ledger instead: see `data.version`."""
 MAX_STAGE_PARAMETER_COUNT = (2**32 - 1) // 4
 """A snapshot stores each float32 tensor as one MessagePack value, whose length has 32 bits."""
 FLOAT_BYTES = {"float32": 4, "bfloat16": 2}
@@ -44,7 +41,7 @@ def check_continuation(existing: RunConfig, requested: RunConfig) -> None:
     """Refuse a configuration that cannot continue a run that started with `existing`."""
     existing_values = flatten_config(existing)
     for key, value in flatten_config(requested).items():
-        if key.startswith(IMMUTABLE_KEY_PREFIXES) and value != existing_values[key]:
+        if key.startswith(FIXED_KEY_PREFIXES) and value != existing_values[key]:
             raise SettingError(
                 key,
                 value,

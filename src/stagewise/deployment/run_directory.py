@@ -18,8 +18,7 @@ from pathlib import Path
 
 from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.run_file import read_settings
-from stagewise.deployment.settings import convert_settings
+from stagewise.deployment.run_file import read_stored_config
 from stagewise.files import sync_directory
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME
 from stagewise.transport.identity import Credentials, CredentialsError
@@ -110,4 +109,4 @@ class RunDirectory:
                 f"{self.path} is not a run directory: it has no {self.run_file.name}. "
                 "Create one with `stagewise local` or `stagewise init`."
             )
-        return convert_settings(read_settings(self.run_file))
+        return read_stored_config(self.run_file)

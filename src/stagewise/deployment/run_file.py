@@ -18,6 +18,7 @@ from stagewise.deployment.constraints import check_relations
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.settings import SettingError, Settings, convert_settings
 from stagewise.model.errors import CheckpointError
+from stagewise.protocol.settings import STORED_RUN_DEFAULTS, group_sections
 
 PRESET_DIRECTORY = Path(__file__).with_name("presets")
 MAX_RUN_FILE_BYTES = 1 << 20
@@ -51,6 +52,12 @@ def load_config(
 
         check_parity(config.model)
     return config
+
+
+def read_stored_config(path: Path) -> RunConfig:
+    """Read the run file of an existing run, which an earlier release may have written."""
+    defaults = group_sections(STORED_RUN_DEFAULTS)
+    return convert_settings(_merge_settings(defaults, read_settings(path)))
 
 
 def read_settings(path: Path) -> Settings:

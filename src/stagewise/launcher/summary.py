@@ -12,6 +12,7 @@ from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.attackers import read_attack_plan, read_first_attack
 from stagewise.protocol.records import Commit
 from stagewise.protocol.status import StepSummary
+from stagewise.storage.checkpoints import summarize_steps
 from stagewise.storage.ledger_state import LedgerState
 
 logger = logging.getLogger(__name__)
@@ -50,21 +51,12 @@ class Summary(msgspec.Struct, frozen=True):
 
 def create_summary(run_directory: RunDirectory) -> Summary:
     """Summarize a run whose nodes have stopped."""
-    steps, dropped_count = [], 0
     with open_ledger(run_directory) as ledger:
-        state = ledger.state
-        for entry in ledger.iterate_entries():
-            if isinstance(record := entry.decode_record(), Commit):
-                steps.append(
-                    StepSummary(
-                        record.attempt.step,
-                        record.loss,
-                        record.admitted_count,
-                        record.unix_time,
-                        record.phase_seconds,
-                    )
-                )
-                dropped_count += record.planned_count - record.admitted_count
+        state, summaries = (
+            ledger.state,
+            summarize_steps(ledger.iterate_entries(), _summarize_commit),
+        )
+    steps = [step for step, _ in summaries]
     step_seconds = [sum(step.phase_seconds.values()) for step in steps[:1]]
     step_seconds += [end.unix_time - start.unix_time for start, end in itertools.pairwise(steps)]
     return Summary(
@@ -74,9 +66,21 @@ def create_summary(run_directory: RunDirectory) -> Summary:
         losses=[step.loss for step in steps],
         validation_loss=_compute_validation_loss(run_directory) if steps else None,
         stage_hashes=[stage.weights_hash for stage in state.stages if stage],
-        dropped_microbatch_count=dropped_count,
+        dropped_microbatch_count=sum(dropped_count for _, dropped_count in summaries),
         workers=_summarize_workers(run_directory, state),
     )
+
+
+def _summarize_commit(commit: Commit) -> tuple[StepSummary, int]:
+    """Return the step, and the number of microbatches that it did not admit."""
+    step = StepSummary(
+        commit.attempt.step,
+        commit.loss,
+        commit.admitted_count,
+        commit.unix_time,
+        commit.phase_seconds,
+    )
+    return step, commit.planned_count - commit.admitted_count
 
 
 def _compute_validation_loss(run_directory: RunDirectory) -> float | None:

@@ -86,6 +86,8 @@ class StoreBlobs(Message, frozen=True):
     """The verifier that the backup asks first for a required blob that it lacks."""
     inline: dict[BlobId, bytes]
     required: tuple[BlobId, ...]
+    rehashes: bool = False
+    """Check each required blob on the disk, even if it was intact earlier."""
 
 
 class ReadBlobChunk(Message, frozen=True):

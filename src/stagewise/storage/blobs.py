@@ -272,6 +272,8 @@ class BlobStore:
                 self._outgoing.pop(blob_id, None)
 
     async def _store_for_owner(self, request: StoreBlobs) -> None:
+        if request.rehashes:
+            self._intact.difference_update(request.required)
         _validate_blob_ids([*request.inline, *set(request.required).difference(self._intact)])
         if not await self._host.run_blocking(_are_blobs_intact, request.inline):
             raise RequestError("invalid_blob", "an inline blob does not match its hash")

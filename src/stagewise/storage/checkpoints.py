@@ -1,9 +1,15 @@
 """The earlier steps that a run retains for `rollback` and `export`."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from typing import TypeVar
 
 import msgspec
+
+from stagewise.protocol.records import Commit, Rollback
+from stagewise.storage.entry import Entry
+
+Summary = TypeVar("Summary")
 
 
 class Cursor(msgspec.Struct, frozen=True):
@@ -29,3 +35,17 @@ def select_retained_versions(versions: Iterable[int], max_count: int) -> list[in
     while len(retained) > max_count + 1:
         del retained[min(range(1, len(retained) - 1), key=compute_gap_without, default=1)]
     return retained[1:]
+
+
+def summarize_steps(
+    entries: Iterable[Entry], summarize_commit: Callable[[Commit], Summary]
+) -> list[Summary]:
+    """Return, by step, the summary of each commit of a whole ledger that no rollback removed."""
+    summaries = []
+    for entry in entries:
+        match record := entry.decode_record():
+            case Commit():
+                summaries.append(summarize_commit(record))
+            case Rollback():
+                del summaries[record.step_count :]
+    return summaries

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from stagewise.protocol.records import OPERATOR_CHECK
+from stagewise.protocol.records import OPERATOR_CHECK, Commit
 from stagewise.testing.history.composition import check_composition
 from stagewise.testing.history.events import (
     DetectorLoaded,
@@ -34,32 +34,43 @@ class Violation(NamedTuple):
 
 def check_reported_steps(history: History) -> Iterator[str]:
     """Every step that anyone heard of is in the final ledger, with the same hashes and loss."""
-    steps = history.timeline.steps
-    if [step.commit.attempt.step for step in steps] != list(range(len(steps))):
-        yield "the committed steps are not consecutive"
+    branches = history.timeline.select_branches()
+    for steps in branches:
+        if [step.commit.attempt.step for step in steps] != list(range(len(steps))):
+            yield "the committed steps are not consecutive"
+    max_count = max(map(len, branches))
     for event in history.events:
         if not isinstance(event, StatusReceived | ProgressReceived):
             continue
         count = event.committed_step_count
-        if count > len(steps):
-            yield f"{event.node} heard of {count} committed steps, and the ledger has {len(steps)}"
+        if count > max_count:
+            yield f"{event.node} heard of {count} committed steps, and the ledger has {max_count}"
         elif count and isinstance(event, StatusReceived):
-            commit = steps[count - 1].commit
-            hashes = tuple(stage.weights_hash for stage in commit.stages)
-            if (event.weights_hashes, event.loss) != (hashes, commit.loss):
+            expected = [
+                (tuple(stage.weights_hash for stage in commit.stages), commit.loss)
+                for commit in _find_commits(history, event.attempt_count, count - 1)
+            ]
+            if (event.weights_hashes, event.loss) not in expected:
                 yield f"the operator saw other hashes or another loss for step {count - 1}"
+
+
+def _find_commits(history: History, attempt_count: int, step: int) -> list[Commit]:
+    """Return the commits of `step` that no rollback before `attempt_count` had removed."""
+    branches = history.timeline.select_branches(attempt_count)
+    return [steps[step].commit for steps in branches if step < len(steps)]
 
 
 def check_served_weights(history: History) -> Iterator[str]:
     """A worker computes only on the weights of the previous commit, also after any restart."""
-    steps = history.timeline.steps
     stage_indices = {item.invitation_id: item.stage_index for item in history.timeline.identities}
     for task in history.select_events(TaskReceived):
-        if task.attempt.step > len(steps):
+        if task.attempt.step == 0:
+            continue
+        if not (commits := _find_commits(history, task.attempt.number, task.attempt.step - 1)):
             yield f"{task.node} got a task of {task.attempt}, whose previous step is lost"
-        elif task.attempt.step and task.replica_hash and task.node in stage_indices:
-            stage = steps[task.attempt.step - 1].commit.stages[stage_indices[task.node]]
-            if task.replica_hash != stage.replica_hash:
+        elif task.replica_hash and task.node in stage_indices:
+            stages = [commit.stages[stage_indices[task.node]] for commit in commits]
+            if all(task.replica_hash != stage.replica_hash for stage in stages):
                 yield f"{task.node} got uncommitted weights in {task.attempt}"
     for repeat in history.select_events(RepeatReceived):
         if repeat.replica_hash not in history.replica_attempt_numbers:
@@ -75,7 +86,7 @@ def check_eviction_permanence(history: History) -> Iterator[str]:
         announced.update(status.evicted_worker_ids)
     for worker_id in sorted(announced - evictions.keys()):
         yield f"the eviction of worker {worker_id} was announced and is not in the ledger"
-    for step in history.timeline.steps:
+    for step in history.timeline.all_steps:
         for stage in step.commit.stages:
             for worker_id in step.evicted_worker_ids.intersection(stage.contributors):
                 yield f"the evicted worker {worker_id} contributed to {step.commit.attempt}"
@@ -129,7 +140,7 @@ def check_slow_workers(history: History) -> Iterator[str]:
 
 def check_fencing(history: History) -> Iterator[str]:
     """Only the current leader commits, and only each stage's owner gave the committed tasks."""
-    for step in history.timeline.steps:
+    for step in history.timeline.all_steps:
         attempt = step.commit.attempt
         if attempt.epoch != step.epoch:
             yield f"{attempt} was committed in epoch {step.epoch}"
@@ -166,12 +177,14 @@ def _select_steps_within(
     reported_count, open_attempt_number, has_started = 0, 0, False
     for status in statuses:
         if status.clock_id == outage.clock_id and status.monotonic_time < outage.monotonic_time:
-            reported_count = max(reported_count, status.committed_step_count)
+            reported_count = max(reported_count, status.attempt_count)
             if not has_started:  # The first status in the outage bounds the attempt at its start.
                 open_attempt_number = max(open_attempt_number, status.attempt_count)
             has_started = is_after_start(status)
-    for step in history.timeline.steps[:reported_count]:
+    for step in history.timeline.all_steps:
         attempt, tasks = step.commit.attempt, history.tasks.get(step.commit.attempt)
+        if attempt.number >= reported_count:
+            return
         if attempt.number > open_attempt_number or (tasks and all(map(is_after_start, tasks))):
             yield step
 

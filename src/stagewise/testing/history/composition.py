@@ -30,12 +30,14 @@ _StageRows = dict[tuple[str, int], list[_Row]]
 
 def check_composition(history: History) -> Iterator[str]:
     """A commit holds only whole microbatches that honest results carried through every stage."""
-    committed_sample_ids: set[int] = set()
-    for step in history.timeline.steps:
+    for steps in history.timeline.select_branches():
+        committed_sample_ids: set[int] = set()
+        for step in steps:
+            if duplicates := committed_sample_ids.intersection(step.samples.values()):
+                yield f"{step.commit.attempt} commits samples {sorted(duplicates)} again"
+            committed_sample_ids.update(step.samples.values())
+    for step in history.timeline.all_steps:
         attempt = step.commit.attempt
-        if duplicates := committed_sample_ids.intersection(step.samples.values()):
-            yield f"{attempt} commits samples {sorted(duplicates)} again"
-        committed_sample_ids.update(step.samples.values())
         results = [
             [
                 result

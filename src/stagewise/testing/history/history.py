@@ -60,7 +60,7 @@ class History:
         """By replica hash, the number of the first attempt that may use it."""
         numbers = {
             stage.replica_hash: step.commit.attempt.number + 1
-            for step in reversed(self.timeline.steps)
+            for step in reversed(self.timeline.all_steps)
             for stage in step.commit.stages
         }
         tasks = (task for task in self.select_events(TaskReceived) if task.attempt.step == 0)

@@ -1,0 +1,58 @@
+"""`stagewise rollback`."""
+
+import contextlib
+
+import click
+
+from stagewise.cli.options import pass_run_directory
+from stagewise.deployment.control import ATTEMPT_TIMEOUT_SECONDS, NoLeaderError, call_leader
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.stored_status import read_stored_status
+from stagewise.protocol.status import Applied, GetStatus, RequestRollback, RunStatus
+
+
+@click.command("rollback")
+@click.option(
+    "--step",
+    "step_count",
+    type=int,
+    help="Keep this many committed steps. Without it, list the retained steps.",
+)
+@click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
+@pass_run_directory
+def command(run_directory: RunDirectory, step_count: int | None, is_confirmed: bool) -> None:
+    """Return a run to a retained step, and delete the later ones. This cannot be undone.
+
+    The weights, the optimizer, the schedule and the data cursor become those of that step.
+    Settings, enrolments, evictions and strikes stay as they are now.
+    """
+    status, leader_context = _find_run(run_directory)
+    earlier = [step for step in (0, *status.retained_steps) if step < status.committed_step_count]
+    listing = f"Retained earlier steps: {', '.join(map(str, earlier)) or 'none'}"
+    if step_count is None:
+        click.echo(listing)
+        return
+    if step_count not in earlier:
+        raise DeploymentError(f"the run cannot return to --step {step_count}. {listing}")
+    if not is_confirmed:
+        question = f"Keep {step_count:,} of {status.committed_step_count:,} committed steps?"
+        click.confirm(f"{question} The others are deleted permanently.", abort=True)
+    request = RequestRollback(step_count)
+    with leader_context:
+        reply = call_leader(run_directory, request, Applied, ATTEMPT_TIMEOUT_SECONDS)
+    click.echo(f"Rolled back from {reply.committed_step_count} to {step_count} committed steps.")
+
+
+def _find_run(
+    run_directory: RunDirectory,
+) -> tuple[RunStatus, contextlib.AbstractContextManager[None]]:
+    """Return the status, and a context within which a coordinator leads."""
+    try:
+        return call_leader(run_directory, GetStatus(), RunStatus), contextlib.nullcontext()
+    except NoLeaderError as error:
+        if not (error.is_stopped and run_directory.launcher_directory.exists()):
+            raise
+    from stagewise.launcher.maintenance import run_trusted_nodes
+
+    return read_stored_status(run_directory), run_trusted_nodes(run_directory)

@@ -1,0 +1,25 @@
+"""Runs the trusted nodes of a stopped local run, for a command that needs a leader."""
+
+import contextlib
+from collections.abc import Iterator
+
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.stored_status import read_stored_status
+from stagewise.launcher.cluster import LocalCluster
+
+
+class _TrustedCluster(LocalCluster):
+    """Has no workers, so no step commits."""
+
+    def _prepare_run(self, stack: contextlib.ExitStack) -> None:
+        super()._prepare_run(stack)
+        self.nodes = {name: spec for name, spec in self.nodes.items() if spec.role != "worker"}
+
+
+@contextlib.contextmanager
+def run_trusted_nodes(run_directory: RunDirectory) -> Iterator[None]:
+    """Enter once a coordinator leads."""
+    stored_epoch = read_stored_status(run_directory).epoch
+    with _TrustedCluster(run_directory.path, run_directory.read_config()) as cluster:
+        cluster.wait_until(lambda status: status.epoch > stored_epoch)
+        yield
