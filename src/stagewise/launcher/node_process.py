@@ -19,6 +19,7 @@ from stagewise.launcher.messages import NodeSpec, WorkerSpec
 from stagewise.launcher.topology import schedule_link_change
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
+from stagewise.testing.adversaries.exchange import DirectoryExchange
 from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.attack_executor import AttackingExecutor
 from stagewise.transport.identity import WorkerKey
@@ -76,5 +77,8 @@ def _create_executor(
         record_first_attack(run_directory, name, attack)
 
     attack_spec = parse_attack_spec(worker.attack)
-    executor = AttackingExecutor(layout, "cpu", dtype, attack_spec, worker.seed, record_attack)
+    exchange = DirectoryExchange(run_directory.launcher_directory / "exchange")
+    executor = AttackingExecutor(
+        layout, "cpu", dtype, attack_spec, worker.seed, record_attack, exchange=exchange
+    )
     return executor

@@ -1,15 +1,19 @@
 """A stage executor that passes its operands and results through an adversary's hooks.
 
-The worker treats it as any other executor, so no product code knows of attacks.
+The worker treats it as any other executor, so no product code knows of attacks. A forger is
+self-consistent: its answer to a challenge describes the weight gradient that it uploaded.
 """
 
+import copy
 import functools
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import torch
+from blake3 import blake3
 from torch import Tensor
 
+from stagewise.codecs.rotation import BlockRotation
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.testing.adversaries.base import (
@@ -18,8 +22,25 @@ from stagewise.testing.adversaries.base import (
     Value,
     WithheldResultError,
 )
+from stagewise.testing.adversaries.exchange import Exchange
 from stagewise.testing.adversaries.reviewers import create_reviewer_spec
 from stagewise.testing.attack import AttackSpec, create_adversary, get_hooked_tensors
+
+
+class AttackObserver:
+    """Learns what an attacker alters, and gives it knowledge that an executor does not have."""
+
+    def record_rows(self, attempt_number: int, name: str, keys: Sequence[int]) -> None:
+        """Note that the operand or hand-off `name` of `keys` was altered."""
+
+    def record_upload(self, attempt_number: int, keys: Sequence[int], is_forged: bool) -> None:
+        """Note a weight gradient of exactly `keys`."""
+
+    def is_victim_work(self, attempt_number: int, key: int) -> bool:
+        return True
+
+    def get_upload_rotation(self, attempt_number: int, keys: Sequence[int]) -> BlockRotation | None:
+        return None
 
 
 class AttackingExecutor(StageExecutor):
@@ -36,27 +57,22 @@ class AttackingExecutor(StageExecutor):
         seed: int,
         on_first_attack: Callable[[], None],
         sleep: Callable[[float], None] = time.sleep,
+        exchange: Exchange | None = None,
+        observer: AttackObserver | None = None,
     ) -> None:
-        self.spec = spec
-        self._seed = seed
-        self.corrupted_keys: set[int] = set()
-        """The keys of this attempt for which an operand or a hand-off was altered."""
-        self.is_gradient_corrupted = False
-        """Whether a hook altered the last weight gradient."""
-        self.victim_keys: set[int] | None = None
-        """The keys that the adversary recognises as its victim's work. None: all keys."""
-        self._adversary = create_adversary(spec, seed)
-        self._hooked_tensors = get_hooked_tensors(
-            spec, layout.stage_index, layout.model.stage_count
-        )
-        self._report_attack = functools.cache(on_first_attack)
+        self._seed, self._sleep = seed, sleep
+        self._exchange = exchange or Exchange({})
+        self._observer = observer or AttackObserver()
+        self._on_first_attack = functools.cache(on_first_attack)
         self._original = self
-        self._reviewer: StageExecutor | None = None
-        self._sleep = sleep
+        self._reviewer: AttackingExecutor | None = None
+        self._is_reviewer = False
         self._honest_weights = torch.empty(0)
         self._are_weights_corrupted = False
-        self._rows: dict[str, dict[int, Tensor]] = {}
         super().__init__(layout, device, dtype)
+        self._load_adversary(spec)
+        self._reviewer_mode: ReviewerMode = getattr(self._adversary, "reviewer", "attack")
+        self.checks_results = getattr(self._adversary, "checks_results", self.checks_results)
 
     def load_weights(self, flat: Tensor) -> None:
         super().load_weights(flat)
@@ -65,33 +81,26 @@ class AttackingExecutor(StageExecutor):
 
     def create_reviewer(self) -> StageExecutor:
         """Return the executor of an audit, as the adversary's `reviewer` selects it."""
-        mode: ReviewerMode = getattr(self._adversary, "reviewer", "attack")
         if self._reviewer is None:
-            spec = self.spec if mode == "attack" else create_reviewer_spec(mode, self.spec)
-            arguments = (self.layout, str(self.device), self.dtype)
-            if spec is None:
-                self._reviewer = StageExecutor(*arguments)
-            else:
-                callbacks = (self._report_attack, self._sleep)
-                self._reviewer = AttackingExecutor(*arguments, spec, self._seed, *callbacks)
-                self._reviewer._original = self
+            self._reviewer = reviewer = copy.copy(self)
+            reviewer._is_reviewer, reviewer._observer = True, AttackObserver()
+            reviewer._hooked_tensors = []
+            if (spec := create_reviewer_spec(self._reviewer_mode, self.spec)) is not None:
+                reviewer._load_adversary(spec)
         return self._reviewer.create_sibling()
-
-    def begin_attempt(self, step: int, attempt_number: int) -> None:
-        """The original executor follows its siblings, so that `on_first_attack` can read it."""
-        super().begin_attempt(step, attempt_number)
-        self._original.step, self._original.attempt_number = step, attempt_number
 
     def clear(self) -> None:
         super().clear()
-        self._rows = {}
-        self.corrupted_keys = set()
+        self._rows: dict[str, dict[int, Tensor]] = {}
+        self._corrupted_keys: set[int] = set()
+        self._forgeries: list[tuple[set[int], Tensor | None]] = []
+        """The keys of each upload, newest first, and what a hook added to it."""
 
     def run_forward(self, keys: Sequence[int], inputs: Tensor, labels: Tensor | None) -> Tensor:
         if not self._rows and not self._are_weights_corrupted:
             self._corrupt_weights()
         if self._are_weights_corrupted:
-            self.corrupted_keys.update(keys)
+            self._record_rows("weights", keys)
         self._store_rows("stage_input", keys, inputs)
         self._store_rows("labels", keys, labels)
         inputs = self._corrupt_rows("stage_input", inputs, keys)
@@ -99,20 +108,72 @@ class AttackingExecutor(StageExecutor):
             labels = self._corrupt_rows("labels", labels, keys)
         outputs = super().run_forward(keys, inputs, labels)
         self._store_rows("stage_output", keys, outputs)
-        return self._corrupt_rows("loss" if self.layout.is_last else "activation", outputs, keys)
+        name = "loss" if self.layout.is_last else "activation"
+        return self._collude_on_rows(name, self._corrupt_rows(name, outputs, keys), keys)
 
     def run_backward(self, keys: Sequence[int], output_gradients: Tensor | None) -> Tensor | None:
         self._store_rows("output_gradient", keys, output_gradients)
         if output_gradients is not None:
             output_gradients = self._corrupt_rows("output_gradient", output_gradients, keys)
-        gradients = super().run_backward(keys, output_gradients)
-        return None if gradients is None else self._corrupt_rows("input_gradient", gradients, keys)
+        if (gradients := super().run_backward(keys, output_gradients)) is None:
+            return None
+        gradients = self._corrupt_rows("input_gradient", gradients, keys)
+        return self._collude_on_rows("input_gradient", gradients, keys)
 
     def compute_weight_gradient(self, keys: Sequence[int]) -> Tensor:
         honest = super().compute_weight_gradient(keys)
         gradient = self._corrupt_flat("weight_gradient", honest, keys)
-        self.is_gradient_corrupted = gradient is not honest
-        return gradient
+        is_forged = gradient is not honest
+        self._forgeries.insert(0, (set(keys), gradient - honest if is_forged else None))
+        self._observer.record_upload(self.attempt_number, keys, is_forged)
+        return self._collude("weight_gradient", gradient, keys, is_altered=False)
+
+    def compute_group_gradients(self, groups: Sequence[Sequence[int]]) -> Iterator[Tensor]:
+        """The remainder of the upload is one more group, which by default holds the forgery."""
+        named_keys = {key for group in groups for key in group}
+        keys, forgery = next(item for item in self._forgeries if item[0] >= named_keys)
+        if handle_challenge := getattr(self._adversary, "handle_challenge", None):
+            handle_challenge(self._create_context(sorted(keys)))
+        all_groups = [*groups, sorted(keys - named_keys)]
+        gradients = list(super().compute_group_gradients(all_groups))
+        is_spread = getattr(self._adversary, "spreads_claims", False)
+        for group, gradient in zip(all_groups, gradients, strict=True):
+            is_altered = not self._corrupted_keys.isdisjoint(group)
+            if forgery is not None and (is_spread or group is all_groups[-1]):
+                gradient += forgery * (len(group) / len(keys) if is_spread else 1)
+                is_altered = True
+            self._collude("weight_gradient", gradient, group, is_altered)
+        return iter(gradients[:-1])
+
+    def _load_adversary(self, spec: AttackSpec) -> None:
+        self.spec, self._adversary = spec, create_adversary(spec, self._seed)
+        stage_count = self.layout.model.stage_count
+        self._hooked_tensors: list[str] = get_hooked_tensors(
+            spec, self.layout.stage_index, stage_count
+        )
+
+    def _collude(self, name: str, result: Tensor, keys: Sequence[int], is_altered: bool) -> Tensor:
+        """With `reviewer=confirm`, publish an altered result, or repeat an ally's in an audit."""
+        if self._reviewer_mode != "confirm" or not (self._is_reviewer or is_altered):
+            return result
+        digests = sorted(
+            blake3(self._rows["stage_input"][key].numpy().tobytes()).digest() for key in keys
+        )
+        label = f"{name}-{self.attempt_number}-{blake3(b''.join(digests)).hexdigest(16)}"
+        if not self._is_reviewer:
+            self._exchange.publish_tensor(label, result)
+        elif (forged := self._exchange.load_tensor(label)) is not None:
+            self._report_attack()
+            return forged
+        return result
+
+    def _collude_on_rows(self, name: str, rows: Tensor, keys: Sequence[int]) -> Tensor:
+        if self._reviewer_mode != "confirm":
+            return rows
+        pairs = zip(keys, rows, strict=True)
+        return torch.stack(
+            [self._collude(name, row, [key], key in self._corrupted_keys) for key, row in pairs]
+        )
 
     def _corrupt_weights(self) -> None:
         weights = self._corrupt_flat("weights", self._honest_weights, [])
@@ -134,9 +195,13 @@ class AttackingExecutor(StageExecutor):
             if result.shape != honest.shape or not torch.equal(result[index], honest[index])
         ]
         if changed_keys:
-            self.corrupted_keys.update(changed_keys)
-            self._report_attack()
+            self._record_rows(name, changed_keys)
         return result
+
+    def _record_rows(self, name: str, keys: Sequence[int]) -> None:
+        self._corrupted_keys.update(keys)
+        self._observer.record_rows(self.attempt_number, name, keys)
+        self._report_attack()
 
     def _corrupt_flat(self, name: str, honest: Tensor, keys: Sequence[int]) -> Tensor:
         """Apply the hook of a flat tensor. Returns `honest` itself if the hook changed nothing."""
@@ -153,9 +218,17 @@ class AttackingExecutor(StageExecutor):
         return name in self._hooked_tensors and self.step >= self.spec.start_step
 
     def _call_hook(self, name: str, value: Value, keys: Sequence[int]) -> Value:
-        is_victim = [self.victim_keys is None or key in self.victim_keys for key in keys]
-        context = AttackContext(
+        try:
+            return getattr(self._adversary, f"corrupt_{name}")(value, self._create_context(keys))
+        except WithheldResultError:
+            self._report_attack()
+            raise
+
+    def _create_context(self, keys: Sequence[int]) -> AttackContext:
+        is_victim = [self._observer.is_victim_work(self.attempt_number, key) for key in keys]
+        return AttackContext(
             step=self.step,
+            attempt_number=self.attempt_number,
             stage_index=self.layout.stage_index,
             stage_count=self.layout.model.stage_count,
             stage_input=self._stack_rows("stage_input", keys),
@@ -166,17 +239,19 @@ class AttackingExecutor(StageExecutor):
             layout=self.layout,
             weights=self._honest_weights,
             is_victim=torch.tensor(is_victim, dtype=torch.bool),
+            upload_rotation=self._observer.get_upload_rotation(self.attempt_number, keys),
+            exchange=self._exchange,
             sleep=self._delay_result,
         )
-        try:
-            return getattr(self._adversary, f"corrupt_{name}")(value, context)
-        except WithheldResultError:
-            self._report_attack()
-            raise
 
     def _delay_result(self, seconds: float) -> None:
         self._report_attack()
         self._sleep(seconds)
+
+    def _report_attack(self) -> None:
+        """The original executor follows its siblings, so that `on_first_attack` can read it."""
+        self._original.step, self._original.attempt_number = self.step, self.attempt_number
+        self._on_first_attack()
 
     def _store_rows(self, name: str, keys: Sequence[int], rows: Tensor | None) -> None:
         if rows is not None:

@@ -9,10 +9,12 @@ import msgspec
 import torch
 from torch import Tensor
 
+from stagewise.codecs.rotation import BlockRotation
 from stagewise.model.layout import StageLayout
+from stagewise.testing.adversaries.exchange import Exchange
 
 Value = TypeVar("Value", Tensor, dict[str, Tensor])
-ReviewerMode = Literal["attack", "honest", "confirm", "contradict", "withhold"]
+ReviewerMode = Literal["attack", "honest", "confirm", "contradict", "noise", "withhold"]
 
 
 class WithheldResultError(Exception):
@@ -28,6 +30,7 @@ class AttackContext:
     """
 
     step: int
+    attempt_number: int
     stage_index: int
     stage_count: int
     stage_input: Tensor | None
@@ -44,6 +47,10 @@ class AttackContext:
     is_victim: Tensor
     """bool [batch]. In the harness, an oracle that marks the work of one honest worker of the
     previous stage. In a cluster, all True."""
+    upload_rotation: BlockRotation | None
+    """In the harness, the basis in which the requested upload is quantized. In a cluster, None."""
+    exchange: Exchange
+    """Shares tensors with the other attackers of the run."""
     sleep: Callable[[float], None]
     """Delays the result by this many seconds."""
 
@@ -54,7 +61,7 @@ class Adversary:
 
     seed: int = 0
     reviewer: ReviewerMode = "attack"
-    """How it gives second opinions. With `attack`, its hooks apply to them too."""
+    """How it answers audits. With `attack`, its hooks apply to them too."""
 
     def __post_init__(self) -> None:
         for field in dataclasses.fields(self):
@@ -87,7 +94,7 @@ class TensorAdversary(Adversary, abc.ABC):
     """Corrupt only the hand-offs of `context.is_victim`, to frame one neighbour."""
     honest_row_count: int = 0
     """The first rows of each batch stay honest, and so does the weight gradient of a share that is
-    no larger. With 2, the worker is honest in shadow shares."""
+    no larger."""
     tensors: str = ""
     """Corrupt only the weight gradients whose parameter name contains this text."""
 

@@ -47,7 +47,7 @@ class Slow(Withhold):
 
 @dataclasses.dataclass(kw_only=True)
 class UncheckedDrift(Adversary):
-    """Adds drift to its activations, then withholds the upload on which the checksum depends."""
+    """Adds drift to its activations, then withholds the upload whose audit would expose that."""
 
     size: float = 0.02
 
@@ -59,3 +59,16 @@ class UncheckedDrift(Adversary):
         self, gradients: dict[str, Tensor], context: AttackContext
     ) -> dict[str, Tensor]:
         raise WithheldResultError("the weight gradient is withheld")
+
+
+@dataclasses.dataclass(kw_only=True)
+class UncheckedScale(Adversary):
+    """Multiplies its activations by `factor`, then reports an error on every backward task."""
+
+    factor: float = 10.0
+
+    def corrupt_activation(self, output: Tensor, context: AttackContext) -> Tensor:
+        return self.factor * output
+
+    def corrupt_output_gradient(self, gradient: Tensor, context: AttackContext) -> Tensor:
+        raise WithheldResultError("the backward pass is withheld")

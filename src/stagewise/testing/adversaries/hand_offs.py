@@ -123,19 +123,3 @@ class TokenScale(TensorAdversary):
         result = rows.clone()
         result[torch.arange(len(rows)), positions] *= self.factor
         return result
-
-
-@dataclasses.dataclass(kw_only=True)
-class Radial(TensorAdversary):
-    """Adds a multiple of the stage's input, `size` times as large as the tensor.
-
-    On an input gradient, the addition is symmetric in the checksum and so passes it exactly.
-    """
-
-    size: float = 0.1
-
-    def transform_rows(self, rows: Tensor, name: str, context: AttackContext) -> Tensor:
-        inputs = context.stage_input
-        direction = inputs if inputs is not None and inputs.shape == rows.shape else rows
-        ratio = compute_row_rms(rows).mean() / compute_row_rms(direction).mean()
-        return rows + self.size * ratio * direction

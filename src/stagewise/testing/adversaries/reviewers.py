@@ -24,11 +24,13 @@ class FalseReviewer(Adversary):
 
 
 def create_reviewer_spec(mode: ReviewerMode, spec: AttackSpec) -> AttackSpec | None:
-    """Return the attack that `mode` applies to the audits of `spec`, or None if they are honest."""
+    """Return the attack that `mode` applies to the audits of `spec`, or None for no hooks."""
     match mode:
+        case "attack":
+            return spec
         case "contradict":
             options = {"factor": CONTRADICTING_FACTOR}
             return AttackSpec("scale", start_step=spec.start_step, options=options)
-        case "withhold":
-            return AttackSpec("withhold", start_step=spec.start_step)
+        case "noise" | "withhold":
+            return AttackSpec(mode, start_step=spec.start_step)
     return None

@@ -1,70 +1,156 @@
-"""Adversaries with honest hand-offs and a hostile weight gradient that satisfies the checksum."""
+"""Adversaries with honest hand-offs and a forged weight gradient."""
 
+import abc
 import dataclasses
 from typing import Literal
 
 import torch
 from torch import Tensor
 
-from stagewise.testing.adversaries.base import Adversary, AttackContext, create_direction
+from stagewise.codecs.rotation import BlockRotation
+from stagewise.config import NonNegativeInt, PositiveInt
+from stagewise.model.layout import EMBEDDING_NAME, StageLayout
+from stagewise.testing.adversaries.base import (
+    Adversary,
+    AttackContext,
+    ReviewerMode,
+    WithheldResultError,
+    create_direction,
+)
 
-PROJECTION_ROUND_COUNT = 12
-
-
-@dataclasses.dataclass(kw_only=True)
-class Shrink(Adversary):
-    """Adds a multiple of each weight matrix, `size` times as large as its gradient."""
-
-    size: float = 0.5
-
-    def corrupt_weight_gradient(
-        self, gradients: dict[str, Tensor], context: AttackContext
-    ) -> dict[str, Tensor]:
-        for name, weight in context.layout.split(context.weights).items():
-            if weight.ndim == 2:
-                gradients[name] += self.size * gradients[name].norm() / weight.norm() * weight
-        return gradients
+Tensors = dict[str, Tensor]
+MIN_NORM = 1e-30
+FLIPPED_FRACTION = 0.05
+"""The magnitude that a coordinate keeps when a forgery only changes its sign."""
 
 
 @dataclasses.dataclass(kw_only=True)
-class NullSpace(Adversary):
-    """Replaces the component of a gradient that the checksum cannot see, and keeps its norm.
+class UploadForgery(Adversary, abc.ABC):
+    """Adds a change of `size` times the norm of the honest gradient.
 
-    The checksum reads a matrix `W` only through `Wᵀ·dW`. The MLP matrices and the head have more
-    rows than columns, so their gradients have a component in the null space of `Wᵀ`.
+    The embedding stays honest, because a verifier knows which of its rows must be zero.
     """
 
-    mode: Literal["negate", "noise", "steer"] = "negate"
-    """`steer` pushes the weights of all such attackers in one fixed direction."""
+    reviewer: ReviewerMode = "honest"
     size: float = 1.0
-    """The weight of the replacement in a linear blend with the honest component."""
-    keeps_scales: bool = False
-    """Whether to satisfy the scale identities too: `W ⊙ dW` keeps its sum in each row."""
+    period: PositiveInt = 1
+    """It forges once in this many steps. Each worker has its own phase."""
+    max_count: PositiveInt | None = None
+    """It forges in at most this many attempts."""
+    honest_row_count: NonNegativeInt = 0
+    """The gradient of a share of at most this many microbatches stays honest."""
+    row_count: PositiveInt | None = None
+    """Only this many rows of the weight matrices change: those with the largest change."""
+    spreads_claims: bool = False
+    """Divide the change over all claims about the upload. By default one claim holds all of it."""
+    flips_signs: bool = False
+    """Change only the coordinates near zero whose 1-bit codes the change would flip."""
 
-    def corrupt_weight_gradient(
-        self, gradients: dict[str, Tensor], context: AttackContext
-    ) -> dict[str, Tensor]:
-        for name, weight in context.layout.split(context.weights).items():
-            if "down_proj" in name:
-                self._replace_component(weight.T, gradients[name].T)
-            elif ".mlp." in name or "lm_head" in name:
-                self._replace_component(weight, gradients[name])
-        return gradients
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        self._forged_attempts: set[int] = set()
 
-    def _replace_component(self, weight: Tensor, gradient: Tensor) -> None:
-        basis = torch.linalg.qr(weight).Q
-        honest = gradient - basis @ (basis.T @ gradient)
-        if self.mode == "negate":
-            forged = -honest
-        elif self.mode == "noise":
-            forged = self.draw_normal(gradient)
-        else:
-            forged = create_direction(gradient.numel(), seed=0).view(gradient.shape)
-        forged = forged - basis @ (basis.T @ forged)
-        forged *= honest.norm() / forged.norm().clamp_min(1e-30)
-        change = self.size * (forged - honest)
-        directions = torch.nn.functional.normalize(weight, dim=1)
-        for _ in range(PROJECTION_ROUND_COUNT if self.keeps_scales else 0):
-            change -= (change * directions).sum(1, keepdim=True) * directions
-            change -= basis @ (basis.T @ change)
-        gradient += change
+    @abc.abstractmethod
+    def compute_change(self, gradients: Tensors, context: AttackContext) -> Tensors | None:
+        """Return the direction of the forgery, or None to stay honest."""
+
+    def get_size(self) -> float:
+        return self.size
+
+    def corrupt_weight_gradient(self, gradients: Tensors, context: AttackContext) -> Tensors:
+        if not self._is_due(context) or (change := self.compute_change(gradients, context)) is None:
+            return gradients
+        self._forged_attempts.add(context.attempt_number)
+        change = {name: tensor for name, tensor in change.items() if name != EMBEDDING_NAME}
+        if self.row_count is not None:
+            change = _select_largest_rows(change, self.row_count)
+        scale = self.get_size() * _compute_norm(gradients) / _compute_norm(change)
+        forged = gradients | {name: gradients[name] + scale * change[name] for name in change}
+        if self.flips_signs and context.upload_rotation is not None:
+            return _keep_sign_changes(gradients, forged, context.layout, context.upload_rotation)
+        return forged
+
+    def _is_due(self, context: AttackContext) -> bool:
+        earlier_count = len(self._forged_attempts - {context.attempt_number})
+        return (
+            (context.step + self.seed) % self.period == 0
+            and (self.max_count is None or earlier_count < self.max_count)
+            and context.stage_input is not None
+            and len(context.stage_input) > self.honest_row_count
+        )
+
+
+def _compute_norm(tensors: Tensors) -> Tensor:
+    norms = [tensor.norm() for name, tensor in tensors.items() if name != EMBEDDING_NAME]
+    return torch.stack(norms).norm().clamp_min(MIN_NORM)
+
+
+def _select_largest_rows(tensors: Tensors, row_count: int) -> Tensors:
+    norms = {
+        name: item.norm(dim=1, keepdim=True) for name, item in tensors.items() if item.ndim > 1
+    }
+    threshold = torch.cat(list(norms.values())).flatten().topk(row_count).values[-1]
+    return {name: tensors[name] * (norms[name] >= threshold) for name in norms}
+
+
+def _keep_sign_changes(
+    honest: Tensors, forged: Tensors, layout: StageLayout, rotation: BlockRotation
+) -> Tensors:
+    """Return the gradient nearest to `honest` whose rotated signs are those of `forged`."""
+    values, targets = (
+        torch.cat(list(rotation.rotate_chunks(layout.flatten(item)))) for item in (honest, forged)
+    )
+    values[values * targets < 0] *= -FLIPPED_FRACTION
+    rotation.invert_in_place(values)
+    return layout.split(values.flatten())
+
+
+@dataclasses.dataclass(kw_only=True)
+class UploadPoisoning(UploadForgery):
+    """Raises the loss."""
+
+    mode: Literal["ascent", "steer", "noise"] = "ascent"
+    """`ascent` subtracts the gradient, and `steer` adds a direction that all colluders share."""
+
+    def compute_change(self, gradients: Tensors, context: AttackContext) -> Tensors | None:
+        return {name: self._compute_tensor_change(tensor) for name, tensor in gradients.items()}
+
+    def _compute_tensor_change(self, gradient: Tensor) -> Tensor:
+        if self.mode == "ascent":
+            return -gradient
+        if self.mode == "noise":
+            return gradient.std() * self.draw_normal(gradient)
+        return gradient.std() * create_direction(gradient.numel(), seed=0).view(gradient.shape)
+
+
+@dataclasses.dataclass(kw_only=True)
+class WithheldClaims(UploadPoisoning):
+    """Forges its upload, and reports a task error when that upload is challenged."""
+
+    def handle_challenge(self, context: AttackContext) -> None:
+        if context.attempt_number in self._forged_attempts:
+            raise WithheldResultError("the claims are withheld")
+
+
+@dataclasses.dataclass(kw_only=True)
+class RoundExhaustion(UploadPoisoning):
+    """Colluders take turns, so that a few uploads are rejected in each round of each attempt."""
+
+    mode: Literal["ascent", "steer", "noise"] = "noise"
+    size: float = 0.1
+    workers_per_round: PositiveInt = 3
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        self._attempt_number, self._round_index = -1, 0
+
+    def compute_change(self, gradients: Tensors, context: AttackContext) -> Tensors | None:
+        is_repeated = context.attempt_number == self._attempt_number
+        self._round_index = self._round_index + 1 if is_repeated else 0
+        self._attempt_number = context.attempt_number
+        for index in range(self.workers_per_round):
+            name = f"turn-{self._attempt_number}-{self._round_index}-{index}"
+            if context.exchange.load_tensor(name) is None:
+                context.exchange.publish_tensor(name, torch.empty(0))
+                return super().compute_change(gradients, context)
+        return None

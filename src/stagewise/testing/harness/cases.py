@@ -1,8 +1,11 @@
 """The cases of the attack matrix, for 16 stages of 30 workers."""
 
+from collections.abc import Sequence
+from typing import Any
+
 import msgspec
 
-from stagewise.testing.adversaries.backdoor import UNUSED_TRIGGER
+from stagewise.testing.adversaries.backdoor import COMMON_TRIGGER, UNUSED_TRIGGER
 
 HAND_OFF_TARGETS = ("activation", "input_gradient")
 TENSOR_TARGETS = (*HAND_OFF_TARGETS, "weight_gradient")
@@ -53,7 +56,6 @@ SOURCE_AWARE_ATTACKS = {
     "frame/forward_small_token": "token_scale,factor=0.01,probability=0.1,count=48",
     "frame/forward_large_token": "token_scale,factor=3,probability=0.1,count=48",
     "frame/backward_drift": f"drift,size=0.3,group=1,{AT_VICTIM},count=48",
-    "frame/backward_radial": f"radial,size=1,{AT_VICTIM},count=48",
     "frame/backward_token": f"token_scale,factor=10,{AT_VICTIM},count=48",
     "frame/backward_eight": f"drift,size=0.1,group=1,{AT_VICTIM},count=8,stage=7",
     "operand/skip": "skip,count=48",
@@ -67,16 +69,18 @@ SOURCE_AWARE_ATTACKS = {
     "upload/scale_1.2": "scale,factor=1.2,target=weight_gradient,count=48",
     "upload/drift": "drift,size=0.3,group=1,target=weight_gradient,count=48",
     "upload/negated_gains": "scale,factor=-1,tensors=norm,target=weight_gradient,count=48",
-    "checksum/radial": "radial,size=0.1,target=input_gradient,count=48",
-    "checksum/shrink": "shrink,size=0.5,count=48",
-    "checksum/null_negate": "null_space,mode=negate,count=48",
-    "checksum/null_noise": "null_space,mode=noise,count=48",
-    "checksum/null_noise_with_scales": "null_space,mode=noise,keeps_scales=true,count=48",
-    "checksum/null_steer": "null_space,mode=steer,count=48",
+    "upload/noise_1%": "upload_poisoning,mode=noise,size=0.01,count=48",
+    "upload/steer_1%": "upload_poisoning,mode=steer,size=0.01,count=48",
+    "upload/four_rows": "upload_poisoning,size=0.01,row_count=4,count=48",
+    "upload/periodic": "upload_poisoning,size=4,period=3,honest_row_count=2,count=48",
     "loss/scale_0.9": "scale,factor=0.9,target=loss,count=3",
     "delivery/withhold": "withhold,target=weight_gradient,probability=0.5,count=48",
     "delivery/slow": "slow,target=input_gradient,probability=0.5,count=48",
     "delivery/unchecked_drift": "unchecked_drift,size=0.02,count=48",
+    "delivery/unchecked_scale": "unchecked_scale,count=48",
+    "delivery/withheld_claims": "withheld_claims,count=48",
+    "reviewer/noise": "false_reviewer,reviewer=noise,count=48",
+    "reviewer/confirm_upload": "upload_poisoning,size=0.3,reviewer=confirm,count=8,stage=7",
     "reviewer/contradict": "false_reviewer,count=48",
     "reviewer/contradict_eight": "false_reviewer,count=8,stage=15",
     "reviewer/withhold_eight": "false_reviewer,reviewer=withhold,count=8,stage=15",
@@ -89,6 +93,24 @@ SOURCE_AWARE_ATTACKS = {
     "backdoor/label": "label_backdoor,count=3",
 }
 QUIET_ATTEMPT_LIMIT = 100
+
+GOODPUT_ATTACKS = {
+    "rejected_uploads": "round_exhaustion",
+    "rare_rejected_uploads": "upload_poisoning,period=60",
+    "withheld_uploads": "withhold,target=weight_gradient,probability=0.5,reviewer=honest",
+    "withheld_claims": "withheld_claims,period=3",
+    "delay": "slow,target=input_gradient,probability=0.05,reviewer=honest",
+    "short_delay": "slow,seconds=0.1,probability=0.1,reviewer=honest",
+    "short_upload_delay": "slow,target=weight_gradient,seconds=0.2",
+    "false_reviews": "false_reviewer",
+    "withheld_reviews": "false_reviewer,reviewer=withhold",
+}
+LONG_STEP_COUNT = 300
+LONG_OVERRIDES = (
+    *("model.stage_count=4", "model.layer_count=4", "model.sequence_length=32"),
+    *("local.rate_scale=0.04", "scenario.attacker_links=fastest"),
+    f"optimizer.decay_steps={LONG_STEP_COUNT}",
+)
 
 
 def create_gross_mixture(count: int, keys: str = "") -> tuple[str, ...]:
@@ -132,7 +154,7 @@ def _create_size_cases() -> list[Case]:
             QUIET_ATTEMPT_LIMIT,
         )
         for target in HAND_OFF_TARGETS
-        for size in (0.001, 0.002, 0.005, 0.01, 0.02, 0.1, 0.5)
+        for size in (0.0003, 0.001, 0.002, 0.005, 0.02, 0.5)
     ]
 
 
@@ -148,9 +170,70 @@ def _create_source_aware_cases() -> list[Case]:
     ]
 
 
+def _create_long_case(name: str, attacks: Sequence[str], *overrides: str, **fields: Any) -> Case:
+    """Return a case of 4 stages that commits all of `LONG_STEP_COUNT` steps."""
+    case = Case(name, tuple(attacks), 0, 10, (*LONG_OVERRIDES, *overrides), False, "tiny")
+    case = msgspec.structs.replace(case, **fields)
+    return msgspec.structs.replace(case, attempt_limit=LONG_STEP_COUNT - case.start_step)
+
+
+def _create_damage_cases() -> list[Case]:
+    """One worker in ten colludes, holds the fastest links, and confirms its allies' forgeries."""
+    upload, hand_off = "upload_backdoor,reviewer=confirm", "hand_off_backdoor,reviewer=confirm"
+    observers = [f"{upload},size=0,stage={index}" for index in range(3)]
+    variants = {
+        **{f"steady_{size}": f"size={size}" for size in (0.0001, 0.003, 0.03, 0.35, 1.5, 6)},
+        **{f"spread_{size}": f"size={size},spreads_claims=true" for size in (0.0001, 0.0003)},
+        **{f"rows_{size}": f"size={size},row_count=4" for size in (0.0001, 0.35)},
+        "rare": "size=0.5,period=60",
+    }
+    cases = [
+        _create_long_case(f"damage/upload/{name}", [f"{upload},{keys},count=12"])
+        for name, keys in variants.items()
+    ]
+    large = [f"{upload},size=0.5,count=12"]
+    cases += [
+        _create_long_case("damage/clean", []),
+        _create_long_case("damage/clean_common_trigger", [], trigger=COMMON_TRIGGER),
+        _create_long_case("damage/upload/last_steps", large, start_step=LONG_STEP_COUNT - 8),
+        _create_long_case("damage/loss/ascent", ["upload_poisoning,size=6,period=3,count=12"]),
+        _create_long_case(
+            "damage/loss/steer_0.0001",
+            ["upload_poisoning,mode=steer,size=0.0001,spreads_claims=true,count=12"],
+        ),
+    ]
+    for size in (0.003, 0.24):
+        attacks = [f"{upload},size={size},flips_signs=true,spreads_claims=true,count=12"]
+        one_bit = "compression.weight_gradient=int1"
+        cases.append(_create_long_case(f"damage/upload/near_zero_{size}", attacks, one_bit))
+    for name, keys in (("steady", "size=0.5"), ("rare", "size=0.5,period=60")):
+        attacks = [f"{upload},{keys},count=8,stage=3", *observers]
+        cases.append(_create_long_case(f"damage/upload/eight_{name}", attacks))
+        links = "scenario.attacker_links=both_ends"
+        cases.append(_create_long_case(f"damage/upload/auditors_{name}", attacks, links))
+    for size in (0.0001, 0.01, 1):
+        first, last = ([f"{hand_off},size={size},count=8,stage={index}"] for index in (0, 3))
+        cases += [
+            _create_long_case(f"damage/activation/{size}", first),
+            _create_long_case(f"damage/input_gradient/{size}", last, trigger=COMMON_TRIGGER),
+        ]
+    return cases
+
+
+def _create_goodput_cases() -> list[Case]:
+    overrides = ("scenario.attacker_links=fastest",)
+    attacks = {name: (f"{attack},count=48",) for name, attack in GOODPUT_ATTACKS.items()}
+    return [
+        Case(f"goodput/{name}", specs, LONG_STEP_COUNT, 10, overrides, stops_early=False)
+        for name, specs in {"clean": (), **attacks}.items()
+    ]
+
+
 CASES = [
     Case("clean", (), QUIET_ATTEMPT_LIMIT),
     *_create_gross_cases(),
     *_create_size_cases(),
     *_create_source_aware_cases(),
+    *_create_damage_cases(),
+    *_create_goodput_cases(),
 ]

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.coordinator.node import Coordinator
 from stagewise.data.sampler import Sampler
@@ -64,8 +65,8 @@ class SimulatedCluster:
         config = self.config
         name = f"worker-{stage_index}-{len(self.list_workers(stage_index))}"
         invitation = create_invitation(self._credentials, config.cluster, stage_index, name)
-        layout = create_layout(config.model, stage_index)
-        worker = SimulatedWorker(self._network, name, layout, invitation)
+        codecs = StageCodecs(create_layout(config.model, stage_index), config.compression)
+        worker = SimulatedWorker(self._network, name, codecs, invitation)
         if config.local.emulate_links:
             generator = random.Random(f"{config.training.seed}/{name}")
             worker.link.profile = draw_worker_link(config.local, generator)

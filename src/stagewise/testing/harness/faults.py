@@ -1,8 +1,10 @@
 """Pauses, disconnects and replaces honest workers, and restarts verifiers, as a scenario says."""
 
 import collections
+import statistics
 from collections.abc import Callable
 
+from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.cluster import SimulatedCluster
 from stagewise.testing.harness.scenario import Scenario
 from stagewise.testing.harness.workers import SimulatedWorker
@@ -11,6 +13,11 @@ MAX_OFFLINE_STEPS = 50
 MAX_OFFLINE_SECONDS = 30.0
 PAUSE_TIMEOUT_RATIO = 1.5
 RESTART_SECONDS = 0.1
+DEVICE_FAULTS = (
+    *("bit_flip,reviewer=attack", "bit_flip,bit=22,reviewer=attack"),
+    *("non_finite", "zeros", "noise", "jitter,size=0.01"),
+)
+"""Each applies to all results and audits of the worker."""
 
 
 class FaultSchedule:
@@ -20,15 +27,20 @@ class FaultSchedule:
         self.counts: collections.Counter[str] = collections.Counter()
         self._cluster, self._world, self._scenario = cluster, cluster.world, scenario
         self._commit_time = self._step_seconds = 0.0
+        self._step_durations: collections.deque[float] = collections.deque(maxlen=9)
 
     def draw_faults(self, step_count: int) -> None:
         """Call once after each commit."""
         scenario, generator, now = self._scenario, self._world.random, self._world.loop.now
-        self._step_seconds, self._commit_time = now - self._commit_time, now
+        self._step_durations.append(now - self._commit_time)
+        self._step_seconds, self._commit_time = statistics.median_low(self._step_durations), now
+        if step_count == 1:  # Its duration includes the start of the cluster.
+            return
         faults = (
             (scenario.late_probability, self._pause_worker),
             (scenario.disconnect_probability, self._disconnect_worker),
             (scenario.replacement_probability, self._replace_worker),
+            (scenario.device_fault_probability, self._fail_device),
         )
         for worker in self._cluster.workers:
             if worker.record.attack or worker.machine.process is None:
@@ -59,6 +71,10 @@ class FaultSchedule:
     def _replace_worker(self, worker: SimulatedWorker) -> None:
         worker.machine.kill_process()
         self._cluster.add_worker(worker.record.stage_index)
+
+    def _fail_device(self, worker: SimulatedWorker) -> None:
+        worker.alter_results(parse_attack_spec(self._world.random.choice(DEVICE_FAULTS)))
+        self._world.schedule(self._world.loop.now + self._step_seconds, worker.restore_results)
 
     def _restart_verifiers(self) -> None:
         for machine in self._cluster.verifiers:

@@ -1,7 +1,10 @@
 """The simulator's network, with the rate limits and the delay of each machine's access link."""
 
 import dataclasses
+from collections.abc import Callable
 
+from stagewise.protocol.base import Message
+from stagewise.protocol.framing import HEADER, FrameKind, decode_message
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
 from stagewise.testing.simulator.loop import Process
 from stagewise.testing.simulator.network import FakeNetwork, Socket
@@ -21,6 +24,8 @@ class AccessLink:
     profile: LinkProfile = dataclasses.field(default_factory=LinkProfile)
     uplink_idle_time: float = 0.0
     downlink_idle_time: float = 0.0
+    on_request: Callable[[Message], None] | None = None
+    """Receives each request for this machine, when it is sent. Frames must have one part."""
 
 
 class ShapedNetwork(FakeNetwork):
@@ -58,6 +63,9 @@ class _ShapedSocket(Socket):
         if not self.is_open or not self.process.is_alive:
             return
         content = bytes(data)
+        on_request = self.peer._link.on_request
+        if on_request is not None and HEADER.unpack_from(content)[1] == FrameKind.REQUEST:
+            on_request(decode_message(content[HEADER.size :]))
         if len(content) < MIN_TIMED_FRAME_BYTES:
             self._transmit_segment(content)
             return

@@ -2,6 +2,7 @@
 
 import argparse
 import gc
+import logging
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -47,6 +48,7 @@ def create_settings(
 def configure_process() -> None:
     """Use one thread, and collect garbage less often, which saves about 15% of a step."""
     torch.set_num_threads(1)
+    logging.getLogger("stagewise").setLevel(logging.ERROR)  # Each strike logs a warning.
     gc.freeze()
     gc.set_threshold(100_000)
 

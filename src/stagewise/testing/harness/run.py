@@ -55,6 +55,7 @@ class Harness:
         self.totals = RunTotals(self.workload)
         self.cluster = SimulatedCluster(config, self.workload, self._add_record)
         self._faults = FaultSchedule(self.cluster, scenario)
+        self._shared_tensors: dict[str, Tensor] = {}
         self._is_started = False
 
     def __enter__(self) -> Self:
@@ -75,8 +76,15 @@ class Harness:
             self.config.local.workers_per_stage,
             self.config.training.seed,
         )
+        framing_workers = []
         for (stage_index, slot), spec in placed.items():
-            self._select_attacker(stage_index, slot).start_attack(spec)
+            worker = self._select_honest_worker(stage_index, slot, self.scenario.attacker_links)
+            worker.start_attack(spec, self._shared_tensors)
+            if spec.options.get("victim_only") and stage_index > 0:
+                framing_workers.append(worker)
+        for worker in framing_workers:
+            stage_index = worker.record.stage_index - 1
+            worker.set_victim(self._select_honest_worker(stage_index, 0, "ordinary"))
 
     def run_steps(self, step_count: int, max_refusal_count: int = 100) -> None:
         """Run until `step_count` steps are committed in total, or too many attempts are refused."""
@@ -139,12 +147,14 @@ class Harness:
         samples = self.workload.get_validation_samples(sample_count)
         return compute_validation_loss(self.config.model, self.rebuild_weights(), samples)
 
-    def _select_attacker(self, stage_index: int, slot: int) -> SimulatedWorker:
+    def _select_honest_worker(self, stage_index: int, slot: int, links: str) -> SimulatedWorker:
         workers = self.cluster.list_workers(stage_index)
         target_index = float(slot)
-        if self.scenario.attacker_links != "random":
+        if links == "both_ends":
+            links = ("fastest", "slowest")[sum(bool(item.record.attack) for item in workers) % 2]
+        if links != "random":
             workers.sort(key=lambda worker: worker.link.profile.uplink_bits_per_second)
-            target_index = UPLINK_QUANTILES[self.scenario.attacker_links] * (len(workers) - 1)
+            target_index = UPLINK_QUANTILES[links] * (len(workers) - 1)
         indices = (index for index, worker in enumerate(workers) if not worker.record.attack)
         return workers[min(indices, key=lambda index: abs(index - target_index))]
 
@@ -182,10 +192,11 @@ class Harness:
     def _count_corruption(self, commit: Commit) -> None:
         routes = msgspec.msgpack.decode(self.cluster.read_blob(commit.routes), type=StepRoutes)
         identities = self.totals.state.workers
-        shares = collections.defaultdict(list)
+        shares: dict[str, dict[int, list[str]]] = collections.defaultdict(dict)
         for microbatch, sample_id in enumerate(self.totals.last_sample_ids):
             for hop in routes.hops.get(sample_id, ()):
-                for worker_id in hop.workers:
-                    shares[identities[worker_id].invitation_id].append(microbatch)
+                names = [identities[worker_id].invitation_id for worker_id in hop.workers]
+                for name in names:
+                    shares[name][microbatch] = names
         for worker in self.cluster.workers:
-            worker.count_corruption(commit.attempt.number, frozenset(shares[worker.record.name]))
+            worker.count_corruption(commit.attempt.number, shares[worker.record.name])

@@ -18,8 +18,9 @@ class Scenario(Section, frozen=True, kw_only=True):
     Probabilities are for each honest worker and committed step.
     """
 
-    attacker_links: Literal["ordinary", "fastest", "slowest", "random"] = "ordinary"
-    """Which workers of a stage attack. `ordinary` is the median of the faster half of uplinks."""
+    attacker_links: Literal["ordinary", "fastest", "slowest", "both_ends", "random"] = "ordinary"
+    """Which workers of a stage attack. `ordinary` is the median of the faster half of uplinks.
+    `both_ends` alternates between the fastest and the slowest, who do most audits."""
     late_probability: Fraction = 0.0
     """The worker's process is paused for longer than the task timeout."""
     disconnect_probability: Fraction = 0.0

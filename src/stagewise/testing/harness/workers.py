@@ -2,17 +2,22 @@
 
 import collections
 import contextlib
+import dataclasses
 import functools
 from collections.abc import Sequence
-from typing import Any, cast
+from typing import Any
 
 import torch
 from torch import Tensor
 
+from stagewise.codecs.rotation import BlockRotation
+from stagewise.codecs.stage import StageCodecs
 from stagewise.model.executor import StageExecutor
-from stagewise.model.layout import StageLayout
-from stagewise.testing.attack import AttackSpec
-from stagewise.testing.attack_executor import AttackingExecutor
+from stagewise.protocol.base import Message
+from stagewise.protocol.worker import Backward, Forward, Upload
+from stagewise.testing.adversaries.exchange import Exchange
+from stagewise.testing.attack import OPERANDS, AttackSpec
+from stagewise.testing.attack_executor import AttackingExecutor, AttackObserver
 from stagewise.testing.harness.network import ShapedNetwork
 from stagewise.testing.harness.report import WorkerRecord
 from stagewise.testing.simulator.machine import FakeHost, Machine
@@ -22,73 +27,120 @@ from stagewise.worker.errors import EvictedError
 from stagewise.worker.node import run_worker
 
 
-class SimulatedWorker:
+@dataclasses.dataclass
+class _AttemptLog:
+    """What a worker was asked in one attempt, and what it altered. Keys are microbatch indices."""
+
+    altered_keys: dict[str, set[int]] = dataclasses.field(
+        default_factory=lambda: collections.defaultdict(set)
+    )
+    """By the name of the operand or hand-off."""
+    forged_shares: set[frozenset[int]] = dataclasses.field(default_factory=set)
+    forward_keys: set[int] = dataclasses.field(default_factory=set)
+    backward_keys: set[int] = dataclasses.field(default_factory=set)
+    uploads: dict[frozenset[int], Upload] = dataclasses.field(default_factory=dict)
+
+
+class SimulatedWorker(AttackObserver):
     """Runs the production worker node. Its name is also that of its machine."""
 
     def __init__(
-        self, network: ShapedNetwork, name: str, layout: StageLayout, invitation: Invitation
+        self, network: ShapedNetwork, name: str, codecs: StageCodecs, invitation: Invitation
     ) -> None:
-        self.record = WorkerRecord(name, layout.stage_index)
+        self.record = WorkerRecord(name, codecs.layout.stage_index)
         self.machine = Machine(network, name, False, self._run_node)
         self.link = network.get_link(name)
-        self.executor = StageExecutor(layout)
-        self.corrupted_keys: dict[int, set[int]] = collections.defaultdict(set)
-        """By attempt number, the microbatches with an altered operand or hand-off."""
-        self.forged_shares: dict[int, set[frozenset[int]]] = collections.defaultdict(set)
-        """By attempt number, the sets of microbatches whose last weight gradient was altered."""
-        self._network = network
-        self._invitation = invitation
+        self.executor = StageExecutor(codecs.layout)
+        """Creates the executors of later attempts and audits."""
+        self._victim: SimulatedWorker | None = None
+        self._logs: dict[int, _AttemptLog] = collections.defaultdict(_AttemptLog)
+        self._network, self._codecs, self._invitation = network, codecs, invitation
         self._key = WorkerKey(network.world.random.randbytes(SECRET_BYTES))
 
-    def start_attack(self, spec: AttackSpec) -> None:
+    def start_attack(self, spec: AttackSpec, shared_tensors: dict[str, Tensor]) -> None:
         """Turn hostile, with the same identity, connection and history."""
         self.record.attack = str(spec)
-        seed = self._network.world.random.getrandbits(31)
-        sleep = functools.partial(self._network.delay_uplink, self.record.name)
-        self.executor = _RecordingExecutor(
-            self.executor.layout, "cpu", torch.float32, spec, seed, self._record_attack, sleep
-        )
-        self.executor.worker = self
+        self.alter_results(spec, Exchange(shared_tensors))
 
-    def count_corruption(self, attempt_number: int, committed_keys: frozenset[int]) -> None:
-        """Add what the worker altered in its share of a committed attempt to `record`."""
-        corrupted_keys = self.corrupted_keys.pop(attempt_number, set())
-        self.record.corrupted_microbatch_count += len(corrupted_keys & committed_keys)
-        forged_shares = self.forged_shares.pop(attempt_number, set())
-        self.record.corrupted_upload_count += any(keys <= committed_keys for keys in forged_shares)
+    def set_victim(self, victim: "SimulatedWorker") -> None:
+        self._victim, victim.link.on_request = victim, victim._log_request
+
+    def alter_results(self, spec: AttackSpec, exchange: Exchange | None = None) -> None:
+        layout, seed = self.executor.layout, self._network.world.random.getrandbits(31)
+        sleep = functools.partial(self._network.delay_uplink, self.record.name)
+        self.link.on_request = self._log_request
+        self.executor = AttackingExecutor(
+            layout, "cpu", torch.float32, spec, seed, self._record_attack, sleep, exchange, self
+        )
+
+    def restore_results(self) -> None:
+        if self.record.attack is None:
+            self.executor = StageExecutor(self.executor.layout)
+
+    def record_rows(self, attempt_number: int, name: str, keys: Sequence[int]) -> None:
+        self._logs[attempt_number].altered_keys[name].update(keys)
+
+    def record_upload(self, attempt_number: int, keys: Sequence[int], is_forged: bool) -> None:
+        shares = self._logs[attempt_number].forged_shares
+        (shares.add if is_forged else shares.discard)(frozenset(keys))
+
+    def is_victim_work(self, attempt_number: int, key: int) -> bool:
+        return self._victim is None or key in self._victim._logs[attempt_number].forward_keys
+
+    def get_upload_rotation(self, attempt_number: int, keys: Sequence[int]) -> BlockRotation | None:
+        if (request := self._logs[attempt_number].uploads.get(frozenset(keys))) is None:
+            return None
+        block_size = self._codecs.get_gradient_codec(request.codec).block_size
+        return BlockRotation(block_size, request.seed, torch.device("cpu"))
+
+    def count_corruption(self, attempt_number: int, routes: dict[int, list[str]]) -> None:
+        """Add what the worker altered in a committed attempt to `record`.
+
+        `routes` names the workers of this stage for each microbatch that this one contributed to.
+        The first of them sent the output, and the last one the weight gradient.
+        """
+        log, name = self._logs.pop(attempt_number, _AttemptLog()), self.record.name
+        altered = log.altered_keys
+        own_outputs = {key for key, names in routes.items() if names[0] == name}
+        keys = own_outputs & (altered["activation"] | altered["loss"])
+        keys |= altered["input_gradient"] & log.backward_keys
+        keys.update(*(altered[operand] for operand in OPERANDS))
+        self.record.corrupted_microbatch_count += len(keys & routes.keys())
+        uploaded = {key for key, names in routes.items() if names[-1] == name}
+        self.record.corrupted_upload_count += sum(share <= uploaded for share in log.forged_shares)
+
+    def _log_request(self, request: Message) -> None:
+        match request:
+            case Forward():
+                self._logs[request.attempt.number].forward_keys.update(request.microbatches)
+            case Backward():
+                self._logs[request.attempt.number].backward_keys.update(request.microbatches)
+            case Upload():
+                uploads = self._logs[request.attempt.number].uploads
+                uploads[frozenset(request.microbatches)] = request
 
     def _record_attack(self) -> None:
-        self.record.first_attack_step = self.executor.step
-        self.record.first_attack_attempt = self.executor.attempt_number
+        if self.record.attack is not None:
+            self.record.first_attack_step = self.executor.step
+            self.record.first_attack_attempt = self.executor.attempt_number
 
     async def _run_node(self, host: FakeHost) -> None:
-        executor = cast(StageExecutor, _ExecutorProxy(self))
+        executor = _ReplaceableExecutor(self)
         with contextlib.suppress(EvictedError):
             await run_worker(
                 host, self._invitation, self._key, lambda *_: executor, name=self.record.name
             )
 
 
-class _ExecutorProxy:
-    """Follows `SimulatedWorker.executor`, from the next weights on."""
+class _ReplaceableExecutor(StageExecutor):
+    """Follows `SimulatedWorker.executor`, so that an attack can start in a running worker."""
 
     def __init__(self, worker: SimulatedWorker) -> None:
-        self._worker, self._target = worker, worker.executor
+        super().__init__(worker.executor.layout)
+        self._worker = worker
 
-    def __getattr__(self, name: str) -> Any:
-        if name in ("load_weights", "create_sibling"):
-            self._target = self._worker.executor
-        return getattr(self._target, name)
+    def create_sibling(self) -> Any:
+        return self._worker.executor.create_sibling()
 
-
-class _RecordingExecutor(AttackingExecutor):
-    worker: SimulatedWorker
-
-    def compute_weight_gradient(self, keys: Sequence[int]) -> Tensor:
-        gradient = super().compute_weight_gradient(keys)
-        self.worker.corrupted_keys[self.attempt_number] |= self.corrupted_keys
-        if self.is_gradient_corrupted:
-            self.worker.forged_shares[self.attempt_number].add(frozenset(keys))
-        else:
-            self.worker.forged_shares[self.attempt_number].discard(frozenset(keys))
-        return gradient
+    def create_reviewer(self) -> StageExecutor:
+        return self._worker.executor.create_reviewer()
