@@ -50,9 +50,9 @@ class Machines(contextlib.ExitStack):
         shutil.rmtree(self.root / name, ignore_errors=True)
         shutil.copytree(source, self.root / name)
 
-    def start_nodes(self, *names):
+    def start_nodes(self, *names, options=()):
         for name in names or self.names:
-            self._start_process(name, name.partition("-")[0], self.root / name)
+            self._start_process(name, name.partition("-")[0], self.root / name, *options)
 
     def start_worker(self, name, invitation):
         """Type `invitation` at the prompt, as the README says."""

@@ -20,6 +20,8 @@ from stagewise.testing.simulator.world import World
 
 Result = TypeVar("Result")
 
+UNLIMITED_BYTES = 2**50
+
 
 @dataclass(frozen=True)
 class LogImage:
@@ -57,7 +59,7 @@ class FakeDisk:
     def __init__(self, world: World) -> None:
         self.world = world
         self.latency_seconds = 0.003
-        self.size_bytes = 2**50
+        self.size_bytes = UNLIMITED_BYTES
         self.is_full = False
         self.is_log_writable = True
         self.restore_image(DiskImage())

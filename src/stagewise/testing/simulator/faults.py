@@ -4,8 +4,9 @@ import functools
 import logging
 from collections.abc import Callable, Sequence
 
+from stagewise.testing.simulator.capacity import compute_required_memory
 from stagewise.testing.simulator.cluster import Cluster
-from stagewise.testing.simulator.disk import DiskImage, LogImage
+from stagewise.testing.simulator.disk import UNLIMITED_BYTES, DiskImage, LogImage
 from stagewise.testing.simulator.durability import DurabilityChecker
 from stagewise.testing.simulator.etcd import ETCD_NAME
 from stagewise.testing.simulator.machine import Machine
@@ -34,10 +35,17 @@ class FaultInjector:
             self.pause_process,
             self.isolate_machine,
             self.fill_disk,
+            self.make_ledger_unwritable,
             self.lose_disk,
         ]
         """The faults of one machine that the others must route around."""
-        self.disk_faults: list[Fault] = [self.fill_disk, self.lose_disk, self.damage_running_disk]
+        self.disk_faults: list[Fault] = [
+            self.fill_disk,
+            self.make_ledger_unwritable,
+            self.limit_capacity,
+            self.lose_disk,
+            self.damage_running_disk,
+        ]
         self.faults: list[Fault] = [
             *self.outages,
             *self.disk_faults,
@@ -134,6 +142,26 @@ class FaultInjector:
     def fill_disk(self, machine: Machine) -> Heal:
         machine.disk.is_full = True
         return functools.partial(setattr, machine.disk, "is_full", False)
+
+    def make_ledger_unwritable(self, machine: Machine) -> Heal:
+        """The other files of the disk stay writable."""
+        machine.disk.is_log_writable = False
+        return functools.partial(setattr, machine.disk, "is_log_writable", True)
+
+    def limit_capacity(self, machine: Machine) -> Heal:
+        """The node restarts with memory for at most one stage, and perhaps a nearly full disk."""
+        cluster, generator = self._cluster, self._generator
+        machine.kill_process()
+        stage_indices, worker_count = range(generator.randint(0, 1)), len(cluster.stage_workers[0])
+        machine.memory_bytes = compute_required_memory(cluster, stage_indices, worker_count)
+        used_bytes = sum(map(len, machine.disk.files.values()))
+        machine.disk.size_bytes = generator.choice([used_bytes + 200_000, UNLIMITED_BYTES])
+        machine.start_process()
+
+        def restore_capacity() -> None:
+            machine.memory_bytes = machine.disk.size_bytes = UNLIMITED_BYTES
+
+        return restore_capacity
 
     def lose_disk(self, machine: Machine) -> Heal:
         """The machine returns with an empty, an old or a damaged disk."""

@@ -6,7 +6,7 @@ import random
 from collections.abc import Callable, Coroutine
 from typing import Any
 
-from stagewise.testing.simulator.disk import FakeDisk, FakeFiles, FakeLocalLog
+from stagewise.testing.simulator.disk import UNLIMITED_BYTES, FakeDisk, FakeFiles, FakeLocalLog
 from stagewise.testing.simulator.loop import Process
 from stagewise.testing.simulator.network import FakeNetwork, NetworkInterface
 from stagewise.transport.host import Arguments, Result
@@ -58,7 +58,7 @@ class Machine:
         self.name = name
         self.is_trusted = is_trusted
         self.disk = FakeDisk(self.world)
-        self.memory_bytes = 2**40
+        self.memory_bytes = UNLIMITED_BYTES
         self.compute_seconds = 0.002 if is_trusted else self.world.random.uniform(0.002, 0.01)
         self.process: Process | None = None
         self._run_node = run_node
