@@ -10,7 +10,7 @@ from stagewise.launcher.resources import reserve_addresses
 from tests.cluster import STAGEWISE_COMMAND, create_overrides, invoke_command
 
 TIMEOUT_SECONDS = 300
-OVERRIDES = ["monitoring.dashboard=false"]
+OVERRIDES = ["monitoring.dashboard=false", "verification.min_live_workers=1"]
 
 
 def wait_until(condition):

@@ -6,7 +6,7 @@ names that blob, so garbage collection deletes it when it expires.
 """
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import msgspec
 
@@ -29,12 +29,18 @@ class WeightExporter:
     """Handles `ExportWeights`, one request at a time to bound the extra memory."""
 
     def __init__(
-        self, host: Host, config: RunConfig, blobs: BlobStore, stages: Mapping[int, HostedStage]
+        self,
+        host: Host,
+        config: RunConfig,
+        blobs: BlobStore,
+        stages: Mapping[int, HostedStage],
+        find_memory_shortage: Callable[[int], str | None],
     ) -> None:
         self._host = host
         self._config = config
         self._blobs = blobs
         self._stages = stages
+        self._find_memory_shortage = find_memory_shortage
         self._lock = asyncio.Lock()
 
     async def export_weights(self, request: ExportWeights, attempt_count: int) -> ExportedWeights:
@@ -44,8 +50,8 @@ class WeightExporter:
         blob_id = f"{expiry}-{stored.weights_hash}"
         try:
             async with self._lock:
-                state = await self._get_state(request.stage_index, stored)
-                await self._blobs.replicate_blobs({blob_id: view_bytes(state.weights)}, [], None)
+                weights = (await self._get_state(request.stage_index, stored)).weights
+                await self._blobs.write_in_background(blob_id, [view_bytes(weights)])
         except (*STORAGE_ERRORS, StateError) as error:
             raise RequestError("unavailable", str(error)) from error
         return ExportedWeights(blob_id)
@@ -54,5 +60,7 @@ class WeightExporter:
         hosted = self._stages.get(stage_index)
         if hosted and hosted.stage and is_same_version(hosted.stage.state, stored):
             return hosted.stage.state
+        if shortage := self._find_memory_shortage(stage_index):
+            raise RequestError("unavailable", f"to rebuild an earlier step, it {shortage}")
         layout = create_layout(self._config.model, stage_index)
         return await StageStorage(self._host, self._config, layout, self._blobs).load_state(stored)

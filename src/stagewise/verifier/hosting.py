@@ -6,6 +6,8 @@ from collections import defaultdict
 from collections.abc import Coroutine
 from typing import Any
 
+import msgspec
+
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
 from stagewise.model.layout import create_layout
@@ -27,6 +29,7 @@ logger = logging.getLogger(__name__)
 
 RETRY_SECONDS = 0.5
 REPAIR_SECONDS = 5.0
+INITIAL_SNAPSHOT_CAUSE = "storing the initial state on two machines"
 
 
 class HostedStage:
@@ -50,6 +53,7 @@ class HostedStage:
         self._mirror = mirror
         self._blobs = blobs
         self._load_status = "loading the stage's state"
+        self._has_snapshot = False
         self._has_changed = asyncio.Event()
         self._operations: dict[AttemptId, asyncio.Task[Message]] = {}
         self._inboxes: defaultdict[AttemptId, Inbox] = defaultdict(Inbox)
@@ -66,21 +70,7 @@ class HostedStage:
         """Run until cancelled."""
         try:
             while True:
-                self._config = self._ledger.resolve_config(self._config)
-                self._generation = _get_generation(self._ledger)
-                storage = StageStorage(self._host, self._config, self._layout, self._blobs)
-                try:
-                    stage = await self._load_stage(storage)
-                except STORAGE_ERRORS as error:
-                    self._load_status = f"cannot load the stage's state: {error}"
-                    logger.warning("stage %d: %s", self._layout.stage_index, self._load_status)
-                    await asyncio.sleep(RETRY_SECONDS)
-                    continue
-                if self._update_stage(stage):
-                    async with asyncio.TaskGroup() as group:
-                        self.stage = stage
-                        self._serving = group.create_task(self._serve_stage(stage, storage))
-                        self.has_finished_loading.set()
+                await self._load_and_serve()
         finally:
             self._unload_stage()
             self.has_finished_loading.set()
@@ -102,7 +92,10 @@ class HostedStage:
         if self.stage is None:
             return StageReport(self._load_status, [])
         self.stage.workers.run_activity = activity
-        return self.stage.create_report(self._ledger)
+        report = self.stage.create_report(self._ledger)
+        if report.stall_cause is None and not self._has_snapshot:
+            return msgspec.structs.replace(report, stall_cause=INITIAL_SNAPSHOT_CAUSE)
+        return report
 
     def get_inbox(self, attempt: AttemptId) -> Inbox:
         """A neighbour's hand-offs can arrive before the `Plan`, and before its epoch."""
@@ -155,6 +148,24 @@ class HostedStage:
                 return stage.abort_attempt(request, self._ledger)
         raise RequestError("unexpected_message", f"a stage does not accept {type(request)}")
 
+    async def _load_and_serve(self) -> None:
+        self._config = self._ledger.resolve_config(self._config)
+        self._generation = _get_generation(self._ledger)
+        storage = StageStorage(self._host, self._config, self._layout, self._blobs)
+        try:
+            stage = await self._load_stage(storage)
+        except STORAGE_ERRORS as error:
+            self._load_status = f"cannot load the stage's state: {error}"
+            logger.warning("stage %d: %s", self._layout.stage_index, self._load_status)
+            await asyncio.sleep(RETRY_SECONDS)
+            return
+        if self._update_stage(stage):
+            self._has_snapshot = stage.state.version > 0
+            async with asyncio.TaskGroup() as group:
+                self.stage = stage
+                self._serving = group.create_task(self._serve_stage(stage, storage))
+                self.has_finished_loading.set()
+
     async def _load_stage(self, storage: StageStorage) -> Stage:
         stage_index = self._layout.stage_index
         stored, detector_blob = (
@@ -203,6 +214,7 @@ class HostedStage:
                     repaired_trigger, next_repair_time = trigger, loop.time() + REPAIR_SECONDS
                 if storage.is_snapshot_due(self._ledger):
                     await storage.store_background_snapshot(self._ledger, stage.state)
+                    self._has_snapshot = True
             except STORAGE_ERRORS as error:
                 logger.info("stage %d cannot copy its state: %s", self._layout.stage_index, error)
                 await asyncio.sleep(RETRY_SECONDS)

@@ -79,7 +79,9 @@ class Verifier:
         self._stages: dict[int, HostedStage] = {}
         self._stage_tasks: dict[int, asyncio.Task[None]] = {}
         self._admissions = Admissions(host, config, name, run_secret, self._mirror, self._stages)
-        self._exporter = WeightExporter(host, config, self._blobs, self._stages)
+        self._exporter = WeightExporter(
+            host, config, self._blobs, self._stages, self._find_memory_shortage
+        )
         # A connection that outlived a partition stays silent until TCP's backoff has passed.
         self._prober = LinkProber(host, config.cluster, name, on_recovery=self._peers.disconnect)
         self._group = asyncio.TaskGroup()
@@ -152,14 +154,18 @@ class Verifier:
         for stage_index, placement in enumerate(self._placements):
             if placement.owner != self._name or stage_index in self._stages:
                 continue
-            footprints = estimate_current_footprints(self._config, self._mirror.state)
-            stage_indices = [*self._stages, stage_index]
-            if self._capacity is None:
-                self._declined_stages[stage_index] = f"cannot use its disk: {self._disk_error}"
-            elif shortage := find_memory_shortage(self._capacity, footprints, stage_indices):
+            if shortage := self._find_memory_shortage(stage_index):
                 self._declined_stages[stage_index] = shortage
             else:
                 self._start_stage(stage_index)
+
+    def _find_memory_shortage(self, stage_index: int) -> str | None:
+        """Return why the stage cannot be loaded beside the hosted ones, or None."""
+        if self._capacity is None:
+            return f"has not measured its capacity: {self._disk_error or 'it is starting'}"
+        ledger = self._mirror.state
+        footprints = estimate_current_footprints(ledger.resolve_config(self._config), ledger)
+        return find_memory_shortage(self._capacity, footprints, [*self._stages, stage_index])
 
     def _start_stage(self, stage_index: int) -> None:
         logger.info("taking over stage %d", stage_index)

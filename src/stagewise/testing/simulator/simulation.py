@@ -16,6 +16,8 @@ from stagewise.protocol.base import Message
 from stagewise.protocol.framing import FrameKind, encode_frame
 from stagewise.protocol.records import Commit, Record
 from stagewise.protocol.storage import AppendResult
+from stagewise.protocol.trusted import VerifierReport
+from stagewise.testing.simulator.capacity import check_memory
 from stagewise.testing.simulator.cluster import Cluster
 from stagewise.testing.simulator.detectors import DetectorChecker
 from stagewise.testing.simulator.durability import DurabilityChecker
@@ -304,6 +306,8 @@ class Simulation:
         logger.debug("to %s: %.200s", destination, message)
         try:
             self.history.add_message(source, destination, message)
+            if isinstance(message, VerifierReport):
+                check_memory(self.cluster, source, message)
             self._detectors.add_message(message)
         except Exception as error:  # The node that sends the message must not catch it.
             self.world.loop.fail(error)
