@@ -37,7 +37,8 @@ class StageDetector:
 
     def begin_attempt(self, attempt_number: int, version: int, replica: Tensor) -> Inspector:
         """Freeze the baselines for an attempt on the weights of `version`."""
-        self.attempt_number = attempt_number
+        # A new leader reuses the numbers of open attempts, whose shadow shares can still end.
+        self.attempt_number = max(self.attempt_number, attempt_number)
         is_untrained = self._layout.model.checkpoint is None and version == 0
         operands = (self._secret, replica, self.state.baselines, is_untrained)
         return Inspector(self._layout, self._hand_off_codec, *operands)

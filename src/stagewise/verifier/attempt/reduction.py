@@ -59,7 +59,9 @@ class Reduction:
 
     async def run_round(self, admitted: list[int]) -> ReduceReport:
         admitted_set, work_items = set(admitted), self._shares.work_items
-        await asyncio.shield(asyncio.gather(*self._background_tasks))
+        for task in self._background_tasks:
+            await asyncio.wait([task])  # An `Abort` cancels this round, and still needs the audits.
+            task.result()
         self.upload_requests.is_early = False
         self.admitted, self.gradient_sum = admitted, None
         self._rejected &= admitted_set

@@ -25,13 +25,13 @@ class WorkerMaintenance:
         self._feed = feed
         self._sample_size = min(max(hand_off_size, MIN_LINK_SAMPLE_SIZE), MAX_LINK_SAMPLE_SIZE)
         self._newest_attempt: tuple[ActiveWorkers, ShadowShareRunner] | None = None
-        self._attempt_opened = asyncio.Event()
+        self._shadow_shares_changed = asyncio.Event()
         self._replicas_outdated = asyncio.Event()
 
     def begin_attempt(self, active: ActiveWorkers, run_shadow_share: ShadowShareRunner) -> None:
         """Start the shadow shares that are due, at the same time as the admitted ones."""
         self._newest_attempt = active, run_shadow_share
-        _notify_waiters(self._attempt_opened)
+        _notify_waiters(self._shadow_shares_changed)
 
     def update_replicas(self) -> None:
         for link in self._pool.links.values():
@@ -43,11 +43,12 @@ class WorkerMaintenance:
         await self._measure_uplink(link)
         link.is_measured = True
         async with asyncio.TaskGroup() as group:
-            loops = (self._synchronize_replicas(link), self._run_shadow_shares(link))
-            tasks = [group.create_task(coroutine) for coroutine in loops]
+            # A disconnection must not cancel the evaluation of what the worker has sent.
+            group.create_task(self._run_shadow_shares(link))
+            synchronization = group.create_task(self._synchronize_replicas(link))
             await asyncio.wait([link.connection.closed])
-            for task in tasks:
-                task.cancel()
+            synchronization.cancel()
+            _notify_waiters(self._shadow_shares_changed)
 
     async def _measure_uplink(self, link: WorkerLink) -> None:
         cost = RequestCost(RequestKind.WEIGHTS, reply_size=self._sample_size)
@@ -61,13 +62,12 @@ class WorkerMaintenance:
                 await asyncio.sleep(RETRY_SECONDS)
 
     async def _run_shadow_shares(self, link: WorkerLink) -> None:
-        while True:
+        while link.is_open:
             if self._newest_attempt is None or not self._is_shadow_share_due(link):
-                await self._attempt_opened.wait()
+                await self._shadow_shares_changed.wait()
                 continue
             link.last_share_attempt = self._pool.detector.attempt_number
-            # A disconnection must not cancel the evaluation of what the worker has sent.
-            await asyncio.shield(self._newest_attempt[1](link))
+            await self._newest_attempt[1](link)
 
     def _is_shadow_share_due(self, link: WorkerLink) -> bool:
         assert self._newest_attempt is not None
