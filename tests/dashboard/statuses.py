@@ -43,6 +43,8 @@ def create_status(step_count=50, workers_per_stage=30, **changes):
                 uplink_bits_per_second=generator.lognormvariate(17.7, 0.9),
                 evicted_step=8 if is_evicted else None,
                 evidence=EVIDENCE if is_evicted else None,
+                accepted_microbatch_count=1000 * worker_id,
+                audited_microbatch_count=2000 * worker_id,
             )
         )
     status = RunStatus(
@@ -54,6 +56,9 @@ def create_status(step_count=50, workers_per_stage=30, **changes):
         target_step_count=1000,
         refused_attempt_count=2,
         goodput=85.0 if step_count else None,
+        learning_rate=3e-4,
+        step_seconds=3.0 if step_count else None,
+        remaining_seconds=3.0 * (1000 - step_count) if step_count else None,
         stalls=(),
         stages=tuple(
             StageStatus(index, f"verifier-{index}", "verifier-0", "ab" * 32, 27, 20, None, index)

@@ -40,7 +40,10 @@ def test_metrics_describe_the_run():
     assert (
         metrics["stagewise_run_state", "training"] == metrics["stagewise_stage_stalled", "8"] == 0
     )
-    assert metrics["stagewise_second_opinions_total", "7"] == 7
+    assert metrics["stagewise_audits_total", "7"] == 7
+    assert metrics["stagewise_learning_rate",] == 3e-4
+    assert metrics["stagewise_remaining_seconds",] == 2850
+    assert metrics["stagewise_degraded",] == metrics["stagewise_run_state", "diverged"] == 0
     assert metrics["stagewise_phase_seconds", "reduce"] == 1.0
     assert sum(value for key, value in metrics.items() if key[0] == "stagewise_workers") == 480
 
@@ -68,6 +71,25 @@ def test_second_server_on_a_port_uses_a_free_one():
                 assert first_url != second_url
 
     asyncio.run(start_both())
+
+
+def test_fallback_port_is_served_again_after_a_restart(tmp_path):
+    async def restart_twice():
+        async with serve_dashboard(lambda: None, "127.0.0.1:0") as configured_url:
+            arguments = (lambda: None, urlsplit(configured_url).netloc)
+            options = {"fallback_port_file": tmp_path / "port"}
+            async with serve_dashboard(*arguments, **options) as fallback_url:
+                pass
+            async with serve_dashboard(*arguments, **options) as url:
+                assert url == fallback_url
+        async with (
+            serve_dashboard(*arguments, **options) as url,
+            aiohttp.request("GET", fallback_url) as response,
+        ):
+            assert (url, response.status) == (configured_url, 200)
+
+    asyncio.run(restart_twice())
+    assert not (tmp_path / "port").exists()
 
 
 @pytest.mark.parametrize("sent", [b"", b"GET / HT", b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n"])

@@ -6,9 +6,12 @@ from itertools import groupby
 
 import click
 
+from stagewise.cli.formatting import escape_text
 from stagewise.cli.options import pass_run_directory
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.protocol.eviction_text import describe_eviction
+from stagewise.protocol.records import Commit
 from stagewise.storage.checkpoints import summarize_steps
 
 
@@ -23,22 +26,38 @@ def command(run_directory: RunDirectory, worker_id: int, is_json: bool) -> None:
         if worker_id not in state.workers:
             raise click.ClickException(f"worker {worker_id} is not enrolled in this run")
         stage_index = state.workers[worker_id].stage_index
-        has_contributed = summarize_steps(
-            ledger.iterate_entries(),
-            lambda commit: worker_id in commit.stages[stage_index].contributors,
-        )
-    steps = [step for step, is_contributor in enumerate(has_contributed) if is_contributor]
+
+        def get_roles(commit: Commit) -> tuple[bool, bool]:
+            stage = commit.stages[stage_index]
+            return worker_id in stage.contributors, worker_id in stage.auditors
+
+        roles = summarize_steps(ledger.iterate_entries(), get_roles)
+    steps = [step for step, (is_contributor, _) in enumerate(roles) if is_contributor]
+    audited_steps = [step for step, (_, is_auditor) in enumerate(roles) if is_auditor]
+    accepted_count = state.accepted_microbatch_counts.get(worker_id, 0)
+    audited_count = state.audited_microbatch_counts.get(worker_id, 0)
     eviction = state.evictions.get(worker_id)
     if is_json:
-        worker = {"worker_id": worker_id, "stage_index": stage_index, "steps": steps}
-        click.echo(json.dumps({**worker, "evicted_step": eviction.step if eviction else None}))
+        result = {
+            "worker_id": worker_id,
+            "stage_index": stage_index,
+            "steps": steps,
+            "audited_steps": audited_steps,
+            "accepted_microbatch_count": accepted_count,
+            "audited_microbatch_count": audited_count,
+            "evicted_step": eviction.step if eviction else None,
+        }
+        click.echo(json.dumps(result))
         return
     click.echo(
         f"Worker {worker_id} of stage {stage_index} contributed to {len(steps)} of "
-        f"{state.committed_step_count} committed steps: {format_ranges(steps) or 'none'}"
+        f"{state.committed_step_count} committed steps: {format_ranges(steps) or 'none'}\n"
+        f"It audited its peers in {len(audited_steps)}: {format_ranges(audited_steps) or 'none'}\n"
+        f"Microbatches: {accepted_count:,} accepted, {audited_count:,} audited"
     )
     if eviction is not None:
-        click.echo(f"It was evicted at step {eviction.step} ({eviction.evidence.check}).")
+        subject = f"It was evicted at step {eviction.step}"
+        click.echo("\n".join(map(escape_text, describe_eviction(subject, eviction.evidence))))
 
 
 def format_ranges(numbers: Sequence[int]) -> str:

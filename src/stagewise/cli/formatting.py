@@ -32,3 +32,10 @@ def format_eviction(worker: WorkerStatus) -> str:
 
 def format_goodput(goodput: float | None) -> str:
     return "-" if goodput is None else f"{goodput:.1f} microbatches/s"
+
+
+def format_duration(seconds: float) -> str:
+    for unit, unit_seconds in (("d", 86_400), ("h", 3600), ("min", 60)):
+        if seconds >= 2 * unit_seconds:
+            return f"{seconds / unit_seconds:.1f} {unit}"
+    return f"{seconds:.3g} s"

@@ -9,6 +9,7 @@ from rich.table import Table
 from stagewise.cli.formatting import (
     create_console,
     escape_text,
+    format_duration,
     format_eviction,
     format_goodput,
     format_stall,
@@ -16,6 +17,8 @@ from stagewise.cli.formatting import (
 from stagewise.cli.options import pass_run_directory
 from stagewise.deployment.control import get_run_status
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.protocol.eviction_text import format_time
+from stagewise.protocol.settings import REVISION_KEY
 from stagewise.protocol.status import RunStatus
 
 RECENT_EVICTION_COUNT = 10
@@ -53,22 +56,35 @@ def _format_overview(status: RunStatus) -> str:
     state_counts = collections.Counter(worker.state for worker in status.workers)
     workers = ", ".join(f"{count} {state}" for state, count in sorted(state_counts.items()))
     bound = "" if status.is_current else "at least "
+    degraded = ", degraded" if status.state == "training" and status.warnings else ""
+    since = f", since {format_time(status.leader_unix_time)}" if status.leader_unix_time else ""
     rows = {
-        "run": f"{status.run_id}, {status.state}",
-        "leader": f"{status.leader or 'none'}, epoch {status.epoch}",
+        "run": f"{status.run_id}, {status.state}{degraded}",
+        "leader": f"{status.leader or 'none'}, epoch {status.epoch}{since}",
         "steps": f"{bound}{status.committed_step_count} of {status.target_step_count} committed, "
         f"{status.refused_attempt_count} attempts refused",
         "loss": f"{status.recent_steps[-1].loss:.4f}" if status.recent_steps else "-",
+        "learning rate": f"{status.learning_rate:.2e}",
         "goodput": format_goodput(status.goodput),
+        "remaining": _format_remaining_time(status),
         "workers": workers or "none",
+        "settings": f"revision {status.settings.get(REVISION_KEY, 0)}",
+        "retained steps": ", ".join(map(str, status.retained_steps)) or "none",
     }
-    return "\n".join(f"{label:<9}{value}" for label, value in rows.items())
+    return "\n".join(f"{label:<16}{value}" for label, value in rows.items())
+
+
+def _format_remaining_time(status: RunStatus) -> str:
+    if not status.remaining_seconds or status.step_seconds is None:
+        return "-"
+    return (
+        f"about {format_duration(status.remaining_seconds)} of training, at "
+        f"{format_duration(status.step_seconds)} a step"
+    )
 
 
 def _create_stage_table(status: RunStatus) -> Table:
-    table = Table(
-        "stage", "verifier", "backup", "live", "active", "second opinions", "weights", box=None
-    )
+    table = Table("stage", "verifier", "backup", "live", "active", "audits", "weights", box=None)
     for stage in status.stages:
         table.add_row(
             str(stage.stage_index),
@@ -76,7 +92,7 @@ def _create_stage_table(status: RunStatus) -> Table:
             stage.backup or "-",
             str(stage.live_worker_count),
             str(stage.active_worker_count),
-            "-" if stage.second_opinion_count is None else f"{stage.second_opinion_count:,}",
+            f"{stage.audit_count:,}",
             (stage.weights_hash or "-")[:12],
             style="red" if stage.stall_cause else None,
         )
@@ -85,12 +101,16 @@ def _create_stage_table(status: RunStatus) -> Table:
 
 def _format_workers(status: RunStatus) -> str:
     """Format plain rows, because a rich table of 2,048 rows takes longer than the whole command."""
-    lines = [f"{'worker':>7} {'stage':>6}  {'state':<12} {'steps':>6} {'Mbit/s up':>10}  name"]
+    lines = [
+        f"{'worker':>7} {'stage':>6}  {'state':<12} {'steps':>6} "
+        f"{'accepted':>10} {'audited':>10} {'Mbit/s up':>10}  name"
+    ]
     for worker in status.workers:
         rate = worker.uplink_bits_per_second
         uplink = "-" if rate is None else f"{rate / 1e6:.1f}"
         lines.append(
             f"{worker.worker_id:>7} {worker.stage_index:>6}  {worker.state:<12} "
-            f"{worker.committed_step_count:>6} {uplink:>10}  {escape_text(worker.name)}"
+            f"{worker.committed_step_count:>6} {worker.accepted_microbatch_count:>10} "
+            f"{worker.audited_microbatch_count:>10} {uplink:>10}  {escape_text(worker.name)}"
         )
     return "\n".join(lines)

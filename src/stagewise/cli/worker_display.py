@@ -48,6 +48,7 @@ def describe_progress(progress: WorkerProgress) -> dict[str, str]:
         rows["worker"] = str(progress.worker_id)
         rows["stage"] = f"{progress.stage_index}{verifier}"
         rows["accepted"] = f"{progress.accepted_count:,} microbatches"
+        rows["audited"] = f"{progress.audited_count:,} microbatches"
     if progress.step is not None:
         rows["step"] = str(progress.step)
     if _is_downloading(progress):

@@ -37,6 +37,7 @@ class Leader:
         self, host: Host, config: RunConfig, ledger: Ledger, peers: Peers, sampler: Sampler
     ) -> None:
         self._host = host
+        self.start_unix_time = host.get_unix_time()
         self._config = select_latest_config(ledger.state.settings, config)
         self.deferred_records = DeferredRecords(ledger)
         self._ledger = ledger
@@ -84,6 +85,10 @@ class Leader:
             stalls.insert(0, Stall(None, self._ledger.stall_cause))
         stall = (self._attempt.find_stall() if self._attempt else None) or self._refusal
         return stalls or ([stall] if stall else [])
+
+    def list_faults(self) -> list[str]:
+        """Return the faults of the verifiers, including those whose stages have moved."""
+        return list(filter(None, map(self._health.find_fault, self._machines)))
 
     def get_stage_report(self, stage_index: int) -> StageReport | None:
         placements = self._ledger.state.placements

@@ -106,18 +106,20 @@ class Coordinator:
     def get_status(self) -> RunStatus | None:
         """Return the status of the run, or None while another coordinator leads it."""
         state, leader = self._ledger.state, self._leader
-        step_count = select_latest_config(state.settings, self._config).training.step_count
+        config = select_latest_config(state.settings, self._config)
+        unix_time = self._host.get_unix_time()
         if leader is None:
             if self._ledger.stall_cause is None:
                 return None
             stalls = [Stall(None, self._ledger.stall_cause)]
-            status = create_run_status(state, step_count, "stalled", stalls)
+            status = create_run_status(state, config, "stalled", unix_time, stalls)
             return replace(status, is_current=False)
         run_state = leader.get_run_state()
         stalls = leader.find_stalls() if run_state in ("starting", "stalled", "diverged") else []
         reports = [leader.get_stage_report(index) for index in range(len(state.stages))]
-        status = create_run_status(state, step_count, run_state, stalls, reports)
-        return replace(status, warnings=self._ledger.list_conflicts() + status.warnings)
+        status = create_run_status(state, config, run_state, unix_time, stalls, reports)
+        warnings = (*self._ledger.list_conflicts(), *leader.list_faults(), *status.warnings)
+        return replace(status, warnings=warnings, leader_unix_time=leader.start_unix_time)
 
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer_name == "operator":

@@ -3,6 +3,9 @@
 import statistics
 from collections.abc import Sequence
 
+from stagewise.config import RunConfig
+from stagewise.coordinator.degradation import find_worker_shortages
+from stagewise.coordinator.throughput import OVERDUE_RATIO, estimate_goodput, estimate_step_seconds
 from stagewise.protocol.status import (
     RunState,
     RunStatus,
@@ -14,17 +17,16 @@ from stagewise.protocol.status import (
 )
 from stagewise.protocol.trusted import StageReport, WorkerReport
 from stagewise.storage.ledger_state import LedgerState
+from stagewise.training.schedule import compute_learning_rate
 
-GOODPUT_STEP_COUNT = 20
-# An attempt is overdue after this multiple of the median duration of the last steps.
-OVERDUE_RATIO = 2
 OVERDUE_STEP_COUNT = 9
 
 
 def create_run_status(
     ledger: LedgerState,
-    target_step_count: int,
+    config: RunConfig,
     run_state: RunState,
+    unix_time: float,
     stalls: Sequence[Stall] = (),
     reports: Sequence[StageReport | None] = (),
 ) -> RunStatus:
@@ -36,9 +38,15 @@ def create_run_status(
         for worker_id in ledger.workers
     ]
     stages = [
-        _create_stage_status(ledger, stage_index, workers, causes.get(stage_index), report)
-        for stage_index, report in enumerate(reports or [None] * len(ledger.stages))
+        _create_stage_status(ledger, stage_index, workers, causes.get(stage_index))
+        for stage_index in range(len(ledger.stages))
     ]
+    eligible_counts = list(map(len, ledger.eligible_worker_ids))
+    shortages = find_worker_shortages(stages, eligible_counts, config.verification.min_live_workers)
+    target_step_count = config.training.step_count
+    remaining_count = max(0, target_step_count - ledger.committed_step_count)
+    step = min(ledger.committed_step_count, target_step_count - 1)
+    step_seconds = estimate_step_seconds(ledger.recent_steps)
     return RunStatus(
         run_id=ledger.run_id,
         state=run_state,
@@ -47,7 +55,7 @@ def create_run_status(
         committed_step_count=ledger.committed_step_count,
         target_step_count=target_step_count,
         refused_attempt_count=ledger.refusal_count,
-        goodput=compute_goodput(ledger.recent_steps[-GOODPUT_STEP_COUNT - 1 :]),
+        goodput=estimate_goodput(ledger.recent_steps, run_state, unix_time),
         stalls=tuple(stalls),
         stages=tuple(stages),
         workers=tuple(workers),
@@ -55,15 +63,11 @@ def create_run_status(
         settings=ledger.settings,
         retained_steps=tuple(ledger.checkpoints),
         discarded_step_count=ledger.discarded_step_count,
+        warnings=() if run_state in ("starting", "finished") else tuple(shortages),
+        learning_rate=compute_learning_rate(config.optimizer, step),
+        step_seconds=step_seconds,
+        remaining_seconds=None if step_seconds is None else step_seconds * remaining_count,
     )
-
-
-def compute_goodput(steps: Sequence[StepSummary]) -> float | None:
-    """Return the microbatches committed per second, from the first commit to the last."""
-    if len(steps) < 2 or steps[-1].unix_time <= steps[0].unix_time:
-        return None
-    admitted_count = sum(step.admitted_count for step in steps[1:])
-    return admitted_count / (steps[-1].unix_time - steps[0].unix_time)
 
 
 def estimate_max_attempt_seconds(steps: Sequence[StepSummary]) -> float:
@@ -86,7 +90,8 @@ def _create_worker_status(
         uplink_bits_per_second=report.uplink_bits_per_second if report else None,
         evicted_step=eviction.step if eviction else None,
         evidence=eviction.evidence if eviction else None,
-        audited_step_count=ledger.audited_step_counts.get(worker_id, 0),
+        accepted_microbatch_count=ledger.accepted_microbatch_counts.get(worker_id, 0),
+        audited_microbatch_count=ledger.audited_microbatch_counts.get(worker_id, 0),
     )
 
 
@@ -95,9 +100,9 @@ def _create_stage_status(
     stage_index: int,
     workers: Sequence[WorkerStatus],
     stall_cause: str | None,
-    report: StageReport | None,
 ) -> StageStatus:
-    states = [worker.state for worker in workers if worker.stage_index == stage_index]
+    workers = [worker for worker in workers if worker.stage_index == stage_index]
+    states = [worker.state for worker in workers]
     placement = ledger.placements[stage_index] if ledger.placements else None
     stored = ledger.stages[stage_index]
     return StageStatus(
@@ -108,5 +113,5 @@ def _create_stage_status(
         live_worker_count=sum(state not in ("offline", "evicted") for state in states),
         active_worker_count=states.count("active"),
         stall_cause=stall_cause,
-        second_opinion_count=report.audit_count if report else None,
+        audit_count=sum(worker.audited_microbatch_count for worker in workers),
     )

@@ -51,10 +51,15 @@ def _collect_run(status: RunStatus) -> Iterator[Metric]:
         ("evictions", "Evicted workers.", evicted_count),
     ):
         yield _create_family(CounterMetricFamily, name, description, [], {(): value})
-    if status.goodput is not None:
-        yield _create_gauge(
-            "goodput", "Recently committed microbatches per second.", status.goodput
-        )
+    for name, description, optional_value in (
+        ("goodput", "Recently committed microbatches per second.", status.goodput),
+        ("learning_rate", "The learning rate of the current step.", status.learning_rate),
+        ("step_seconds", "The mean time between recent commits.", status.step_seconds),
+        ("remaining_seconds", "The estimated training time left.", status.remaining_seconds),
+        ("degraded", "1 if the status has a warning.", bool(status.warnings)),
+    ):
+        if optional_value is not None:
+            yield _create_gauge(name, description, optional_value)
 
 
 def _collect_stages(status: RunStatus) -> Iterator[Metric]:
@@ -73,14 +78,10 @@ def _collect_stages(status: RunStatus) -> Iterator[Metric]:
     )
     yield _create_family(
         CounterMetricFamily,
-        "second_opinions",
-        "Results that other workers repeated, since the verifier loaded the stage.",
+        "audits",
+        "Microbatches of committed steps that a second worker repeated.",
         ["stage"],
-        {
-            (str(stage.stage_index),): stage.second_opinion_count
-            for stage in status.stages
-            if stage.second_opinion_count is not None
-        },
+        {(str(stage.stage_index),): stage.audit_count for stage in status.stages},
     )
     stalled_indices = {stall.stage_index for stall in status.stalls}
     yield _create_family(

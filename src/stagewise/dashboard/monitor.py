@@ -27,6 +27,7 @@ from stagewise.protocol.status import Stall
 
 EVENT_LOG_FILE_NAME = "events.jsonl"
 URL_FILE_NAME = "dashboard.url"
+FALLBACK_PORT_FILE_NAME = "dashboard.port"
 WANDB_SINK_NAME = "wandb"
 STALL_POLL_SECONDS = 2.0
 STOP_TIMEOUT_SECONDS = 5.0
@@ -129,6 +130,7 @@ async def run_monitor(
                 config.dashboard_address,
                 lambda: monitor.history.curve,
                 monitor.get_dropped_event_counts,
+                output_directory / FALLBACK_PORT_FILE_NAME,
             )
             try:
                 monitor.url = await stack.enter_async_context(server)

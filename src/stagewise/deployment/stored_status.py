@@ -1,6 +1,7 @@
 """Reads the state of a run without a leading coordinator."""
 
 import contextlib
+import time
 from pathlib import Path
 
 import msgspec
@@ -42,7 +43,7 @@ def read_stored_status(run_directory: RunDirectory) -> RunStatus:
         state.apply(Genesis(run_directory.load_any_credentials().run_id, config.model))
     is_finished = state.committed_step_count >= config.training.step_count
     run_state: RunState = "finished" if is_finished else "stopped"
-    status = create_run_status(state, config.training.step_count, run_state)
+    status = create_run_status(state, config, run_state, time.time())
     if uncertainty is None:
         return status
     return msgspec.structs.replace(status, warnings=(uncertainty,), is_current=False)

@@ -5,7 +5,7 @@ import logging
 
 import msgspec
 
-from stagewise.coordinator.status import compute_goodput
+from stagewise.coordinator.throughput import compute_goodput
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory

@@ -22,12 +22,15 @@ def explain_eviction(evidence: Evidence) -> str:
 def describe_eviction(subject: str, evidence: Evidence) -> tuple[str, str]:
     """Return two lines: `subject` with the time and the explanation, and the evidence."""
     time = "" if evidence.unix_time is None else f" on {format_time(evidence.unix_time)}"
-    summary = f"{subject}{time}: {explain_eviction(evidence)}"
+    return f"{subject}{time}: {explain_eviction(evidence)}", describe_evidence(evidence)
+
+
+def describe_evidence(evidence: Evidence) -> str:
     if evidence.check == OPERATOR_CHECK:
-        return summary, f"Reason: {evidence.detail}"
+        return f"Reason: {evidence.detail}"
     # In records without a time, `score` is not a count.
     score_name = "score" if evidence.unix_time is None else "strike count"
-    return summary, (
+    return (
         f"Statistics: check {evidence.check!r}, steps {evidence.first_step} to "
         f"{evidence.last_step}, {score_name} {evidence.score:.3g} (limit "
         f"{evidence.threshold:.3g}); {evidence.detail}"

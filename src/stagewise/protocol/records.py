@@ -85,6 +85,9 @@ class StageCommit(msgspec.Struct, frozen=True):
     contributors: tuple[int, ...]
     auditors: tuple[int, ...] = ()
     """The workers whose repetitions confirmed the contributors' results."""
+    accepted_counts: tuple[int, ...] = ()
+    audited_counts: tuple[int, ...] = ()
+    """The microbatches of each of `contributors` and of `auditors`, in the same order."""
     settings_hash: str = ""
     """Of the settings with which the verifier ran the step."""
 

@@ -32,8 +32,9 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     uplink_bits_per_second: float | None
     evicted_step: int | None
     evidence: Evidence | None
-    audited_step_count: int = 0
-    """The committed steps for which it repeated its peers' work."""
+    accepted_microbatch_count: int = 0
+    audited_microbatch_count: int = 0
+    """Microbatches of its peers that it repeated. Both counts are of committed steps."""
 
 
 class StageStatus(msgspec.Struct, frozen=True):
@@ -46,8 +47,8 @@ class StageStatus(msgspec.Struct, frozen=True):
     live_worker_count: int
     active_worker_count: int
     stall_cause: str | None
-    second_opinion_count: int | None = None
-    """Results that other workers repeated since `owner` loaded the stage. None without a report."""
+    audit_count: int = 0
+    """The sum of its workers' `audited_microbatch_count`."""
 
 
 class StepSummary(msgspec.Struct, frozen=True):
@@ -71,7 +72,7 @@ class RunStatus(Message, frozen=True):
     target_step_count: int
     refused_attempt_count: int
     goodput: float | None
-    """Committed microbatches per second over `recent_steps`."""
+    """Committed microbatches per second in the last steps. It falls while none commits."""
     stalls: tuple[Stall, ...]
     stages: tuple[StageStatus, ...]
     workers: tuple[WorkerStatus, ...]
@@ -86,6 +87,13 @@ class RunStatus(Message, frozen=True):
     """The step counts that have a checkpoint."""
     discarded_step_count: int = 0
     """The committed steps that rollbacks have removed."""
+    learning_rate: float = 0.0
+    """Of the next step, or of the last step of a finished run."""
+    step_seconds: float | None = None
+    remaining_seconds: float | None = None
+    """The time that the remaining steps take at `step_seconds` each."""
+    leader_unix_time: float | None = None
+    """When `leader` took the lead. None if the status does not come from it."""
 
 
 class GetStatus(Message, frozen=True):

@@ -156,7 +156,6 @@ class StageReport(msgspec.Struct, frozen=True):
     stall_cause: str | None
     """None if the stage can run an attempt."""
     workers: list[WorkerReport]
-    audit_count: int = 0
 
 
 class Capacity(msgspec.Struct, frozen=True):

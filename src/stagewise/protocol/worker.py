@@ -90,7 +90,7 @@ class Progress(Message, frozen=True):
 
     step: int
     accepted_count: int
-    """Committed microbatches of this worker since the previous `Progress`."""
+    """Committed microbatches of this worker in the whole run."""
     activity: str
     has_leader: bool = True
     """False while the verifier cannot follow the ledger, so that it may have lost the stage."""

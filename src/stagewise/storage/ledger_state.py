@@ -95,7 +95,9 @@ class LedgerState(msgspec.Struct):
     evictions: dict[int, EvictedWorker] = {}
     committed_step_counts: dict[int, int] = {}
     """By worker ID, for every enrolled worker."""
-    audited_step_counts: dict[int, int] = {}
+    accepted_microbatch_counts: dict[int, int] = {}
+    audited_microbatch_counts: dict[int, int] = {}
+    """By worker ID. A rollback keeps both, because the work was done."""
     stages: list[StoredStage | None] = []
     detectors: list[BlobId | None] = []
     holders: list[tuple[str, ...]] = []
@@ -377,8 +379,9 @@ class LedgerState(msgspec.Struct):
         self.holders = [stage.holders for stage in record.stages]
         contributors = (stage.contributors for stage in record.stages)
         self.committed_step_counts = _count_workers(self.committed_step_counts, contributors)
-        auditors = (stage.auditors for stage in record.stages)
-        self.audited_step_counts = _count_workers(self.audited_step_counts, auditors)
+        for stage in record.stages:
+            _add_counts(self.accepted_microbatch_counts, stage.contributors, stage.accepted_counts)
+            _add_counts(self.audited_microbatch_counts, stage.auditors, stage.audited_counts)
         self._consume_samples(record)
         if version % self.storage.checkpoint_interval_steps == 0:
             self.checkpoints[version] = stages
@@ -445,6 +448,12 @@ def _count_workers(counts: dict[int, int], groups: Iterable[tuple[int, ...]]) ->
     counts = counts if isinstance(counts, Counter) else Counter(counts)
     counts.update(chain.from_iterable(groups))
     return counts
+
+
+def _add_counts(totals: dict[int, int], worker_ids: Iterable[int], counts: Iterable[int]) -> None:
+    """`counts` is empty in a record that predates them."""
+    for worker_id, count in zip(worker_ids, counts, strict=False):
+        totals[worker_id] = totals.get(worker_id, 0) + count
 
 
 def _has_duplicates(values: list) -> bool:

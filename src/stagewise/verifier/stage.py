@@ -1,8 +1,5 @@
 """One stage on its verifier. A step is `run_flow`, `reduce_gradients` and `prepare_step`."""
 
-from collections import Counter
-from dataclasses import dataclass
-
 import msgspec
 
 from stagewise.codecs.stage import StageCodecs
@@ -35,13 +32,6 @@ from stagewise.verifier.durability import StageStorage, is_same_version
 from stagewise.verifier.scheduling.workers import StageWorkers
 
 
-@dataclass(frozen=True)
-class _PreparedStep:
-    update: StateUpdate
-    accepted_counts: Counter[int]
-    audited_counts: dict[int, int]
-
-
 class Stage:
     """The committed state of a stage, its detector, its workers and its open attempts.
 
@@ -67,7 +57,7 @@ class Stage:
         # The stored detector states that the one in memory is equal to or ahead of.
         self._confirmed_detector = self._stored_detector = detector_blob
         self._attempts: dict[AttemptId, OpenAttempt] = {}
-        self._prepared: _PreparedStep | None = None
+        self._prepared: StateUpdate | None = None
         self._shadow_sources = ShadowSources()
         self.state = state
         self.workers = StageWorkers(config, self._codecs, state, detector)
@@ -109,12 +99,19 @@ class Stage:
             raise RequestError("stalled", DIVERGENCE_PREFIX + divergence)
         detector_state = self._update_detector(attempt, admitted)
         accepted_counts, audited_counts = attempt.count_contributions(), attempt.count_audits()
+        contributors, auditors = tuple(sorted(accepted_counts)), tuple(sorted(audited_counts))
         commit = await self._storage.store_step(
-            ledger, update, detector_state, request.attachments, tuple(sorted(accepted_counts))
+            ledger, update, detector_state, request.attachments, contributors
         )
-        self._stored_detector = commit.detector
-        self._prepared = _PreparedStep(update, accepted_counts, audited_counts)
-        return Prepared(msgspec.structs.replace(commit, auditors=tuple(sorted(audited_counts))))
+        self._stored_detector, self._prepared = commit.detector, update
+        return Prepared(
+            msgspec.structs.replace(
+                commit,
+                auditors=auditors,
+                accepted_counts=tuple(accepted_counts[worker_id] for worker_id in contributors),
+                audited_counts=tuple(audited_counts[worker_id] for worker_id in auditors),
+            )
+        )
 
     async def abort_attempt(self, request: Abort, ledger: LedgerState) -> Aborted:
         """Store the strikes that explain a refusal, so that the next attempt can succeed."""
@@ -134,16 +131,17 @@ class Stage:
         stage_index = self._layout.stage_index
         stored, prepared = ledger.stages[stage_index], self._prepared
         if not is_same_version(self.state, stored):
-            if prepared is None or not is_same_version(prepared.update.state, stored):
+            if prepared is None or not is_same_version(prepared.state, stored):
                 return False
-            self.state, self._prepared = prepared.update.state, None
-            counts = prepared.accepted_counts, prepared.audited_counts
-            self.workers.publish_step(self.state, prepared.update.replica_delta, *counts)
+            self.state, self._prepared = prepared.state, None
+            self.workers.publish_step(self.state, prepared.replica_delta)
         if ledger.detectors[stage_index] not in (self._confirmed_detector, self._stored_detector):
             return False
         self._confirmed_detector = ledger.detectors[stage_index]
         self._detector.follow_ledger(ledger.attempt_count, ledger.evictions)
         self.workers.disconnect_evicted(ledger.evictions)
+        self.workers.accepted_counts = ledger.accepted_microbatch_counts
+        self.workers.audited_counts = ledger.audited_microbatch_counts
         for attempt_id in list(self._attempts):
             if not is_attempt_open(attempt_id, ledger):
                 self._attempts.pop(attempt_id).close()
@@ -165,7 +163,7 @@ class Stage:
             # After an eviction, the stage may never reach `min_workers_per_stage` again.
             is_first_attempt = ledger.attempt_count == 0 and not ledger.evictions
             cause = workers.find_stall_cause(enrolled_count, is_first_attempt)
-        return StageReport(cause, workers.report_workers(), workers.pool.audit_count)
+        return StageReport(cause, workers.report_workers())
 
     def _get_open_attempt(self, attempt: AttemptId) -> OpenAttempt:
         if attempt not in self._attempts:

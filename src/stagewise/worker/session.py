@@ -65,8 +65,8 @@ class Session:
     def _accept_request(self, message: Message) -> asyncio.Future[Message] | None:
         if isinstance(message, Progress):
             self._progress.step, self._progress.activity = message.step, message.activity
-            self._progress.accepted_count += message.accepted_count
-            self._progress.audited_count += message.audited_count
+            self._progress.accepted_count = message.accepted_count
+            self._progress.audited_count = message.audited_count
             self._leaderless_count = 0 if message.has_leader else self._leaderless_count + 1
             return None
         if isinstance(message, WeightsChunk):

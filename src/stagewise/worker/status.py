@@ -13,7 +13,7 @@ class WorkerProgress:
     activity: str = "connecting"
     step: int | None = None
     accepted_count: int = 0
-    """Microbatches of this worker in committed steps, since it started."""
+    """Microbatches of this worker in the committed steps of the whole run."""
     audited_count: int = 0
     """Microbatches of its peers that it repeated for those steps."""
     downloaded_bytes: int = 0

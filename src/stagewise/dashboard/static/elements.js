@@ -17,11 +17,36 @@ export function createSvgElement(tag, attributes = {}, ...children) {
   return fillElement(element, attributes, children);
 }
 
+export const getElement = (id) => document.getElementById(id);
+
+// Leaves unchanged content in the document, so that a text selection or a tooltip survives a poll.
+export function updateChildren(id, children) {
+  const previous = getElement(id).childNodes;
+  const isUnchanged =
+    previous.length === children.length &&
+    children.every((child, index) => child.isEqualNode(previous[index]));
+  if (!isUnchanged) getElement(id).replaceChildren(...children);
+}
+
+export function createText(className, text) {
+  return createElement("div", { class: className }, text);
+}
+
+export function createBar(fraction) {
+  const style = { width: `${100 * Math.min(1, fraction)}%` };
+  return createElement("div", { class: "bar" }, createElement("div", { style }));
+}
+
+export function createLabelledMarker(markerAttributes, text, title = "") {
+  const marker = createElement("i", markerAttributes);
+  return createElement("span", { class: "labelled", title }, marker, text);
+}
+
 // JSON has no NaN or infinity: the server sends null for both.
 export function formatNumber(value, significantDigits = 3) {
   if (value === null || value === undefined) return "–";
   const magnitude = Math.abs(value);
-  if (magnitude >= 1e9 || (magnitude > 0 && magnitude < 1e-4)) return value.toExponential(1);
+  if (magnitude >= 1e9 || (magnitude > 0 && magnitude < 1e-3)) return value.toExponential(1);
   if (magnitude >= 10 ** significantDigits) return formatCount(Math.round(value));
   return value.toLocaleString("en", { maximumSignificantDigits: significantDigits });
 }
@@ -40,6 +65,11 @@ export function formatDuration(seconds) {
   ];
   const [unit, unitSeconds] = units.find(([, size, min]) => seconds >= size * min) ?? ["ms", 1e-3];
   return `${formatNumber(seconds / unitSeconds, seconds < 120 ? 3 : 2)} ${unit}`;
+}
+
+// UTC, as in the terminals of the operator and the volunteers.
+export function formatTime(unixTime) {
+  return `${new Date(1000 * unixTime).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 }
 
 export function formatBitRate(bitsPerSecond) {

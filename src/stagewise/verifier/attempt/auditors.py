@@ -99,7 +99,6 @@ class Auditors:
         else:
             review = case.reviews[worker_id] = Review(rows[0], rows[1:] if len(rows) > 1 else None)
             count = len(case.request.operands.inputs)
-            self._pool.audit_count += count
             if all(does_review_confirm(claim, review) for claim in case.claims):
                 self.credited_counts[worker_id] = self.credited_counts.get(worker_id, 0) + count
             else:

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
 from stagewise.protocol.worker import Ready
-from stagewise.transport.connection import Connection, Reply
+from stagewise.transport.connection import TICK_SECONDS, Connection, Reply
 
 logger = logging.getLogger(__name__)
 
@@ -107,6 +107,11 @@ class WorkerLink:
     @property
     def is_overdue(self) -> bool:
         return bool(self.pending) and self.pending[0].is_abandoned
+
+    @property
+    def is_silent(self) -> bool:
+        """A request is pending, and not even a keepalive has arrived in its maximum interval."""
+        return self.waited_seconds > 2 * TICK_SECONDS and not self.reply_byte_count
 
     @property
     def uplink(self) -> float:

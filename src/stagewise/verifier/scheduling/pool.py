@@ -55,8 +55,6 @@ class WorkerPool:
         """The workers that get admitted work in the next attempt."""
         self.enrolled_count = 0
         self.flow_seconds = 0.0
-        self.audit_count = 0
-        """The microbatches that peers have repeated since the stage was loaded."""
         self._attempts: list[ActiveWorkers] = []
 
     def add_link(self, link: WorkerLink) -> None:

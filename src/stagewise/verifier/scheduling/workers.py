@@ -1,7 +1,6 @@
 """The workers of one stage over time: connections, weights, and what each volunteer is told."""
 
 import asyncio
-from collections import Counter
 from collections.abc import Callable, Container, Mapping
 
 from stagewise.codecs.stage import StageCodecs
@@ -42,9 +41,9 @@ class StageWorkers:
         self.maintenance = WorkerMaintenance(self.pool, self.feed, codecs.hand_off_size)
         self.run_activity = ""
         self._version = state.version
-        self._accepted_counts = Counter[int]()
-        self._audited_counts = Counter[int]()
-        """By worker ID, the committed microbatches that no `Progress` has reported yet."""
+        self.accepted_counts: Mapping[int, int] = {}
+        self.audited_counts: Mapping[int, int] = {}
+        """By worker ID, the ledger's totals of microbatches."""
         self.allow_settling()
         self._new_links = asyncio.Queue[WorkerLink]()
         largest_task = MAX_TASK_SIZE * codecs.hand_off_size
@@ -85,18 +84,9 @@ class StageWorkers:
             self.pool.remove_link(link)
             link.connection.close("evicted")
 
-    def publish_step(
-        self,
-        state: StageState,
-        delta: memoryview,
-        accepted_counts: Mapping[int, int],
-        audited_counts: Mapping[int, int],
-    ) -> None:
-        """The counts are the step's microbatches that each worker computed or repeated."""
+    def publish_step(self, state: StageState, delta: memoryview) -> None:
         self._version = state.version
         self.feed.publish_state(state, delta)
-        self._accepted_counts.update(accepted_counts)
-        self._audited_counts.update(audited_counts)
 
     def prepare_attempt(self, version: int) -> Replica:
         """Select the workers for an attempt on the weights of `version`, or refuse it."""
@@ -154,6 +144,8 @@ class StageWorkers:
         return None
 
     def _get_state(self, link: WorkerLink) -> WorkerState:
+        if link.is_silent:
+            return "offline"
         if self.feed.replica_hash not in link.replica_hashes:
             return "downloading"
         return "active" if link.worker_id in self.pool.selected else "shadow"
@@ -168,8 +160,8 @@ class StageWorkers:
         while True:
             await asyncio.sleep(PROGRESS_SECONDS)
             for link in list(self.pool.links.values()):
-                accepted_count = self._accepted_counts.pop(link.worker_id, 0)
-                audited_count = self._audited_counts.pop(link.worker_id, 0)
+                accepted_count = self.accepted_counts.get(link.worker_id, 0)
+                audited_count = self.audited_counts.get(link.worker_id, 0)
                 activity = self._describe_activity(link) if has_leader() else NO_LEADER_ACTIVITY
                 link.connection.notify(
                     Progress(self._version, accepted_count, activity, has_leader(), audited_count)

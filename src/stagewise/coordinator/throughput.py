@@ -1,0 +1,45 @@
+"""Estimates the goodput and the step time from the times of recent commits. Pure."""
+
+import itertools
+import statistics
+from collections.abc import Sequence
+
+from stagewise.protocol.status import RunState, StepSummary
+
+WINDOW_STEP_COUNT = 20
+OVERDUE_RATIO = 2
+"""A step is overdue after this multiple of the usual time."""
+OUTAGE_RATIO = 5
+"""An interval above this multiple of the median is a pause or an outage, not a step time."""
+
+
+def compute_goodput(steps: Sequence[StepSummary]) -> float | None:
+    """Return the microbatches committed per second, from the first commit to the last."""
+    if len(steps) < 2 or steps[-1].unix_time <= steps[0].unix_time:
+        return None
+    admitted_count = sum(step.admitted_count for step in steps[1:])
+    return admitted_count / (steps[-1].unix_time - steps[0].unix_time)
+
+
+def estimate_goodput(
+    steps: Sequence[StepSummary], run_state: RunState, unix_time: float
+) -> float | None:
+    """Return the recent goodput. While no step commits, it is that of one that commits now."""
+    goodput = compute_goodput(steps[-WINDOW_STEP_COUNT - 1 :])
+    step_seconds = estimate_step_seconds(steps)
+    if goodput is None or step_seconds is None or run_state == "finished":
+        return goodput
+    elapsed_seconds = unix_time - steps[-1].unix_time
+    if elapsed_seconds <= step_seconds * (OVERDUE_RATIO if run_state == "training" else 1):
+        return goodput
+    return min(goodput, steps[-1].admitted_count / elapsed_seconds)
+
+
+def estimate_step_seconds(steps: Sequence[StepSummary]) -> float | None:
+    """Return the mean time between recent commits, with refusals but without outages."""
+    times = [step.unix_time for step in steps[-WINDOW_STEP_COUNT - 1 :]]
+    intervals = [end - start for start, end in itertools.pairwise(times) if end > start]
+    if not intervals:
+        return None
+    max_seconds = OUTAGE_RATIO * statistics.median_low(intervals)
+    return statistics.fmean(seconds for seconds in intervals if seconds <= max_seconds)

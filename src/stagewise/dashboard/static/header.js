@@ -1,0 +1,100 @@
+// The state badge, and the notices above the panels.
+
+import {
+  createElement,
+  createText,
+  formatCount,
+  formatDuration,
+  formatTime,
+  getElement,
+  updateChildren,
+} from "./elements.js";
+
+const DISMISSED_KEY = "stagewise.dismissedTakeover";
+
+function createNotice(kind, heading, lines) {
+  return createElement(
+    "div",
+    { class: `notice ${kind}` },
+    createElement("strong", {}, heading),
+    ...lines.map((line) => createText("", line)),
+  );
+}
+
+function describeStatus({ state, stalls, warnings, committed_step_count: stepCount }) {
+  const notices = [];
+  if (stalls.length) {
+    const headings = { starting: "Waiting to start", diverged: "The model has diverged" };
+    const lines = stalls.map(({ stage_index, cause }) =>
+      stage_index === null ? cause : `Stage ${stage_index}: ${cause}`,
+    );
+    const heading = headings[state] ?? `Step ${formatCount(stepCount)} cannot commit`;
+    notices.push(createNotice(state, heading, lines));
+  }
+  if (warnings.length) notices.push(createNotice("degraded", "The run is degraded", warnings));
+  return { state: state === "training" && warnings.length ? "degraded" : state, notices };
+}
+
+// `reply` is null if the last request failed. `displayed` is the reply that the panels show.
+function describeState(reply, displayed) {
+  if (displayed?.status.state === "finished") return { state: "finished", notices: [] };
+  if (reply && reply === displayed && !reply.is_closing) return describeStatus(reply.status);
+  const age = displayed ? [`The panels show the run at ${formatTime(displayed.unix_time)}.`] : [];
+  const describeOutage = (state, heading, ...lines) => ({
+    state,
+    notices: [createNotice(state, heading, [...lines, ...age])],
+  });
+  if ((reply ?? displayed)?.is_closing) {
+    return describeOutage("stopped", "This coordinator was stopped");
+  }
+  if (reply === null) {
+    return describeOutage("disconnected", "The coordinator does not respond", "Reconnecting.");
+  }
+  if (reply.status) {
+    const causes = reply.status.stalls.map((stall) => stall.cause);
+    return describeOutage("stalled", "This coordinator cannot take the lead", ...causes);
+  }
+  const hasRestarted = displayed && displayed.start_unix_time !== reply.start_unix_time;
+  return describeOutage(
+    "standby",
+    hasRestarted ? "The coordinator has restarted" : "This coordinator does not lead the run",
+    "It takes the lead unless another coordinator has it. This page then continues.",
+  );
+}
+
+function formatDetails({ status, unix_time }, isLive) {
+  const details = [
+    `run ${status.run_id}`,
+    `${status.leader ?? "no leader"}, epoch ${status.epoch}`,
+  ];
+  const commitTime = status.recent_steps.at(-1)?.unix_time;
+  if (commitTime !== undefined) {
+    const age = formatDuration(Math.max(1, Math.round(unix_time - commitTime)));
+    details.push(`last commit ${isLive ? `${age} ago` : formatTime(commitTime)}`);
+  }
+  return details.join(" · ");
+}
+
+// The notice stays until the viewer dismisses it, also across reloads.
+function renderTakeover({ run_id, epoch, leader, leader_unix_time }) {
+  const [notice, identity] = [getElement("takeover"), `${run_id}/${epoch}`];
+  notice.hidden =
+    epoch <= 1 || leader_unix_time === null || localStorage.getItem(DISMISSED_KEY) === identity;
+  getElement("takeover-text").textContent =
+    `${leader} took the lead at ${formatTime(leader_unix_time)}, in epoch ${epoch}.`;
+  notice.querySelector("button").onclick = () => {
+    localStorage.setItem(DISMISSED_KEY, identity);
+    notice.hidden = true;
+  };
+}
+
+export function renderHeader(reply, displayed) {
+  const { state, notices } = describeState(reply, displayed);
+  getElement("run-state").textContent = state;
+  getElement("run-state").className = `badge ${state}`;
+  document.title = `${state} · stagewise`;
+  updateChildren("notices", notices);
+  if (displayed === null) return;
+  getElement("run-details").textContent = formatDetails(displayed, reply === displayed);
+  renderTakeover(displayed.status);
+}

@@ -1,0 +1,118 @@
+// The tables of evictions and volunteers, in the terms that a volunteer's terminal uses.
+
+import {
+  createElement,
+  createLabelledMarker,
+  createText,
+  formatBitRate,
+  formatCount,
+  formatTime,
+  getElement,
+  updateChildren,
+} from "./elements.js";
+
+const MAX_VOLUNTEER_ROW_COUNT = 200;
+export const WORKER_STATES = {
+  active: { label: "training", description: "Its work is admitted to steps" },
+  shadow: { label: "training in reserve", description: "It has no share of the current step" },
+  downloading: { label: "downloading the weights", description: "It has no current weights" },
+  offline: { label: "offline", description: "It is enrolled, but does not answer" },
+  evicted: { label: "evicted", description: "It is banned for the rest of the run" },
+};
+
+// A narrow screen has no header row, and shows `label` in the cell.
+function createNumberCell(label, content) {
+  return createElement("td", { class: "number", "data-label": label }, content);
+}
+
+function createMessageRow(message) {
+  return createElement("tr", {}, createElement("td", { class: "empty", colspan: 7 }, message));
+}
+
+// <bdi> confines the direction override characters of a name to that name.
+function createWorkerCell({ worker_id, name }) {
+  const label = createElement(
+    "span",
+    { class: "labelled" },
+    createElement("strong", { class: "worker-id" }, worker_id),
+    createElement("bdi", { class: "worker-name", title: name }, name),
+  );
+  return createElement("td", { class: "worker", "data-label": "worker" }, label);
+}
+
+function createEvictionRow(worker, [explanation, statistics]) {
+  const { unix_time } = worker.evidence;
+  return createElement(
+    "tr",
+    {},
+    createWorkerCell(worker),
+    createNumberCell("stage", worker.stage_index),
+    createNumberCell("step", formatCount(worker.evicted_step)),
+    createElement(
+      "td",
+      { class: "evidence" },
+      explanation,
+      createText("muted", unix_time ? `${formatTime(unix_time)}. ${statistics}` : statistics),
+    ),
+  );
+}
+
+export function renderEvictions({ status, eviction_texts }) {
+  const rows = status.workers
+    .filter((worker) => worker.evidence !== null)
+    .sort((left, right) => right.evicted_step - left.evicted_step)
+    // A rollback lowers the step, so the time has precedence where it is recorded.
+    .sort((left, right) => right.evidence.unix_time - left.evidence.unix_time)
+    .map((worker) => createEvictionRow(worker, eviction_texts[worker.worker_id]));
+  getElement("eviction-count").textContent = rows.length ? `${rows.length}, newest first` : "";
+  updateChildren(
+    "evictions",
+    rows.length ? rows : [createMessageRow("No worker has been evicted.")],
+  );
+}
+
+function createVolunteerRow(worker) {
+  const { label, description } = WORKER_STATES[worker.state];
+  const state = createLabelledMarker({ class: `marker ${worker.state}` }, label, description);
+  return createElement(
+    "tr",
+    {},
+    createWorkerCell(worker),
+    createNumberCell("stage", worker.stage_index),
+    createElement("td", {}, state),
+    createNumberCell("uplink", formatBitRate(worker.uplink_bits_per_second)),
+    createNumberCell("accepted microbatches", formatCount(worker.accepted_microbatch_count)),
+    createNumberCell("audited", formatCount(worker.audited_microbatch_count)),
+    createNumberCell("steps", formatCount(worker.committed_step_count)),
+  );
+}
+
+// An ID is exact, so that `67` does not also select the name `gpu-670`.
+function filterWorkers(workers, query) {
+  const idText = query.match(/^(?:worker\s*)?#?(\d+)$/)?.[1];
+  const identified = workers.filter((worker) => worker.worker_id === Number(idText));
+  if (identified.length) return identified;
+  return workers.filter(
+    ({ name, state }) =>
+      query === state ||
+      ` ${WORKER_STATES[state].label} `.includes(` ${query} `) ||
+      name.toLowerCase().includes(query),
+  );
+}
+
+export function renderVolunteers(status) {
+  const query = getElement("worker-filter").value.trim().toLowerCase();
+  const countCredits = (worker) =>
+    worker.accepted_microbatch_count + worker.audited_microbatch_count;
+  const workers = filterWorkers(status.workers, query).sort(
+    (left, right) => countCredits(right) - countCredits(left),
+  );
+  const rows = workers.slice(0, MAX_VOLUNTEER_ROW_COUNT).map(createVolunteerRow);
+  if (workers.length > rows.length) {
+    rows.push(
+      createMessageRow(`${formatCount(workers.length - rows.length)} more. Use the filter.`),
+    );
+  }
+  const emptyMessage = query ? "No worker matches." : "No worker has enrolled.";
+  updateChildren("volunteers", rows.length ? rows : [createMessageRow(emptyMessage)]);
+}
