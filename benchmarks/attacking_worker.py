@@ -10,7 +10,6 @@ import tempfile
 from pathlib import Path
 
 import click
-import torch
 
 from stagewise.deployment.volunteer import read_invitation
 from stagewise.model.layout import StageLayout
@@ -33,7 +32,7 @@ def main(invitation, attack: str, seed: int) -> None:
         def report_attack() -> None:
             print(f"First attack in step {executor.step}", flush=True)
 
-        executor = AttackingExecutor(layout, "cpu", torch.float32, spec, seed, report_attack)
+        executor = AttackingExecutor(layout, "cpu", spec, seed, report_attack)
         return executor
 
     with tempfile.TemporaryDirectory() as directory:

@@ -27,11 +27,9 @@ from stagewise.codecs.rotation import BlockRotation
 from stagewise.config import ModelConfig
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.run_file import load_config
-from stagewise.model.cpu_operations import CpuOperations, is_model_small
 from stagewise.model.executor import StageExecutor
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import StageLayout, create_layout
-from stagewise.model.operations import TorchOperations
 from stagewise.model.reference import run_stage
 from stagewise.training.single_process import train_single_process
 
@@ -128,17 +126,6 @@ def compare_results(layout: StageLayout, actual: dict, expected: dict, device: s
     return errors
 
 
-def create_other_executor(layout: StageLayout, device: str) -> StageExecutor:
-    executor = StageExecutor(layout, device)
-    if device == "cpu":
-        executor._operations = (
-            TorchOperations(layout, executor.device, torch.float32)
-            if is_model_small(layout.model)
-            else CpuOperations(layout, torch.float32)
-        )
-    return executor
-
-
 def measure_case(name: str, sample_count: int, device: str) -> dict:
     model, weights, samples = prepare_case(name, sample_count)
     layouts = [create_layout(model, index) for index in range(model.stage_count)]
@@ -153,7 +140,7 @@ def measure_case(name: str, sample_count: int, device: str) -> dict:
             task = (hand_offs.pop(), labels, gradient)
             results = {
                 "default": run_executor(StageExecutor(layout), flat, *task),
-                "other": run_executor(create_other_executor(layout, device), flat, *task),
+                "other": run_executor(StageExecutor(layout, device, True), flat, *task),
                 "float64": run_float64(layout, flat.to(device), *task),
             }
             gradient = results["default"]["input_gradient"]

@@ -170,8 +170,9 @@ class LocalConfig(Section, frozen=True, kw_only=True):
     """The cluster that `stagewise local` starts. `init` reads only `workers_per_stage`."""
 
     workers_per_stage: PositiveInt = 30
-    bfloat16_worker_fraction: Fraction = 0.0
-    """The fraction of each stage's workers that compute in bfloat16, as a GPU does."""
+    alternate_kernel_fraction: Fraction = 0.0
+    """The fraction of each stage's workers that use the other implementation of the model's
+    operations. It rounds differently, as another device does."""
     verifier_count: PositiveInt | None = None
     """Verifiers beyond `model.stage_count` are standbys. Default: one a stage, and at least 2."""
     coordinator_count: PositiveInt = 1

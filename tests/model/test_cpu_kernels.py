@@ -4,7 +4,11 @@ import numpy as np
 import pytest
 import torch
 
+from stagewise.config import ModelConfig
+from stagewise.model.cpu_operations import CpuOperations
 from stagewise.model.cpu_rows import compute_cross_entropy, run_swiglu
+from stagewise.model.layout import create_layout
+from stagewise.model.operations import TorchOperations
 
 
 def test_swiglu_is_accurate_over_the_range_of_exp():
@@ -23,3 +27,20 @@ def test_cross_entropy_handles_large_logits_and_rejects_unknown_labels():
     for label in (-1, 21):
         with pytest.raises(ValueError, match="labels"):
             compute_cross_entropy(logits.numpy(), np.full(6, label), 1.0)
+
+
+def test_loss_and_gradient_of_a_memorized_token_keep_their_relative_accuracy():
+    layout = create_layout(ModelConfig(sequence_length=1), 15)
+    logits, labels = (
+        torch.randn(4, 256, generator=torch.Generator().manual_seed(0)),
+        torch.arange(4),
+    )
+    logits.diagonal().add_(22)
+    exact_logits = logits.double().requires_grad_()
+    exact_losses = torch.nn.functional.cross_entropy(exact_logits, labels, reduction="none")
+    exact_losses.sum().backward()
+    for operations in (CpuOperations(layout), TorchOperations(layout, torch.device("cpu"))):
+        arguments = map(operations.import_tensor, (logits.clone(), labels))
+        losses, gradient = operations.compute_losses(*arguments)
+        np.testing.assert_allclose(losses.reshape(-1), exact_losses.detach(), 1e-5)
+        np.testing.assert_allclose(gradient, exact_logits.grad, 1e-5)

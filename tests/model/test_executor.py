@@ -8,10 +8,11 @@ from torch import Tensor
 from torch._subclasses import FakeTensorMode
 
 from stagewise.config import ModelConfig
-from stagewise.model import cpu_operations
+from stagewise.model import attention, cpu_operations
 from stagewise.model.executor import StageExecutor
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import StageLayout, create_layout
+from stagewise.model.memory import estimate_saved_bytes
 from stagewise.model.reference import run_stage
 
 BATCH_SIZE = 5
@@ -45,8 +46,8 @@ class Case:
     labels: Tensor
     output_gradients: Tensor
 
-    def create_executor(self, device="cpu", dtype=torch.float32):
-        executor = StageExecutor(self.layout, device, dtype)
+    def create_executor(self, device="cpu"):
+        executor = StageExecutor(self.layout, device)
         executor.load_weights(self.weights)
         return executor
 
@@ -73,11 +74,19 @@ class Case:
 def select_cpu_operations(request, monkeypatch):
     if request.param == "torch":
         monkeypatch.setattr(cpu_operations, "MAX_MATRIX_SIZE", 0)
+        monkeypatch.setattr(attention, "QUERY_CHUNK_SIZE", 16)
+
+
+@pytest.fixture(params=[0, 3, 100])
+def max_saved_count(request):
+    return request.param
 
 
 @pytest.fixture(params=LAYOUTS)
-def case(request):
+def case(request, max_saved_count, monkeypatch):
     layout = LAYOUTS[request.param]
+    max_saved_bytes = max_saved_count * estimate_saved_bytes(layout)
+    monkeypatch.setattr("stagewise.model.executor.MAX_SAVED_BYTES", max_saved_bytes)
     model = layout.model
     generator = torch.Generator().manual_seed(0)
     weights = create_initial_weights(layout, 0)
@@ -98,40 +107,43 @@ def assert_close(actual, expected, tolerance=1e-5):
 
 
 @pytest.mark.parametrize("device", DEVICES)
-@pytest.mark.parametrize(("dtype", "tolerance"), [(torch.float32, 1e-5), (torch.bfloat16, 0.04)])
-def test_all_passes_match_autograd(case, device, dtype, tolerance):
+def test_all_passes_match_autograd(case, device):
     keys = list(range(BATCH_SIZE))
-    executor = case.create_executor(device, dtype)
+    executor = case.create_executor(device)
     outputs, input_gradients, weight_gradient = case.run_autograd(keys)
-    assert_close(case.run_forward(executor, keys), outputs, tolerance)
-    assert_close(case.run_backward(executor, keys), input_gradients, tolerance)
-    actual = case.layout.split(executor.compute_weight_gradient(keys))
+    assert_close(case.run_forward(executor, keys), outputs)
+    assert_close(case.run_backward(executor, keys), input_gradients)
+    actual = case.layout.split(executor.compute_weight_gradient(keys).cpu())
     for name, expected in case.layout.split(weight_gradient).items():
-        assert_close(actual[name], expected, tolerance)
+        assert_close(actual[name], expected)
 
 
-def test_bfloat16_matches_autograd_without_the_pair_instruction(case, monkeypatch):
-    monkeypatch.setattr("stagewise.model.cpu_operations.HAS_BFLOAT16_PRODUCTS", False)
-    test_all_passes_match_autograd(case, "cpu", torch.bfloat16, 0.04)
-
-
-def test_accelerator_attention_path_matches_autograd_on_the_cpu(case, monkeypatch):
-    monkeypatch.setattr(cpu_operations, "MAX_MATRIX_SIZE", 0)
+def test_query_gradient_is_accurate_under_a_saturated_softmax():
+    layout, generator = create_layout(ModelConfig(), 1), torch.Generator().manual_seed(0)
+    weights = create_initial_weights(layout, 0)
+    # Each token then attends almost only to itself.
+    for name in ("q_proj", "k_proj"):
+        layout.split(weights)[f"model.layers.1.self_attn.{name}.weight"].copy_(5 * torch.eye(64))
+    inputs, gradients = torch.randn(2, 1, 64, 64, generator=generator).sign()
+    case = Case(layout, weights, inputs, torch.zeros(1), gradients)
     executor = case.create_executor()
-    executor._operations._attention._is_cpu = False
-    case.run_forward(executor, [0, 1, 2])
-    _, input_gradients, weight_gradient = case.run_autograd([2, 0])
-    assert_close(case.run_backward(executor, [2, 0]), input_gradients)
-    assert_close(executor.compute_weight_gradient([2, 0]), weight_gradient)
+    case.run_forward(executor, [0])
+    case.run_backward(executor, [0])
+    exact = Case(layout, weights.double(), inputs.double(), case.labels, gradients.double())
+    actual, expected = (
+        layout.split(flat)["model.layers.1.self_attn.q_proj.weight"]
+        for flat in (executor.compute_weight_gradient([0]), exact.run_autograd([0])[2])
+    )
+    assert_close(actual, expected, 1e-4)
 
 
 def test_accelerator_path_keeps_operands_on_one_device_and_returns_results_to_the_cpu(case):
     """Fake tensors have no values, but refuse mixed devices as an accelerator does."""
     with FakeTensorMode(allow_non_fake_inputs=True):
-        executor = StageExecutor(case.layout, "meta", torch.bfloat16)
+        executor = StageExecutor(case.layout, "meta")
         executor.load_weights(case.weights)
         results = [case.run_forward(executor, [0, 1]), case.run_backward(executor, [1, 0])]
-        results.append(executor.compute_weight_gradient([0, 1]))
+        assert executor.compute_weight_gradient([0, 1]).device.type == "meta"
     for result in results:
         assert result is None or (result.device.type, result.dtype) == ("cpu", torch.float32)
 
@@ -169,38 +181,6 @@ def test_repeated_forward_replaces_the_key_and_invalidates_its_backward(case):
     assert_close(executor.compute_weight_gradient([0, 1]), case.run_autograd([0, 1])[2])
 
 
-def create_advanced_executor(case):
-    """Return an executor that has summed keys 0 to 3 early, in chunks of one key."""
-    executor = case.create_executor()
-    executor._chunk_size = 1
-    case.run_forward(executor, [0, 1, 2, 3, 4])
-    case.run_backward(executor, [0, 1, 2])
-    assert not executor.can_advance_weight_gradient()
-    case.run_backward(executor, [3])
-    assert executor.can_advance_weight_gradient()
-    while executor.can_advance_weight_gradient():
-        executor.advance_weight_gradient()
-    case.run_backward(executor, [4])
-    return executor
-
-
-@pytest.mark.parametrize("keys", [[0, 1, 2, 3, 4], [0, 1, 2, 3], [0, 2, 3, 4]])
-def test_early_sum_does_not_change_the_weight_gradient(case, keys):
-    executor = create_advanced_executor(case)
-    early = executor.compute_weight_gradient(keys)
-    assert torch.equal(early, executor.compute_weight_gradient(keys))
-    assert_close(early, case.run_autograd(keys)[2])
-
-
-def test_repeated_pass_discards_the_early_sum(case):
-    executor = create_advanced_executor(case)
-    case.inputs[1], case.output_gradients[1] = case.inputs[4], case.output_gradients[4]
-    case.run_forward(executor, [1])
-    case.run_backward(executor, [1])
-    keys = list(range(BATCH_SIZE))
-    assert_close(executor.compute_weight_gradient(keys), case.run_autograd(keys)[2])
-
-
 def test_arguments_are_not_modified_and_results_are_not_retained(case):
     executor = case.create_executor()
     arguments = [case.inputs, case.labels, case.output_gradients, case.weights]
@@ -226,8 +206,6 @@ def test_begin_attempt_releases_saved_tensors(case):
 
 
 def test_invalid_arguments_are_rejected(case):
-    with pytest.raises(ValueError, match="dtype"):
-        StageExecutor(case.layout, dtype=torch.float16)
     with pytest.raises(RuntimeError, match="load_weights"):
         case.run_forward(StageExecutor(case.layout), [0])
     with pytest.raises(ValueError, match="inputs must have shape"):

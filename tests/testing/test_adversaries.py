@@ -2,17 +2,17 @@
 
 import pytest
 import torch
+from stagewise.model.repetition import repeat_task
+from stagewise.verification.opinions import form_opinion
 
 from stagewise.config import ModelConfig
 from stagewise.model.executor import StageExecutor
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout
-from stagewise.model.repetition import repeat_task
 from stagewise.testing.adversaries.base import WithheldResultError
 from stagewise.testing.attack import BUILT_IN_ADVERSARIES, parse_attack_spec, place_attacks
 from stagewise.testing.attack_executor import AttackingExecutor
 from stagewise.testing.harness.cases import CASES
-from stagewise.verification.opinions import form_opinion
 
 MODEL = ModelConfig(
     stage_count=3, layer_count=3, hidden_size=16, intermediate_size=32, sequence_length=16
@@ -37,9 +37,7 @@ def run_share(executor, step):
 def create_attacker(text, events):
     [((stage_index, _), spec)] = place_attacks([parse_attack_spec(text)], 3, 1, 0).items()
     layout = create_layout(MODEL, stage_index)
-    return AttackingExecutor(
-        layout, "cpu", torch.float32, spec, 1, lambda: events.append("attack"), events.append
-    )
+    return AttackingExecutor(layout, "cpu", spec, 1, lambda: events.append("attack"), events.append)
 
 
 @pytest.mark.parametrize(

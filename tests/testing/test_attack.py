@@ -57,7 +57,7 @@ def place_texts(*texts, stage_count=16, workers_per_stage=30):
 def create_executors(text, stage_index, events):
     layout = create_layout(MODEL, stage_index)
     attacker = AttackingExecutor(
-        layout, "cpu", torch.float32, parse_attack_spec(text), 1, lambda: events.append("attack")
+        layout, "cpu", parse_attack_spec(text), 1, lambda: events.append("attack")
     )
     executors = StageExecutor(layout), attacker
     for executor in executors:

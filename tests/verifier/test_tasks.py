@@ -5,6 +5,9 @@ from collections.abc import Callable
 from unittest import mock
 
 import torch
+from stagewise.verifier.flow import Flow
+from stagewise.verifier.tasks import StageTasks
+from stagewise.verifier.work_items import WorkItem
 
 from stagewise.codecs.replica import hash_weights
 from stagewise.codecs.stage import StageCodecs
@@ -16,9 +19,6 @@ from stagewise.protocol.base import Message
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.trusted import Direction
 from stagewise.protocol.worker import Tensors, WeightsChunk
-from stagewise.verifier.flow import Flow
-from stagewise.verifier.tasks import StageTasks
-from stagewise.verifier.work_items import WorkItem
 from stagewise.worker.engine import Engine
 
 CONFIG = RunConfig()
@@ -31,7 +31,7 @@ def run_both_passes(
 ) -> tuple[StageTasks, list[WorkItem]]:
     weights = create_initial_weights(LAYOUT, seed=0)
     replica_hash = hash_weights(weights)
-    engine = Engine(LAYOUT, CONFIG.compression, StageExecutor(LAYOUT, "cpu", torch.float32))
+    engine = Engine(LAYOUT, CONFIG.compression, StageExecutor(LAYOUT, "cpu"))
     content = bytes(CODECS.replica.encode_full(weights))
     engine.execute_batch([WeightsChunk(replica_hash, 0, content)])
 

@@ -23,6 +23,8 @@ from stagewise.protocol.settings import STORED_RUN_DEFAULTS, group_sections
 PRESET_DIRECTORY = Path(__file__).with_name("presets")
 MAX_RUN_FILE_BYTES = 1 << 20
 RUN_FILE_FORMAT_VERSION = 1
+RENAMED_KEYS = {("local", "bfloat16_worker_fraction"): "alternate_kernel_fraction"}
+"""The current name of each key that stored run files have under another name."""
 # The default rate suits small models with random weights, and would ruin trained ones.
 CHECKPOINT_DEFAULTS: Settings = {"optimizer": {"learning_rate": 5e-5}}
 
@@ -85,7 +87,7 @@ def read_settings(path: Path) -> Settings:
             f"{path} has format_version = {version!r}; this release reads "
             f"{RUN_FILE_FORMAT_VERSION}. Install the release that wrote it."
         )
-    return _resolve_paths(settings, path.parent)
+    return _resolve_paths(_rename_keys(settings), path.parent)
 
 
 def parse_override(text: str) -> Settings:
@@ -98,7 +100,16 @@ def parse_override(text: str) -> Settings:
         value = tomllib.loads(f"value = {value_text}")["value"]
     except (tomllib.TOMLDecodeError, RecursionError):
         value = value_text
-    return {section: {name: value}}
+    return _rename_keys({section: {name: value}})
+
+
+def _rename_keys(settings: Settings) -> Settings:
+    """A table that has both names of a key is left for `convert_settings` to refuse."""
+    for (section, old_name), name in RENAMED_KEYS.items():
+        table = settings.get(section)
+        if isinstance(table, dict) and old_name in table and name not in table:
+            table[name] = table.pop(old_name)
+    return settings
 
 
 def _merge_settings(lower: Settings, upper: Settings) -> Settings:

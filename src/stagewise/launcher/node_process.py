@@ -68,9 +68,8 @@ def _run_worker_process(run_directory: RunDirectory, spec: NodeSpec, worker: Wor
 def _create_executor(
     run_directory: RunDirectory, name: str, worker: WorkerSpec, layout: StageLayout
 ) -> StageExecutor:
-    dtype = torch.bfloat16 if worker.uses_bfloat16 else torch.float32
     if worker.attack is None:
-        return StageExecutor(layout, "cpu", dtype)
+        return StageExecutor(layout, "cpu", worker.uses_alternate_kernels)
 
     def record_attack() -> None:
         attack = FirstAttack(executor.step, executor.attempt_number)
@@ -79,6 +78,6 @@ def _create_executor(
     attack_spec = parse_attack_spec(worker.attack)
     exchange = DirectoryExchange(run_directory.launcher_directory / "exchange")
     executor = AttackingExecutor(
-        layout, "cpu", dtype, attack_spec, worker.seed, record_attack, exchange=exchange
+        layout, "cpu", attack_spec, worker.seed, record_attack, exchange=exchange
     )
     return executor

@@ -61,7 +61,8 @@ def _create_worker_spec(
     worker = WorkerSpec(
         invitation=create_invitation(credentials, config.cluster, stage_index, invitation_id=name),
         private_key=derive_secret(credentials.run_secret, f"local {name}"),
-        uses_bfloat16=slot < round(local.bfloat16_worker_fraction * local.workers_per_stage),
+        uses_alternate_kernels=slot
+        < round(local.alternate_kernel_fraction * local.workers_per_stage),
         attack=attacks.get(name),
         seed=generator.getrandbits(31),
         niceness=WORKER_NICENESS if worker_count > (os.cpu_count() or 1) else 0,

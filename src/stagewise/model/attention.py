@@ -24,9 +24,7 @@ MIN_PROBABILITY = 1e-20
 class Attention:
     """The parameter-free part of an attention block, for sequences of `token_count` tokens."""
 
-    def __init__(
-        self, layout: StageLayout, token_count: int, device: torch.device, dtype: torch.dtype
-    ) -> None:
+    def __init__(self, layout: StageLayout, token_count: int, device: torch.device) -> None:
         self.token_count = token_count
         self._head_size = layout.head_size
         self._head_counts = [layout.model.head_count, *[layout.key_value_head_count] * 2]
@@ -36,8 +34,8 @@ class Attention:
         rotary_angles = compute_rotary_angles(layout, token_count)[:, None]
         angles[:, : -layout.key_value_head_count, 0] = -rotary_angles
         angles[:, : -layout.key_value_head_count, 1] = rotary_angles
-        self._cosines = angles.cos().to(device, dtype)
-        self._sines = angles.sin().to(device, dtype)
+        self._cosines = angles.cos().to(device)
+        self._sines = angles.sin().to(device)
         self._swapped_order = torch.tensor([1, 0], device=device)
         size = min(QUERY_CHUNK_SIZE, token_count)
         self._chunks = [slice(start, start + size) for start in range(0, token_count, size)]
@@ -47,7 +45,7 @@ class Attention:
         """Return [batch * tokens, hidden]. Overwrites `projected` and appends to `saved`."""
         rotated = self._rotate_in_place(projected, direction=1)
         saved.append(rotated)
-        queries, keys, values = self._split_heads(rotated.float())
+        queries, keys, values = self._split_heads(rotated)
         attended = projected.new_empty(len(projected), self._head_counts[0] * self._head_size)
         attended_heads = self._group_heads(attended)
         for chunk in self._chunks:
@@ -58,9 +56,9 @@ class Attention:
 
     def run_backward(self, output_gradient: Tensor, saved: Iterator[Tensor]) -> Tensor:
         """Return the gradient of `projected`. `saved` yields the saved tensors in reverse."""
-        rotated = next(saved).float()
+        rotated = next(saved)
         queries, keys, values = self._split_heads(rotated)
-        attended_gradients = self._group_heads(output_gradient.float())
+        attended_gradients = self._group_heads(output_gradient)
         fused = torch.zeros_like(rotated)
         query_gradients, key_gradients, value_gradients = self._split_heads(fused)
         for chunk in self._chunks:
@@ -74,7 +72,7 @@ class Attention:
             gradients *= probabilities
             query_gradients[..., chunk, :] = gradients @ keys[visible]
             key_gradients[visible].add_((gradients.mT @ query_rows).sum(2, keepdim=True))
-        rotated = self._rotate_in_place(fused.to(output_gradient.dtype), direction=-1)
+        rotated = self._rotate_in_place(fused, direction=-1)
         return rotated.view(len(output_gradient), -1)
 
     def _compute_probabilities(self, queries: Tensor, keys: Tensor) -> Tensor:

@@ -1,7 +1,7 @@
 """The `Operations` of a small model on the CPU: NumPy arrays and one fused kernel for each.
 
 At these sizes a PyTorch operation costs more in dispatch and temporaries than in arithmetic. See
-journal/cpu-kernels.md. bfloat16 values are stored as uint16, and every sum is float32.
+journal/cpu-kernels.md.
 """
 
 from collections.abc import Iterator, Sequence
@@ -20,12 +20,7 @@ from stagewise.model.cpu_rows import (
 )
 from stagewise.model.layout import StageLayout
 from stagewise.model.reference import compute_rotary_angles
-from stagewise.numerics.float_matmul import (
-    HAS_BFLOAT16_PRODUCTS,
-    copy_columns,
-    multiply_into,
-    pair_rows,
-)
+from stagewise.numerics.float_matmul import multiply_into
 
 # Beyond these sizes the scratch matrices leave the L2 cache, and threads pay.
 MAX_MATRIX_SIZE = 2**19
@@ -39,39 +34,11 @@ def is_model_small(model: ModelConfig) -> bool:
     )
 
 
-def _convert_rows(rows: np.ndarray, dtype: type) -> np.ndarray:
-    if rows.dtype.type is dtype:
-        return rows
-    converted: np.ndarray = np.empty(rows.shape, dtype)
-    copy_columns(converted, rows, 0)
-    return converted
-
-
-def _multiply_operands(
-    output: np.ndarray,
-    left: np.ndarray,
-    right: np.ndarray,
-    *,
-    is_left_transposed: bool = False,
-    is_right_transposed: bool = False,
-    accumulates: bool = False,
-) -> None:
-    """Like `multiply_into`, for two float32 or two bfloat16 operands."""
-    depth = left.shape[0 if is_left_transposed else 1]
-    if HAS_BFLOAT16_PRODUCTS and left.dtype.type is np.uint16 and depth % 2 == 0:
-        left = pair_rows(left) if is_left_transposed else left.view(np.int32)
-        right = (right if is_right_transposed else pair_rows(right)).view(np.float32)
-    else:
-        left = _convert_rows(left, np.float32)
-    multiply_into(output, left, right, is_left_transposed, is_right_transposed, accumulates)
-
-
 class CpuOperations:
     """See `Operations` for the contract of each method."""
 
-    def __init__(self, layout: StageLayout, dtype: torch.dtype) -> None:
+    def __init__(self, layout: StageLayout) -> None:
         self._model = layout.model
-        self._dtype: type = np.float32 if dtype == torch.float32 else np.uint16
         angles = compute_rotary_angles(layout, layout.model.sequence_length)
         self._attention_arguments = (
             angles.cos().numpy(),
@@ -80,8 +47,6 @@ class CpuOperations:
         )
 
     def import_tensor(self, tensor: Tensor) -> np.ndarray:
-        if tensor.dtype == torch.bfloat16:
-            tensor = tensor.view(torch.uint16)
         return np.ascontiguousarray(tensor.numpy(force=tensor.requires_grad))
 
     def export_tensor(self, array: np.ndarray) -> Tensor:
@@ -90,36 +55,52 @@ class CpuOperations:
     def concatenate_rows(self, parts: Sequence[np.ndarray]) -> np.ndarray:
         return np.concatenate(parts)
 
-    def round_rows(self, rows: np.ndarray) -> np.ndarray:
-        return _convert_rows(rows, self._dtype)
-
     def select_embeddings(self, embedding: np.ndarray, token_ids: np.ndarray) -> np.ndarray:
-        return _convert_rows(embedding[token_ids], np.float32)
+        return embedding[token_ids]
 
     def run_linear_forward(
         self, inputs: np.ndarray, matrix: np.ndarray, residual: np.ndarray | None = None
     ) -> np.ndarray:
         shape = (len(inputs), len(matrix))
-        output = np.empty(shape, self._dtype) if residual is None else residual.copy()
-        _multiply_operands(
-            output, inputs, matrix, is_right_transposed=True, accumulates=residual is not None
+        output = np.empty(shape, np.float32) if residual is None else residual.copy()
+        multiply_into(
+            output,
+            inputs,
+            matrix,
+            is_left_transposed=False,
+            is_right_transposed=True,
+            accumulates=residual is not None,
         )
         return output
 
     def run_linear_backward(self, gradient: np.ndarray, matrix: np.ndarray) -> np.ndarray:
-        output: np.ndarray = np.empty((len(gradient), matrix.shape[1]), self._dtype)
-        _multiply_operands(output, gradient, matrix)
+        output = np.empty((len(gradient), matrix.shape[1]), np.float32)
+        multiply_into(
+            output,
+            gradient,
+            matrix,
+            is_left_transposed=False,
+            is_right_transposed=False,
+            accumulates=False,
+        )
         return output
 
     def add_matrix_gradient(
         self, total: np.ndarray, gradient: np.ndarray, inputs: np.ndarray
     ) -> None:
-        _multiply_operands(total, gradient, inputs, is_left_transposed=True, accumulates=True)
+        multiply_into(
+            total,
+            gradient,
+            inputs,
+            is_left_transposed=True,
+            is_right_transposed=False,
+            accumulates=True,
+        )
 
     def run_norm_forward(
         self, hidden: np.ndarray, gain: np.ndarray, saved: list[np.ndarray]
     ) -> np.ndarray:
-        normalized: np.ndarray = np.empty(hidden.shape, self._dtype)
+        normalized = np.empty(hidden.shape, np.float32)
         saved += (normalize_rows(normalized, hidden, gain[None], self._model.norm_epsilon), hidden)
         return normalized
 
@@ -138,7 +119,7 @@ class CpuOperations:
         return total, gain_gradients
 
     def run_attention_forward(self, projected: np.ndarray, saved: list[np.ndarray]) -> np.ndarray:
-        attended: np.ndarray = np.empty((len(projected), self._model.hidden_size), self._dtype)
+        attended = np.empty((len(projected), self._model.hidden_size), np.float32)
         run_attention(attended, projected, None, *self._attention_arguments)
         saved.append(projected)
         return attended
@@ -152,7 +133,7 @@ class CpuOperations:
         return output
 
     def run_swiglu_forward(self, gate_up: np.ndarray) -> np.ndarray:
-        gated: np.ndarray = np.empty((len(gate_up), self._model.intermediate_size), self._dtype)
+        gated = np.empty((len(gate_up), self._model.intermediate_size), np.float32)
         run_swiglu(gated, gate_up, None)
         return gated
 

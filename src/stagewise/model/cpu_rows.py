@@ -1,6 +1,6 @@
 """RMS norm, SwiGLU and cross-entropy on the CPU, one token's row at a time.
 
-Matrices are C-contiguous, and float32 or bfloat16. A gain is a matrix of one row.
+Matrices are C-contiguous and float32. A gain is a matrix of one row.
 """
 
 import math

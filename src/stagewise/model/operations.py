@@ -9,7 +9,7 @@ from torch.nn import functional
 
 from stagewise.model.attention import Attention
 from stagewise.model.layout import StageLayout
-from stagewise.numerics.torch_matmul import multiply_any_shape, multiply_matrices
+from stagewise.numerics.torch_matmul import add_matrix_product, multiply_matrices
 
 Array = TypeVar("Array")
 
@@ -17,22 +17,18 @@ _run_silu_backward = torch.ops.aten.silu_backward.grad_input
 
 
 class Operations(Protocol[Array]):
-    """Operations on matrices with one row for each token, on one device.
+    """Operations on float32 matrices with one row for each token, on one device.
 
-    The residual stream and its gradient are float32. Other matrices have the executor's dtype. A
-    forward method appends to `saved` what its backward method reads from `saved` in reverse order.
+    A forward method appends to `saved` what its backward method reads from it in reverse order.
     """
 
     def import_tensor(self, tensor: Tensor) -> Array:
         """Return `tensor` on the device, without a copy if possible."""
 
     def export_tensor(self, array: Array) -> Tensor:
-        """The inverse of `import_tensor`, except for bfloat16. The result stays on the device."""
+        """The inverse of `import_tensor`. The result stays on the device."""
 
     def concatenate_rows(self, parts: Sequence[Array]) -> Array: ...
-
-    def round_rows(self, rows: Array) -> Array:
-        """Convert float32 `rows` to the executor's dtype."""
 
     def select_embeddings(self, embedding: Array, token_ids: Array) -> Array: ...
 
@@ -44,7 +40,7 @@ class Operations(Protocol[Array]):
     def run_linear_backward(self, gradient: Array, matrix: Array) -> Array: ...
 
     def add_matrix_gradient(self, total: Array, gradient: Array, inputs: Array) -> None:
-        """Add `gradient.T @ inputs` to the float32 `total`."""
+        """Add `gradient.T @ inputs` to `total`."""
 
     def run_norm_forward(self, hidden: Array, gain: Array, saved: list[Array]) -> Array:
         """May save `hidden` by reference."""
@@ -78,12 +74,11 @@ class Operations(Protocol[Array]):
 class TorchOperations:
     """The `Operations` of accelerators, and of large models on the CPU."""
 
-    def __init__(self, layout: StageLayout, device: torch.device, dtype: torch.dtype) -> None:
+    def __init__(self, layout: StageLayout, device: torch.device) -> None:
         self._token_count = layout.model.sequence_length
         self._device = device
-        self._dtype = dtype
         self._epsilon = torch.tensor(layout.model.norm_epsilon, device=device)
-        self._attention = Attention(layout, self._token_count, device, dtype)
+        self._attention = Attention(layout, self._token_count, device)
 
     def import_tensor(self, tensor: Tensor) -> Tensor:
         return tensor.detach().to(self._device)
@@ -94,34 +89,28 @@ class TorchOperations:
     def concatenate_rows(self, parts: Sequence[Tensor]) -> Tensor:
         return torch.cat(list(parts))
 
-    def round_rows(self, rows: Tensor) -> Tensor:
-        return rows.to(self._dtype)
-
     def select_embeddings(self, embedding: Tensor, token_ids: Tensor) -> Tensor:
-        return embedding.index_select(0, token_ids).float()
+        return embedding.index_select(0, token_ids)
 
     def run_linear_forward(
         self, inputs: Tensor, matrix: Tensor, residual: Tensor | None = None
     ) -> Tensor:
         output = multiply_matrices(inputs, matrix.t())
-        return output if residual is None else output.float().add_(residual)
+        return output if residual is None else output.add_(residual)
 
     def run_linear_backward(self, gradient: Tensor, matrix: Tensor) -> Tensor:
         return multiply_matrices(gradient, matrix)
 
     def add_matrix_gradient(self, total: Tensor, gradient: Tensor, inputs: Tensor) -> None:
         # These products avoid multiply_matrices, which would cache a kernel for each share size.
-        if self._dtype == torch.float32:
-            total.addmm_(gradient.t(), inputs)
-        else:
-            total.add_(multiply_any_shape(gradient.t(), inputs))
+        add_matrix_product(total, gradient.t(), inputs)
 
     def run_norm_forward(self, hidden: Tensor, gain: Tensor, saved: list[Tensor]) -> Tensor:
         norms = torch.linalg.vector_norm(hidden, dim=1, keepdim=True)
         inverse_rms = torch.addcmul(self._epsilon, norms, norms, value=1 / hidden.shape[1]).rsqrt_()
         unit = hidden * inverse_rms
         saved += (inverse_rms, unit)
-        return (unit * gain).to(self._dtype)
+        return unit * gain
 
     def run_norm_backward(
         self,
@@ -131,7 +120,6 @@ class TorchOperations:
         saved: Iterator[Tensor],
     ) -> tuple[Tensor, Tensor]:
         unit, inverse_rms = next(saved), next(saved)
-        gradient = gradient.float()
         gain_gradients = (gradient * unit).view(-1, self._token_count, unit.shape[1]).sum(1)
         radial_components = torch.linalg.vecdot(gradient.mul_(gain), unit).unsqueeze_(1)
         gradient.addcmul_(unit, radial_components, value=-1 / unit.shape[1]).mul_(inverse_rms)
@@ -158,10 +146,10 @@ class TorchOperations:
         return gate_up_gradient
 
     def compute_losses(self, logits: Tensor, labels: Tensor) -> tuple[Tensor, Tensor]:
-        label_column, logits = labels.unsqueeze(1), logits.float()
+        label_column = labels.unsqueeze(1)
         label_logits = logits.sub_(logits.amax(1, keepdim=True)).gather(1, label_column)
         gradient = logits.exp_().scatter_(1, label_column, 0.0)
         other_totals = gradient.sum(1, keepdim=True)
         excess = other_totals + label_logits.expm1()
         gradient.scatter_(1, label_column, -other_totals).div_((1 + excess) * self._token_count)
-        return excess.log1p() - label_logits, gradient.to(self._dtype)
+        return excess.log1p() - label_logits, gradient

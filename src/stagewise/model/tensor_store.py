@@ -58,12 +58,12 @@ class TensorStore:
             return iter(batch.tensors)
         return map(ranges[0].select_rows, tensor_indices)
 
-    def discard_keys(self, keys: Sequence[int]) -> int:
-        """Return the number of `keys` that were stored."""
-        return sum(self._positions.pop(key, None) is not None for key in keys)
+    def discard_keys(self, keys: Sequence[int]) -> None:
+        for key in keys:
+            self._positions.pop(key, None)
 
-    def clear(self) -> None:
-        self._positions.clear()
+    def __contains__(self, key: int) -> bool:
+        return key in self._positions
 
     def _find_ranges(self, keys: Sequence[int]) -> list[_Range]:
         if len(keys) == 0:

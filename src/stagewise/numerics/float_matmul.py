@@ -2,10 +2,7 @@
 
 On such matrices MKL and OpenBLAS spend a third of their time on copies, and neither uses AVX-512
 on AMD processors. Here only the right operand is copied, one panel of columns at a time. That copy
-also transposes it, pads it and converts it from bfloat16. Sums are float32.
-
-With `HAS_BFLOAT16_PRODUCTS`, one instruction multiplies pairs of bfloat16 values, at twice the rate
-of float32. A pair that is adjacent along the summed dimension is handled as one 32-bit element.
+also transposes it and pads it.
 """
 
 from typing import Any
@@ -23,7 +20,6 @@ from stagewise.numerics.vectors import (
     define_intrinsic,
     emit_address,
     emit_broadcast,
-    emit_call,
     emit_load,
     emit_store,
     emit_transposition,
@@ -31,7 +27,9 @@ from stagewise.numerics.vectors import (
     store_vector,
 )
 
-HAS_BFLOAT16_PRODUCTS = "+avx512bf16" in CPU_FEATURES
+MAX_SUM_LENGTH = 1024
+"""A longer dot product is a sum of partial sums. In one float32 accumulator, the terms of a whole
+vocabulary lose more accuracy than audits tolerate. See journal/float32-agreement.md."""
 # The sums of one tile fill half of the vector registers.
 _HAS_AVX512 = "+avx512f" in CPU_FEATURES
 TILE_ROW_COUNT = 8 if _HAS_AVX512 else 4
@@ -46,17 +44,6 @@ def _emit_row_indices(builder: ir.IRBuilder, first: ir.Value, stop: ir.Value, co
     rows = [builder.add(first, first.type(offset)) for offset in range(count)]
     last = builder.sub(stop, stop.type(1))
     return [builder.select(builder.icmp_signed("<", row, stop), row, last) for row in rows]
-
-
-def _emit_multiply_add(
-    builder: ir.IRBuilder, total: ir.Value, left: ir.Value, right: ir.Value
-) -> ir.Value:
-    """Return `total + left * right`. If `left` has integer lanes, both hold bfloat16 pairs."""
-    if left.type == FLOATS:
-        product = builder.fmul(left, right, flags=("contract",))
-        return builder.fadd(total, product, flags=("contract",))
-    operands = (total, left, builder.bitcast(right, left.type))
-    return emit_call(builder, "llvm.x86.avx512bf16.dpbf16ps.512", FLOATS, *operands)
 
 
 def _create_tile_product(row_count: int, vector_count: int) -> Any:
@@ -77,7 +64,8 @@ def _create_tile_product(row_count: int, vector_count: int) -> Any:
                 address = emit_address(context, builder, left_type, left, row, loop.index)
                 factor = emit_broadcast(builder, builder.load(address))
                 for vector, total in zip(vectors, totals, strict=False):
-                    result = _emit_multiply_add(builder, builder.load(total), factor, vector)
+                    product = builder.fmul(factor, vector, flags=("contract",))
+                    result = builder.fadd(builder.load(total), product, flags=("contract",))
                     builder.store(result, total)
         return context.make_tuple(builder, result_type, [builder.load(total) for total in sums])
 
@@ -203,17 +191,6 @@ def multiply_panel(
 
 
 @compile_kernel()
-def pair_rows(rows: np.ndarray) -> np.ndarray:
-    """Return [rows / 2, columns]: the bfloat16 values of two rows in each int32."""
-    pairs = np.empty((len(rows) // 2, rows.shape[1]), np.int32)
-    for row in range(len(pairs)):
-        low, high, output = rows[2 * row], rows[2 * row + 1], pairs[row]
-        for column in range(len(output)):
-            output[column] = low[column] | high[column] << 16
-    return pairs
-
-
-@compile_kernel()
 def multiply_into(
     output: np.ndarray,
     left: np.ndarray,
@@ -222,10 +199,7 @@ def multiply_into(
     is_right_transposed: bool,
     accumulates: bool,
 ) -> None:
-    """Assign or add the product to `output`. All arrays are C-contiguous.
-
-    `left` is float32, or holds bfloat16 pairs as int32. Then `right` holds them as float32.
-    """
+    """Assign or add the product to `output`. All arrays are C-contiguous and float32."""
     factors = left.T if is_left_transposed else left
     row_count, column_count = output.shape
     depth = factors.shape[1]
@@ -238,4 +212,6 @@ def multiply_into(
             copy_transposed(panel, right, first_column)
         else:
             copy_columns(panel, right, first_column)
-        multiply_panel(output, factors, panel, first_column, 0, 0, depth, accumulates)
+        for start in range(0, depth, MAX_SUM_LENGTH):
+            stop, adds = min(start + MAX_SUM_LENGTH, depth), accumulates or start > 0
+            multiply_panel(output, factors, panel, first_column, 0, start, stop, adds)

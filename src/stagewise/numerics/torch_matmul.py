@@ -9,15 +9,14 @@ products whose shapes repeat.
 import torch
 from torch import Tensor
 
+from stagewise.numerics.float_matmul import MAX_SUM_LENGTH
+
 ONEDNN_MIN_MULTIPLICATIONS = 2_000_000
 
 _has_onednn = (
     torch.backends.mkldnn.is_available()
     and torch.backends.cpu.get_cpu_capability() == "AVX512"
     and hasattr(torch.ops.mkldnn, "_linear_pointwise")
-)
-_has_bfloat16_kernel = (
-    torch.backends.mkldnn.is_available() and torch.ops.mkldnn._is_mkldnn_bf16_supported()
 )
 
 
@@ -32,12 +31,15 @@ def multiply_matrices(left: Tensor, right: Tensor) -> Tensor:
         and (right.is_contiguous() or right.t().is_contiguous())
     ):
         return torch.ops.mkldnn._linear_pointwise.default(left, right.t(), None, "none", [], "")
-    return multiply_any_shape(left, right)
+    if left.is_cpu or len(right) <= MAX_SUM_LENGTH:
+        return torch.mm(left, right)
+    return add_matrix_product(left.new_zeros(len(left), right.shape[1]), left, right)
 
 
-def multiply_any_shape(left: Tensor, right: Tensor) -> Tensor:
-    """Like `multiply_matrices`, but caches no float32 kernel."""
-    if left.dtype == torch.bfloat16 and left.is_cpu and not _has_bfloat16_kernel:
-        # PyTorch's fallback is a scalar loop, many times slower than this conversion.
-        return torch.mm(left.float(), right.float()).bfloat16()
-    return torch.mm(left, right)
+def add_matrix_product(total: Tensor, left: Tensor, right: Tensor) -> Tensor:
+    """Add `left @ right` to `total`, and return it. This caches no kernel."""
+    # The CPU's libraries split long sums themselves.
+    length = len(right) if total.is_cpu else MAX_SUM_LENGTH
+    for left_part, right_part in zip(left.split(length, 1), right.split(length), strict=True):
+        total.addmm_(left_part, right_part)
+    return total

@@ -5,7 +5,7 @@ leaves short rows to a scalar loop. Explicit vectors are portable: LLVM maps one
 register, two AVX2 registers or four NEON registers. Products and sums may be fused, so results
 differ between processors in the last bit.
 
-Arrays are two-dimensional, with contiguous rows. A uint16 array holds bfloat16 values. Indices are
+Arrays are two-dimensional, with contiguous rows. A uint16 array is loaded as bfloat16. Indices are
 not checked.
 """
 
@@ -199,15 +199,6 @@ def emit_load(builder: ir.IRBuilder, address: ir.Value, count: ir.Value) -> ir.V
     return builder.bitcast(builder.shl(builder.zext(value, _INTEGERS), _INTEGERS(16)), FLOATS)
 
 
-def _emit_bfloat16(builder: ir.IRBuilder, value: ir.Value) -> ir.Value:
-    """Round to the nearest bfloat16 value, with ties to even."""
-    bits = builder.bitcast(value, _INTEGERS)
-    is_odd = builder.and_(builder.lshr(bits, _INTEGERS(16)), _INTEGERS(1))
-    codes = builder.lshr(builder.add(builder.add(bits, _INTEGERS(0x7FFF)), is_odd), _INTEGERS(16))
-    codes = builder.select(builder.fcmp_unordered("uno", value, value), _INTEGERS(0x7FC0), codes)
-    return builder.trunc(codes, ir.VectorType(ir.IntType(16), LANE_COUNT))
-
-
 def _emit_partial_store(
     builder: ir.IRBuilder, pointer: ir.Value, count: ir.Value, value: ir.Value
 ) -> None:
@@ -225,9 +216,7 @@ def _emit_partial_store(
 
 
 def emit_store(builder: ir.IRBuilder, address: ir.Value, count: ir.Value, value: ir.Value) -> None:
-    """Store up to `count` lanes of `value` at `address`, as float32 or bfloat16."""
-    if address.type.pointee != FLOATS.element:
-        value = _emit_bfloat16(builder, value)
+    """Store up to `count` lanes of `value` at the float32 `address`."""
     pointer = builder.bitcast(address, value.type.as_pointer())
     is_full = builder.icmp_signed(">=", count, count.type(LANE_COUNT))
     with builder.if_else(is_full, likely=True) as (full, partial):

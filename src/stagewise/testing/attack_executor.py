@@ -52,7 +52,6 @@ class AttackingExecutor(StageExecutor):
         self,
         layout: StageLayout,
         device: str,
-        dtype: torch.dtype,
         spec: AttackSpec,
         seed: int,
         on_first_attack: Callable[[], None],
@@ -69,7 +68,7 @@ class AttackingExecutor(StageExecutor):
         self._is_reviewer = False
         self._honest_weights = torch.empty(0)
         self._are_weights_corrupted = False
-        super().__init__(layout, device, dtype)
+        super().__init__(layout, device)
         self._load_adversary(spec)
         self._reviewer_mode: ReviewerMode = getattr(self._adversary, "reviewer", "attack")
         self.checks_results = getattr(self._adversary, "checks_results", self.checks_results)

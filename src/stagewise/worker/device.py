@@ -9,7 +9,6 @@ import torch
 
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
-from stagewise.model.warm_up import warm_up_executor
 from stagewise.worker.errors import WorkerError
 from stagewise.worker.memory import HOST_BYTES_PER_PARAMETER, estimate_memory_bytes
 
@@ -28,17 +27,14 @@ def select_device(name: str = "auto") -> torch.device:
 def create_tested_executor(layout: StageLayout, device_name: str = "auto") -> StageExecutor:
     """Return an executor on the device, or raise `WorkerError` with the remedy."""
     device = select_device(device_name)
-    dtype = torch.bfloat16 if device.type == "cuda" else torch.float32
-    _check_memory(layout, device, dtype)
-    executor = StageExecutor(layout, device, dtype)
+    _check_memory(layout, device)
+    executor = StageExecutor(layout, device)
     compare_with_reference(executor)
-    if device.type == "cpu":
-        warm_up_executor(layout.model)
     return executor
 
 
-def _check_memory(layout: StageLayout, device: torch.device, dtype: torch.dtype) -> None:
-    device_bytes = estimate_memory_bytes(layout, dtype.itemsize)
+def _check_memory(layout: StageLayout, device: torch.device) -> None:
+    device_bytes = estimate_memory_bytes(layout, 4)
     host_bytes = HOST_BYTES_PER_PARAMETER * layout.parameter_count
     checks = []
     if device.type == "cuda":

@@ -62,11 +62,12 @@ class SimulatedCluster:
 
     def add_worker(self, stage_index: int) -> None:
         """Start a new identity. It has the link that `stagewise local` draws for its name."""
-        config = self.config
-        name = f"worker-{stage_index}-{len(self.list_workers(stage_index))}"
+        config, slot = self.config, len(self.list_workers(stage_index))
+        name, local = f"worker-{stage_index}-{slot}", config.local
         invitation = create_invitation(self._credentials, config.cluster, stage_index, name)
         codecs = StageCodecs(create_layout(config.model, stage_index), config.compression)
-        worker = SimulatedWorker(self._network, name, codecs, invitation)
+        is_alternate = slot < round(local.alternate_kernel_fraction * local.workers_per_stage)
+        worker = SimulatedWorker(self._network, name, codecs, invitation, is_alternate)
         if config.local.emulate_links:
             generator = random.Random(f"{config.training.seed}/{name}")
             worker.link.profile = draw_worker_link(config.local, generator)

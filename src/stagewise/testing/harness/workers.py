@@ -45,12 +45,18 @@ class SimulatedWorker(AttackObserver):
     """Runs the production worker node. Its name is also that of its machine."""
 
     def __init__(
-        self, network: ShapedNetwork, name: str, codecs: StageCodecs, invitation: Invitation
+        self,
+        network: ShapedNetwork,
+        name: str,
+        codecs: StageCodecs,
+        invitation: Invitation,
+        uses_alternate_kernels: bool,
     ) -> None:
         self.record = WorkerRecord(name, codecs.layout.stage_index)
         self.machine = Machine(network, name, False, self._run_node)
         self.link = network.get_link(name)
-        self.executor = StageExecutor(codecs.layout)
+        self._honest_executor = StageExecutor(codecs.layout, "cpu", uses_alternate_kernels)
+        self.executor = self._honest_executor
         """Creates the executors of later attempts and audits."""
         self._victim: SimulatedWorker | None = None
         self._logs: dict[int, _AttemptLog] = collections.defaultdict(_AttemptLog)
@@ -70,12 +76,12 @@ class SimulatedWorker(AttackObserver):
         sleep = functools.partial(self._network.delay_uplink, self.record.name)
         self.link.on_request = self._log_request
         self.executor = AttackingExecutor(
-            layout, "cpu", torch.float32, spec, seed, self._record_attack, sleep, exchange, self
+            layout, "cpu", spec, seed, self._record_attack, sleep, exchange, self
         )
 
     def restore_results(self) -> None:
         if self.record.attack is None:
-            self.executor = StageExecutor(self.executor.layout)
+            self.executor = self._honest_executor
 
     def record_rows(self, attempt_number: int, name: str, keys: Sequence[int]) -> None:
         self._logs[attempt_number].altered_keys[name].update(keys)

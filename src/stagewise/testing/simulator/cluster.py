@@ -5,8 +5,6 @@ import contextlib
 import functools
 from collections.abc import Callable
 
-import torch
-
 from stagewise.coordinator.node import Coordinator
 from stagewise.data.sampler import Sampler
 from stagewise.model.executor import StageExecutor
@@ -151,7 +149,7 @@ async def _run_worker(
         if attack is None:
             return StageExecutor(layout)
         seed = host.random.getrandbits(31)
-        return AttackingExecutor(layout, "cpu", torch.float32, attack, seed, lambda: None)
+        return AttackingExecutor(layout, "cpu", attack, seed, lambda: None)
 
     while True:
         with contextlib.suppress(EvictedError):
