@@ -25,3 +25,9 @@ any loss of a disk. No mirror is a voter at that point, so the election waits fo
 that kept a later ledger contradicts the `Restore` record, and `status` reports the conflict.
 
 The record has no time of its own, so restoring one backup on several verifiers gives equal ledgers.
+
+## Measured
+
+One stage of two layers of width 1,024, training on two verifiers over loopback, on a 32-core virtual
+machine with other load. Three backups of 659, 798 and 937 MiB took 2.5, 2.8 and 3.2 s. Three restores
+of the last took 1.4 to 1.6 s, and the run continued from it. No command exceeded 93 MiB of memory.

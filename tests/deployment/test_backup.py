@@ -59,6 +59,10 @@ def test_deployment_continues_from_a_slow_backup_of_a_live_run(tmp_path, monkeyp
         assert "verifier-0 is running with a ledger" in output
 
         machines.kill_nodes()
+        shutil.rmtree(machines.operator)
+        shutil.copytree(backup / "credentials", machines.operator / "credentials")
+        shutil.copy(backup / "run.toml", machines.operator)
+        invoke_command("init", machines.operator)
         machines.copy_bundles()
         output = invoke_command("restore", backup, bundle, "--paused")
         assert f"first {saved.length:,} records" in output and "evicted later" in output
