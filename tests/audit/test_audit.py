@@ -22,7 +22,8 @@ from stagewise.storage.chain import CHECKPOINT_KEY, CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import encode_checked
 from stagewise.storage.files import read_records
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
-from stagewise.training.state import create_initial_state, encode_snapshot
+from stagewise.training.snapshot import encode_snapshot
+from stagewise.training.state import create_initial_state
 from tests.cluster import invoke_command, start_cluster
 from tests.storage.records import create_eviction, write_ledger
 
@@ -266,7 +267,8 @@ def replace_last_weight(run, value):
     state = create_initial_state(layout, RunDirectory(run.path).read_config())
     weights = state.weights.clone()
     weights[-1] = value
-    data = encode_snapshot(dataclasses.replace(state, version=STEP_COUNT, weights=weights))
+    state = dataclasses.replace(state, version=STEP_COUNT, weights=weights)
+    data = b"".join(encode_snapshot(state))
     blob_id = create_blob_id(run.commit.attempt.number, data)
     for path in run.find_copies(run.commit.routes):
         path.with_name(blob_id).write_bytes(data)

@@ -54,7 +54,8 @@ class ProgressDisplay:
         for worker in status.workers:
             if worker.state == "evicted" and worker.worker_id not in self._evicted_ids:
                 self._evicted_ids.add(worker.worker_id)
-                self.print_line(format_eviction(worker), style="yellow")
+                for line in format_eviction(worker).splitlines():
+                    self.print_line(line, style="yellow")
         if status.discarded_step_count > self._discarded_count:
             self._discarded_count = status.discarded_step_count
             self._next_step = status.committed_step_count
