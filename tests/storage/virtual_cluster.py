@@ -15,6 +15,7 @@ from stagewise.storage.ledger import Ledger
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import LedgerMirror
 from stagewise.testing.simulator.loop import Process
+from stagewise.transport.peers import Peers
 from tests.storage.records import GENESIS, create_worker, encode_records
 
 SILENCE_TIMEOUT_SECONDS = 20
@@ -101,7 +102,8 @@ class VirtualCluster:
             verifiers=(*self.verifiers,),
             etcd_endpoints=("etcd",) if has_etcd else (),
         )
-        self.config = RunConfig(cluster=cluster)
+        self.config = RunConfig(model=GENESIS.model, cluster=cluster)
+        self.coordinator_configs = dict.fromkeys(self.coordinators, self.config)
         self.logs = {name: MemoryLog(self.random) for name in self.names}
         self.logs["coordinator-0"].entries += encode_records([GENESIS])
         self.etcd = MemoryLog(self.random) if has_etcd else None
@@ -196,9 +198,12 @@ class VirtualCluster:
         async def call(target: str, request: Message, *_: object) -> Message:
             return await self._call_mirror(name, target, request)
 
-        host, peers = SimpleNamespace(random=self.random), SimpleNamespace(call=call)
+        host = SimpleNamespace(random=self.random, network=None)
+        config = self.coordinator_configs[name]
+        peers = Peers(host, config.cluster)
+        peers.call = call
         etcd = _RemoteLog(self, name) if self.etcd else None
-        ledger = self.nodes[name] = Ledger(host, self.config, name, peers, self.logs[name], etcd)
+        ledger = self.nodes[name] = Ledger(host, config, name, peers, self.logs[name], etcd)
         ledger.on_record = lambda _: self._observe_state(ledger.state)
         while True:
             reported = set(self.reported_worker_ids)

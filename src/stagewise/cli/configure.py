@@ -18,7 +18,14 @@ from stagewise.protocol.settings import (
     flatten_config,
     get_shared_settings,
 )
-from stagewise.protocol.status import Applied, ChangeSettings, GetStatus, RunStatus
+from stagewise.protocol.status import (
+    AddVerifiers,
+    Applied,
+    ChangeSettings,
+    GetStatus,
+    RunStatus,
+    VerifiersAdded,
+)
 from stagewise.storage.settings import assign_revision
 
 
@@ -26,7 +33,10 @@ from stagewise.storage.settings import assign_revision
 @override_option
 @pass_run_directory
 def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
-    """Apply DIR/run.toml and --set to a running run, at one step on every node and worker."""
+    """Apply DIR/run.toml and --set to a running run, at one step on every node and worker.
+
+    Verifiers that `stagewise init --add-verifier` appended must be running, and join the run.
+    """
     stored = run_directory.read_config()
     config = load_config(overrides=overrides, base=stored)
     check_continuation(stored, config)
@@ -43,6 +53,9 @@ def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
         revision, step = config.training.settings_revision, reply.committed_step_count
         click.echo("\n".join([*changes, f"Revision {revision} applies from step {step}."]))
     update_run_files(run_directory, config)
+    addition = AddVerifiers(config.cluster.verifiers)
+    for name in call_leader(run_directory, addition, VerifiersAdded, ATTEMPT_TIMEOUT_SECONDS).names:
+        click.echo(f"Added {name}.")
 
 
 def _check_node_settings(stored: RunConfig, config: RunConfig) -> None:

@@ -44,6 +44,13 @@ LOOPBACK_HOSTS = {"coordinators": ["127.0.0.1"], "verifiers": ["127.0.0.1"] * 2}
     metavar="HOST[:PORT]",
     help="The address of a verifier, which volunteers must be able to reach. Also repeatable.",
 )
+@click.option(
+    "--add-verifier",
+    "added_verifiers",
+    multiple=True,
+    metavar="HOST[:PORT]",
+    help="Append a verifier, also to a run that has started. Also repeatable.",
+)
 @override_option
 @click.option(
     "--from-run",
@@ -63,6 +70,7 @@ def command(
     overrides: tuple[str, ...],
     from_run: Path | None,
     from_step: int | None,
+    added_verifiers: tuple[str, ...],
     **hosts: tuple[str, ...],
 ) -> None:
     """Write DIR/run.toml, the credentials, and a bundle for each coordinator and verifier.
@@ -84,6 +92,8 @@ def command(
     if from_run:
         base = _export_initial_weights(RunDirectory(from_run), from_step, run_directory)
     config = load_config(run_file, preset, overrides, base)
+    if added_verifiers:
+        hosts["verifiers"] = (*(hosts["verifiers"] or config.cluster.verifiers), *added_verifiers)
     for key, arguments in hosts.items():
         if arguments or not getattr(config.cluster, key):
             addresses = _complete_addresses(arguments or LOOPBACK_HOSTS[key], FIRST_PORTS[key])
@@ -177,6 +187,9 @@ def _format_next_steps(run_directory: RunDirectory, config: RunConfig) -> str:
         lines.append(f"- Each verifier must have access to {config.model.checkpoint}")
     lines.append("- Run `stagewise coordinator BUNDLE` or `stagewise verifier BUNDLE` there.")
     lines.append(f"- Run `stagewise invite {directory} --count N` for the volunteers.")
+    lines.append(
+        f"- Once it runs, `stagewise configure {directory}` applies edits and new verifiers."
+    )
     if not config.data.sources:
         lines.append("\nWithout data.sources, the run trains on a small corpus for trials.")
     if any(address.startswith("127.") for address in config.cluster.verifiers):

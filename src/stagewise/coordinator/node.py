@@ -1,5 +1,6 @@
 """The coordinator node: stands by, leads when it can, and answers the operator."""
 
+import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Iterator
@@ -25,6 +26,7 @@ from stagewise.protocol.records import (
     create_eviction,
 )
 from stagewise.protocol.status import (
+    AddVerifiers,
     Applied,
     ChangeSettings,
     EvictWorker,
@@ -34,6 +36,7 @@ from stagewise.protocol.status import (
     RunStatus,
     SetPaused,
     Stall,
+    VerifiersAdded,
 )
 from stagewise.storage.errors import LeadershipLostError, RecordError
 from stagewise.storage.ledger import Ledger
@@ -41,9 +44,16 @@ from stagewise.storage.log import LocalLog, Log
 from stagewise.storage.settings import select_latest_config
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
-from stagewise.transport.peers import Peers, get_node_addresses
+from stagewise.transport.peers import (
+    Peers,
+    get_node_addresses,
+    get_verifier_addresses,
+    select_members,
+)
 
 logger = logging.getLogger(__name__)
+
+EPOCH_POLL_SECONDS = 0.1
 
 
 class Coordinator:
@@ -88,9 +98,9 @@ class Coordinator:
             while True:
                 await self._ledger.acquire_leadership()
                 logger.info("leading in epoch %d", self._ledger.state.epoch)
-                self._leader = Leader(
-                    self._host, self._config, self._ledger, self._peers, self._sampler
-                )
+                cluster = select_members(self._config.cluster, self._ledger.state.verifiers)
+                config = replace(self._config, cluster=cluster)
+                self._leader = Leader(self._host, config, self._ledger, self._peers, self._sampler)
                 try:
                     await self._leader.run()
                 except* LeadershipLostError as errors:
@@ -138,6 +148,8 @@ class Coordinator:
             return _append_between_attempts(self._leader, Settings(message.values))
         if isinstance(message, RequestRollback):
             return self._roll_back_run(self._leader, message.step_count)
+        if isinstance(message, AddVerifiers):
+            return self._add_verifiers(message.verifiers)
         if isinstance(message, EvictWorker):
             step = self._ledger.state.committed_step_count
             evidence = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, message.reason)
@@ -146,6 +158,19 @@ class Coordinator:
         if isinstance(message, RevokeInvitations):
             return self._append_record(Revocation(message.invitation_ids))
         raise RequestError("unexpected_message", f"a coordinator does not accept {type(message)}")
+
+    async def _add_verifiers(self, verifiers: tuple[str, ...]) -> VerifiersAdded:
+        state = self._ledger.state
+        epoch, previous_count = state.epoch, len(state.verifiers)
+        if cause := await self._ledger.add_verifiers(verifiers):
+            raise RequestError("refused", f"{cause}. Start it, and repeat the command.")
+        while len(state.verifiers) < len(verifiers):
+            if state.epoch > epoch:
+                raise RequestError("refused", "the leader has changed. Repeat the command.")
+            await asyncio.sleep(EPOCH_POLL_SECONDS)
+        return VerifiersAdded(
+            tuple(get_verifier_addresses(self._peers.cluster))[previous_count : len(verifiers)]
+        )
 
     async def _roll_back_run(self, leader: Leader, step_count: int) -> Applied:
         with _convert_ledger_errors():

@@ -49,12 +49,12 @@ def check_continuation(existing: RunConfig, requested: RunConfig) -> None:
                 "cannot change during a run. Restore the value, or use a new run directory.",
             )
     verifier_count = len(existing.cluster.verifiers)
-    if verifier_count not in (0, len(requested.cluster.verifiers)):
+    if len(requested.cluster.verifiers) < verifier_count:
         raise SettingError(
             "cluster.verifiers",
             requested.cluster.verifiers,
-            f"this run was created with {verifier_count} verifiers, and a majority of those holds "
-            "its ledger. Keep their number (local.verifier_count); an address may change.",
+            f"this run has {verifier_count} verifiers, and a majority of those holds "
+            "its ledger. Keep at least as many (local.verifier_count); an address may change.",
         )
 
 

@@ -21,7 +21,7 @@ from stagewise.deployment.run_directory import RunDirectory
 from stagewise.storage.entry import Entry, parse_entries
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.quorum import Quorum
-from stagewise.transport.peers import Peers, get_coordinator_addresses
+from stagewise.transport.peers import Peers, get_coordinator_addresses, select_members
 from stagewise.transport.system import create_host
 
 READ_ATTEMPT_COUNT = 5
@@ -39,7 +39,7 @@ class LedgerView:
         errors: dict[str, str],
     ) -> None:
         self._runner = runner
-        self._quorum = Quorum(cluster)
+        self._cluster = cluster
         self._coordinator_names = set(get_coordinator_addresses(cluster))
         self._copies = sorted(copies, key=lambda copy: (-copy.state.length, copy.is_running))
         self._errors = errors
@@ -50,6 +50,10 @@ class LedgerView:
         """Confirmed, but possibly old. See `get_current_state`."""
         self.conflict = self._find_conflict()
         self.is_tail_decided = self.conflict is not None or self._apply_tail()
+
+    @property
+    def _quorum(self) -> Quorum:
+        return Quorum(select_members(self._cluster, self.state.verifiers))
 
     def describe_uncertainty(self) -> str | None:
         """Return why `state` may lack a reported record, or None if it cannot."""
@@ -131,7 +135,8 @@ class LedgerView:
 
     def _include_holder(self, copies: list[LedgerCopy]) -> bool:
         """Return whether each reported record is in `copies`, even if one is from an old disk."""
-        if sum(copy.is_current for copy in copies) >= self._quorum.read_count:
+        members = [copy for copy in copies if copy.name in self._quorum.names]
+        if sum(copy.is_current for copy in members) >= self._quorum.read_count:
             return True
         names = {copy.name for copy in copies if copy.state.length}
         min_holder_count = self._quorum.majority - len(set(self._quorum.names) - names)
@@ -156,9 +161,12 @@ def open_ledger(run_directory: RunDirectory) -> Iterator[LedgerView]:
         try:
             # In a live run, an undecided entry is on its way to the other verifiers.
             for _ in range(READ_ATTEMPT_COUNT):
-                result = runner.run(collect_copies(run_directory, peers, Quorum(cluster).names))
+                names = Quorum(peers.cluster).names
+                result = runner.run(collect_copies(run_directory, peers, names))
                 ledger = LedgerView(runner, cluster, *result)
-                if ledger.is_tail_decided or not ledger.running_names:
+                if len(ledger.state.verifiers) > len(names):
+                    peers.add_verifiers(ledger.state.verifiers)
+                elif ledger.is_tail_decided or not ledger.running_names:
                     break
                 runner.run(asyncio.sleep(RETRY_SECONDS))
             if ledger.state.length:

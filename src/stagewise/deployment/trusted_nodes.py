@@ -5,6 +5,7 @@ import contextlib
 import logging
 import signal
 from collections.abc import Coroutine
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -22,6 +23,7 @@ from stagewise.protocol.records import Genesis
 from stagewise.protocol.settings import apply_stored_settings, flatten_sections
 from stagewise.protocol.trusted import Capacity
 from stagewise.storage.blob_id import BLOB_DIRECTORY
+from stagewise.storage.errors import LogDamagedError
 from stagewise.storage.etcd_log import open_shared_log
 from stagewise.storage.files import create_ledger, open_local_log, read_state
 from stagewise.storage.ledger_state import LedgerState
@@ -185,4 +187,18 @@ def _check_origin(run_directory: RunDirectory, name: str, run_id: str, config: R
             f"{path.parent} holds data of run {origin.run_id}, but the credentials are for run "
             f"{current.run_id}. Copy the bundle of a new run into an empty directory."
         )
-    check_continuation(apply_stored_settings(config, flatten_sections(origin.config)), config)
+    first_config = apply_stored_settings(config, flatten_sections(origin.config))
+    check_continuation(first_config, config)
+    first_count = len(first_config.cluster.verifiers)
+    if name.startswith("coordinator") and len(config.cluster.verifiers) > first_count:
+        _check_recorded_verifiers(path.parent, first_count)
+
+
+def _check_recorded_verifiers(directory: Path, first_count: int) -> None:
+    """Until an `Epoch` names the verifiers, the quorum is that of the run file."""
+    with contextlib.suppress(LogDamagedError):
+        if (state := read_state(directory)).epoch and not state.verifiers:
+            raise DeploymentError(
+                f"an earlier release stored this run. Start it once with its {first_count} "
+                "verifiers, and add the others afterwards."
+            )

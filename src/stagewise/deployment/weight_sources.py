@@ -115,6 +115,7 @@ async def download_weights(
     stages = select_stages(state, step)
     host = create_host(staging, run_directory.load_any_credentials())
     peers = Peers(host, config.cluster)
+    peers.add_verifiers(state.verifiers)
     store = BlobStore(host, peers, OPERATOR_NAME, config)
     download_slots = asyncio.Semaphore(DOWNLOAD_CONCURRENCY)
 

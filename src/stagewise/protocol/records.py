@@ -120,6 +120,8 @@ class Epoch(Record, frozen=True):
     """The retention settings, in a ledger that has no `Settings` record."""
     data: DataVersion | None = None
     """The coordinator's data. It becomes the run's if it is the first of a higher revision."""
+    verifiers: tuple[str, ...] = ()
+    """The addresses of the verifiers whose majority confirms the records of this epoch."""
 
 
 class Settings(Record, frozen=True):

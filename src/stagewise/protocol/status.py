@@ -131,6 +131,19 @@ class RequestRollback(Message, frozen=True):
     step_count: int
 
 
+class AddVerifiers(Message, frozen=True):
+    """Operator to coordinator. The reply is `VerifiersAdded`."""
+
+    verifiers: tuple[str, ...]
+    """The addresses of all verifiers, the new ones last."""
+
+
+class VerifiersAdded(Message, frozen=True):
+    """The ledger names every requested verifier. `names` are the new ones."""
+
+    names: tuple[str, ...]
+
+
 class Applied(Message, frozen=True):
     """A record that waited for the end of the open attempts is durable."""
 

@@ -29,7 +29,7 @@ class BlobDownloader:
     ) -> None:
         self._host = host
         self._peers = peers
-        self._peer_names = [other for other in get_verifier_addresses(cluster) if other != name]
+        self._name = name
         self._failover_seconds = cluster.failover_seconds
         self._chunk_bytes = chunk_bytes
 
@@ -38,9 +38,11 @@ class BlobDownloader:
 
         Raises `BlobUnavailableError`, or `OSError` for this disk.
         """
-        for names in [[source], self._peer_names] if source else [self._peer_names]:
+        verifiers = get_verifier_addresses(self._peers.cluster)
+        peer_names = [name for name in verifiers if name != self._name]
+        for names in [[source], peer_names] if source else [peer_names]:
             requests = {self._request_chunk(name, blob_id, 0): name for name in names}
-            timeout = self._failover_seconds if names is not self._peer_names else None
+            timeout = self._failover_seconds if names is not peer_names else None
             try:
                 while requests and (await _wait_for_first(requests, timeout)):
                     request = next(request for request in requests if request.done())

@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from itertools import pairwise
 
-from stagewise.protocol.records import AnyRecord
+from stagewise.protocol.records import AnyRecord, Epoch
 from stagewise.storage.entry import Entry, check_link, decode_checked, encode_checked, parse_entries
 from stagewise.storage.errors import LedgerConflictError, LogDamagedError, RecordError
 from stagewise.storage.ledger_state import LedgerState
@@ -58,6 +58,13 @@ class Chain:
     def confirmed_length(self) -> int:
         """The confirmed entries in the log. Less than `state.length` only during a refill."""
         return min(self.length, self.state.length)
+
+    def list_memberships(self) -> list[tuple[str, ...]]:
+        """Return the verifiers of the last confirmed `Epoch`, and of each later one."""
+        records = (entry.decode_record() for entry in self._unconfirmed)
+        later = [record.verifiers for record in records if isinstance(record, Epoch)]
+        # The first `Epoch` that names verifiers adds none.
+        return list(filter(None, (self.state.verifiers, *later))) or [()]
 
     async def load(self) -> None:
         """Read the log, at start or after a write of unknown outcome. Reports no records."""

@@ -26,7 +26,7 @@ from stagewise.storage.entry import encode_checked, parse_entries
 from stagewise.storage.errors import LedgerConflictError, LogDamagedError, StorageError
 from stagewise.storage.log import MAX_BATCH_COUNT, Log
 from stagewise.storage.mirror import STALE_EPOCH_CODE
-from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum
+from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum, create_quorums
 from stagewise.transport.peers import Peers
 
 CANDIDACY_KEY = "candidacy"
@@ -61,7 +61,7 @@ class Election:
         self._peers = peers
         self._chain = chain
         self._shared_log = shared_log
-        self._quorum = Quorum(cluster)
+        self._cluster = cluster
         self._failover_seconds = cluster.failover_seconds
         self._grace_start_time: float | None = None
         self._read_timeout_factor = 1
@@ -76,8 +76,8 @@ class Election:
             for name, status in statuses.items()
             if status.live_leader in (None, self._name)
         }
-        if len(available) < len(statuses) and not self._quorum.is_certain(available.values()):
-            if not self._quorum.is_sufficient(available.values()):
+        if len(available) < len(statuses) and not self._is_certain(available):
+            if not self._is_sufficient(available):
                 self._grace_start_time = None
                 return None
             errors |= dict.fromkeys(statuses.keys() - available, "follows another coordinator")
@@ -94,6 +94,7 @@ class Election:
         promises, errors = await self._poll_mirrors(RequestPromise(epoch, self._name))
         self._check_quorum(promises, errors)
         await self._copy_best_mirror(promises)
+        self._check_quorum(promises, errors)  # The copied entries may have added verifiers.
         await self._check_confirmed_heads(promises)
         await self._synchronize_shared_log(may_truncate=True)
         best_position = max(map(_get_position, promises.values()))
@@ -103,23 +104,33 @@ class Election:
     def _get_own_position(self) -> tuple[int, int]:
         return self._chain.last_epoch, self._chain.length
 
+    def _get_quorums(self) -> list[Quorum]:
+        return create_quorums(self._cluster, self._chain.list_memberships())
+
+    def _is_certain(self, statuses: dict[str, MirrorStatus]) -> bool:
+        return all(item.is_certain(item.select_replies(statuses)) for item in self._get_quorums())
+
+    def _is_sufficient(self, statuses: dict[str, MirrorStatus]) -> bool:
+        return all(
+            item.is_sufficient(item.select_replies(statuses)) for item in self._get_quorums()
+        )
+
     def _check_quorum(self, statuses: dict[str, MirrorStatus], errors: dict[str, str]) -> None:
         now = asyncio.get_running_loop().time()
-        if self._quorum.is_certain(statuses.values()):
+        if self._is_certain(statuses):
             return
+        quorum = self._get_quorums()[-1]
         restarted_names = [name for name, status in statuses.items() if not status.is_current]
-        if not self._quorum.is_sufficient(statuses.values()):
+        if not self._is_sufficient(statuses):
             self._grace_start_time = None
         elif self._grace_start_time is None:
             self._grace_start_time = now
-        elif now - self._grace_start_time >= self._quorum.get_grace_seconds(restarted_names):
+        elif now - self._grace_start_time >= quorum.get_grace_seconds(restarted_names):
             return
         voter_count = sum(status.is_voter for status in statuses.values())
-        missing = "; ".join(
-            f"{name}: {errors[name]}" for name in self._quorum.names if name in errors
-        )
-        cause = self._quorum.describe_uncertainty(statuses) or (
-            f"waiting for ledger mirrors: {len(statuses)} of {len(self._quorum.names)} replied, "
+        missing = "; ".join(f"{name}: {errors[name]}" for name in quorum.names if name in errors)
+        cause = quorum.describe_uncertainty(statuses) or (
+            f"waiting for ledger mirrors: {len(statuses)} of {len(quorum.names)} replied, "
             f"and {voter_count} of these hold the ledger"
         )
         raise ElectionBlockedError(f"{cause} ({missing})")
@@ -129,7 +140,9 @@ class Election:
     ) -> tuple[dict[str, MirrorStatus], dict[str, str]]:
         """Return the replies, and the error for every other mirror."""
         statuses: dict[str, MirrorStatus] = {}
-        errors = dict.fromkeys(self._quorum.names, "no reply")
+        self._peers.add_verifiers(self._chain.list_memberships()[-1])
+        names = self._get_quorums()[-1].names
+        errors = dict.fromkeys(names, "no reply")
         refusing_names: list[str] = []
         loop = asyncio.get_running_loop()
 
@@ -143,7 +156,7 @@ class Election:
                     refusing_names.append(name)
 
         deadline = loop.time() + REQUEST_TIMEOUT_FACTOR * self._failover_seconds
-        tasks = [asyncio.create_task(poll_mirror(name)) for name in self._quorum.names]
+        tasks = [asyncio.create_task(poll_mirror(name)) for name in names]
         try:
             while (
                 pending := [task for task in tasks if not task.done()]
@@ -162,11 +175,11 @@ class Election:
 
     def _get_wait_factor(self, statuses: dict[str, MirrorStatus], refusal_count: int) -> float:
         """Return the wait for the remaining replies, in units of `failover_seconds`."""
-        if self._quorum.is_certain(statuses.values()):
+        if self._is_certain(statuses):
             return STRAGGLER_WAIT_FACTOR
-        if self._quorum.is_sufficient(statuses.values()):
+        if self._is_sufficient(statuses):
             return 1
-        if refusal_count and len(statuses) + refusal_count >= self._quorum.majority:
+        if refusal_count and len(statuses) + refusal_count >= self._get_quorums()[-1].majority:
             return SPLIT_VOTE_WAIT_FACTOR
         return REQUEST_TIMEOUT_FACTOR
 

@@ -11,7 +11,7 @@ etcd are further copies, so either may be empty, old or damaged at any start.
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
@@ -22,10 +22,12 @@ from stagewise.storage.election import Election, ElectionBlockedError, ElectionR
 from stagewise.storage.errors import LeadershipLostError, LogDamagedError, SettingsConflictError
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import LocalLog, Log
+from stagewise.storage.membership import find_new_members
+from stagewise.storage.quorum import create_quorums
 from stagewise.storage.replication import Replicator
 from stagewise.storage.settings import check_file_settings
 from stagewise.transport.host import Host
-from stagewise.transport.peers import Peers
+from stagewise.transport.peers import Peers, select_members
 
 POLL_FACTOR = 0.125
 """The mean interval of a standby's polls, in units of `failover_seconds`."""
@@ -58,6 +60,7 @@ class Ledger:
         self._chain = Chain(local_log, lambda record: self.on_record(record))
         self._replicator: Replicator | None = None
         self._election_stall_cause: str | None = None
+        self._next_members: tuple[str, ...] = ()
         self._is_loaded = False
         self._damage: LogDamagedError | None = None
 
@@ -86,11 +89,8 @@ class Ledger:
         while True:
             self._step_down()
             result = await self._wait_for_election()
-            self._replicator = Replicator(
-                self._config.cluster, self._name, self._peers, self._chain, self._shared_log, result
-            )
             try:
-                await self.append(Epoch(result.epoch, self._name, data=self._data_version))
+                await self._begin_epoch(result)
                 # The epoch also confirms earlier records, which the election could not apply.
                 self._check_run_file()
             except LeadershipLostError as error:
@@ -114,10 +114,40 @@ class Ledger:
     async def run_replication(self) -> None:
         """Lead until `LeadershipLostError`. Cancelling this call gives up the lead."""
         replicator = self._get_replicator()
+        adding = asyncio.create_task(self._add_configured_verifiers())
         try:
             raise await replicator.wait_until_stopped()
         finally:
+            adding.cancel()
             replicator.stop(LeadershipLostError("it stepped down"))
+
+    async def add_verifiers(self, verifiers: Sequence[str]) -> str | None:
+        """End this epoch if new `verifiers` answer, so that the next one has them.
+
+        Return why the first of the others cannot be added.
+        """
+        members, cause = await find_new_members(self._peers, self.state.verifiers, verifiers)
+        if len(members) > len(self.state.verifiers) and self._replicator is not None:
+            self._next_members = members
+            self._replicator.stop(LeadershipLostError("the next epoch adds verifiers"))
+        return cause
+
+    async def _add_configured_verifiers(self) -> None:
+        while await self.add_verifiers(self._config.cluster.verifiers):
+            await asyncio.sleep(self._config.cluster.failover_seconds)
+
+    async def _begin_epoch(self, election: ElectionResult) -> None:
+        cluster, memberships = self._config.cluster, self._chain.list_memberships()
+        members = select_members(cluster, max(*memberships, self._next_members, key=len)).verifiers
+        quorums = create_quorums(cluster, [*memberships, members])
+        self._next_members = ()
+        self._peers.add_verifiers(members)
+        self._replicator = Replicator(
+            cluster, self._name, self._peers, self._chain, self._shared_log, election, quorums
+        )
+        await self.append(
+            Epoch(election.epoch, self._name, data=self._data_version, verifiers=members)
+        )
 
     def _check_run_file(self) -> None:
         check_data_version(self.state.data, self._data_version)
@@ -149,6 +179,7 @@ class Ledger:
                 self._set_stall_cause(None)
                 if result is not None:
                     return result
+                self._next_members = ()
             except ElectionBlockedError as error:
                 self._set_stall_cause(str(error))
             except LogDamagedError as error:

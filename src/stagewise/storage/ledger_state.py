@@ -78,6 +78,8 @@ class LedgerState(msgspec.Struct):
     head_hash: str = ""
     epoch: int = 0
     leader: str | None = None
+    verifiers: tuple[str, ...] = ()
+    """Of the latest `Epoch`. If empty, the run file decides."""
     committed_step_count: int = 0
     attempt_count: int = 0
     is_paused: bool = False
@@ -168,6 +170,8 @@ class LedgerState(msgspec.Struct):
                 self._validate_refusal(record)
             case Epoch() if record.epoch <= self.epoch:
                 raise RecordError(f"epoch {record.epoch} is stale: the ledger is at {self.epoch}")
+            case Epoch() if len(record.verifiers) < len(self.verifiers):
+                raise RecordError(f"epoch {record.epoch} removes one of {self.verifiers}")
             case Rollback():
                 self._validate_rollback(record)
             case Settings():
@@ -347,7 +351,7 @@ class LedgerState(msgspec.Struct):
         self.eligible_worker_ids = [set() for _ in range(stage_count)]
 
     def _apply_epoch(self, record: Epoch) -> None:
-        self.epoch, self.leader = record.epoch, record.coordinator
+        self.epoch, self.leader, self.verifiers = record.epoch, record.coordinator, record.verifiers
         self.storage = record.storage or self.storage
         if record.data and (self.data is None or record.data.revision > self.data.revision):
             self.data = record.data
@@ -412,6 +416,7 @@ class LedgerState(msgspec.Struct):
         self._keep_checkpoints([item for item in self.checkpoints if item <= version])
         self.routes = {step: blob_id for step, blob_id in self.routes.items() if step < version}
         self.recent_steps = [item for item in self.recent_steps if item.step < version]
+        self.holders = [tuple(filter(None, (item.owner, item.backup))) for item in self.placements]
         self.stale_detectors = list(self.detectors)
         self.discarded_step_count += self.committed_step_count - version
         self.committed_step_count = version

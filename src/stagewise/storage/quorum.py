@@ -1,11 +1,15 @@
-"""Which sets of mirrors suffice to confirm a record, and to know every confirmed record."""
+"""Which sets of mirrors suffice to confirm a record, and to know every confirmed record.
+
+Each `Epoch` names the verifiers whose majority confirms its records. Until one that adds verifiers
+is known to be confirmed, elections and confirmations need both the old and the new quorum.
+"""
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Protocol
 
 from stagewise.config import ClusterConfig
-from stagewise.transport.peers import get_verifier_addresses
+from stagewise.transport.peers import get_verifier_addresses, select_members
 
 LEDGER_CHANNEL = "ledger"
 
@@ -33,6 +37,10 @@ class Quorum:
         self.read_count = len(self.names) - self.majority + 1
         """This many mirrors intersect every majority."""
         self._cluster = cluster
+
+    def select_replies(self, replies: Mapping[str, MirrorReply]) -> list[MirrorReply]:
+        """Return those of `replies`, by name, that are from members."""
+        return [replies[name] for name in self.names if name in replies]
 
     def get_grace_seconds(self, restarted_names: Collection[str] = ()) -> float:
         """Return the wait for more replies when `is_sufficient` holds and `is_certain` does not.
@@ -82,3 +90,9 @@ class Quorum:
             f"{restarted} restarted, and only {len(replies)} of {len(self.names)} verifiers reply, "
             f"too few to rule out an old copy of a disk: {repair}"
         )
+
+
+def create_quorums(cluster: ClusterConfig, memberships: Iterable[Sequence[str]]) -> list[Quorum]:
+    """Return the distinct quorums of `memberships`, in order. Each includes the previous one."""
+    clusters = dict.fromkeys(select_members(cluster, members) for members in memberships)
+    return list(map(Quorum, clusters))

@@ -11,7 +11,7 @@ restart was seen: if a newer leader exists, that quorum includes a mirror that k
 
 import asyncio
 import contextlib
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 
 from stagewise.config import ClusterConfig
@@ -55,6 +55,9 @@ class _Follower:
     error: str | None = None
     has_conflict: bool = False
 
+    def has_entry(self, index: int) -> bool:
+        return self.is_current and self.matched_length > index
+
 
 class Replicator:
     """Appends and replicates until it stops. A stopped replicator never writes again."""
@@ -67,7 +70,9 @@ class Replicator:
         chain: Chain,
         shared_log: Log | None,
         election: ElectionResult,
+        quorums: list[Quorum],
     ) -> None:
+        """All `quorums` confirm the first record, and the last one confirms the others."""
         self._loop = asyncio.get_running_loop()
         self.stopped: asyncio.Future[Exception] = self._loop.create_future()
         """Resolves to the cause."""
@@ -76,7 +81,7 @@ class Replicator:
         self._chain = chain
         self._shared_log = shared_log
         self._epoch = election.epoch
-        self._quorum = Quorum(cluster)
+        self._quorums = quorums
         self._failover_seconds = cluster.failover_seconds
         self._has_standby = len(cluster.coordinators) > 1
         self._last_entry: Entry | None = None
@@ -96,7 +101,7 @@ class Replicator:
                 incarnation=election.incarnations.get(mirror_name),
                 is_accepted=mirror_name in election.incarnations,
             )
-            for mirror_name in self._quorum.names
+            for mirror_name in quorums[-1].names
         ]
         for follower in self._followers:
             self._start_task(self._run_follower(follower))
@@ -133,18 +138,22 @@ class Replicator:
         """Return why no record can be confirmed now, if that is the case."""
         if self._shared_log_error is not None:
             return self._shared_log_error
+        return next(filter(None, map(self._describe_shortage, self._quorums)), None)
+
+    def _describe_shortage(self, quorum: Quorum) -> str | None:
+        followers = self._get_members(quorum)
         problems = [
             f"{follower.name}: {problem}"
-            for follower in self._followers
+            for follower in followers
             if (problem := self._describe_problem(follower))
         ]
-        ready_count = len(self._followers) - len(problems)
-        if ready_count >= self._quorum.majority:
+        ready_count = len(followers) - len(problems)
+        if ready_count >= quorum.majority:
             return None
-        cause = f"the ledger needs {self._quorum.majority} mirrors and has {ready_count}"
-        replies = {item.name: item for item in self._followers if not self._describe_failure(item)}
+        cause = f"the ledger needs {quorum.majority} mirrors and has {ready_count}"
+        replies = {item.name: item for item in followers if not self._describe_failure(item)}
         if any(not item.is_accepted for item in replies.values()):
-            cause = self._quorum.describe_uncertainty(replies) or cause
+            cause = quorum.describe_uncertainty(replies) or cause
         return f"{cause} ({'; '.join(problems)})"
 
     def list_conflicts(self) -> tuple[str, ...]:
@@ -197,14 +206,21 @@ class Replicator:
         await self._chain.extend([entry])
         if shared_append is not None:
             await shared_append
-        while self._count_copies(entry.index) < self._quorum.majority:
+        while not self._has_majority(lambda item: item.has_entry(entry.index)):
             await self._reply_received.wait()
+        del self._quorums[:-1]
         await self._chain.confirm_durably(entry.index + 1)
         _notify_waiters(self._work_available)
         await self._chain.save_confirmation()
 
-    def _count_copies(self, index: int) -> int:
-        return sum(item.is_current and item.matched_length > index for item in self._followers)
+    def _get_members(self, quorum: Quorum) -> list[_Follower]:
+        return self._followers[: len(quorum.names)]
+
+    def _has_majority(self, condition: Callable[[_Follower], bool]) -> bool:
+        return all(
+            sum(map(condition, self._get_members(quorum))) >= quorum.majority
+            for quorum in self._quorums
+        )
 
     async def _append_to_shared_log(self, log: Log, entry: Entry) -> None:
         self._shared_append_time = self._loop.time()
@@ -225,12 +241,15 @@ class Replicator:
             await self._chain.scrub_when_due()
 
     async def _monitor_leadership(self) -> None:
+        def has_replied(follower: _Follower) -> bool:
+            return follower.reply_time >= min_time
+
         while True:
             await asyncio.sleep(HEARTBEAT_FACTOR * self._failover_seconds)
             min_time = self._loop.time() - STEP_DOWN_FACTOR * self._failover_seconds
             if self._shared_append_time is not None and self._shared_append_time < min_time:
                 raise LeadershipLostError(self._shared_log_error or "etcd does not reply")
-            if sum(item.reply_time >= min_time for item in self._followers) < self._quorum.majority:
+            if not self._has_majority(has_replied):
                 raise LeadershipLostError(self.get_stall_cause())
 
     async def _run_follower(self, follower: _Follower) -> None:
@@ -296,20 +315,24 @@ class Replicator:
             follower.restart_round, follower.restart_time = self._round, self._loop.time()
             _notify_waiters(self._work_available)
         for other in self._followers:
-            if not other.is_accepted and self._can_accept(other):
+            if not other.is_accepted and all(
+                self._can_accept(other, item) for item in self._quorums
+            ):
                 other.is_accepted = True
                 _notify_waiters(self._work_available)
         _notify_waiters(self._reply_received)
 
-    def _can_accept(self, follower: _Follower) -> bool:
+    def _can_accept(self, follower: _Follower, quorum: Quorum) -> bool:
         if follower.incarnation is None:
             return False
         replies = [
-            other for other in self._followers if other.acknowledged_round >= follower.restart_round
+            other
+            for other in self._get_members(quorum)
+            if other.acknowledged_round >= follower.restart_round
         ]
-        if self._loop.time() - follower.restart_time >= self._quorum.get_grace_seconds():
-            return self._quorum.is_sufficient(replies)
-        return self._quorum.is_certain(replies)
+        if self._loop.time() - follower.restart_time >= quorum.get_grace_seconds():
+            return quorum.is_sufficient(replies)
+        return quorum.is_certain(replies)
 
 
 def _notify_waiters(event: asyncio.Event) -> None:

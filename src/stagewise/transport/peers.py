@@ -2,6 +2,9 @@
 
 import asyncio
 import functools
+from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from stagewise.config import ClusterConfig
 from stagewise.protocol.base import Message
@@ -24,6 +27,17 @@ def get_verifier_addresses(cluster: ClusterConfig) -> dict[str, str]:
     return {f"verifier-{index}": address for index, address in enumerate(cluster.verifiers)}
 
 
+def extend_cluster(cluster: ClusterConfig, verifiers: Sequence[str]) -> ClusterConfig:
+    """Return `cluster` with the addresses of `verifiers` at the indices that it lacks."""
+    return replace(cluster, verifiers=(*cluster.verifiers, *verifiers[len(cluster.verifiers) :]))
+
+
+def select_members(cluster: ClusterConfig, members: Sequence[str]) -> ClusterConfig:
+    """Return `cluster` with exactly the verifiers of an `Epoch`, if that names any."""
+    verifiers = extend_cluster(cluster, members).verifiers
+    return replace(cluster, verifiers=verifiers[: len(members) or None])
+
+
 def parse_address(address: str) -> tuple[str, int]:
     """Split `host:port` or `[IPv6]:port`, or raise `ValueError`."""
     host, _, port = address.rpartition(":")
@@ -41,10 +55,17 @@ class Peers:
 
     def __init__(self, host: Host, cluster: ClusterConfig) -> None:
         self._network = host.network
+        self.cluster = self._file_cluster = cluster
         self._addresses = get_node_addresses(cluster)
         self._connections: dict[tuple[str, str], Connection] = {}
         self._dials: dict[tuple[str, str], tuple[asyncio.Task[Connection], _Waiters]] = {}
         self._is_closed = False
+
+    def add_verifiers(self, verifiers: Sequence[str]) -> None:
+        """Learn the addresses at the indices that the run file lacks."""
+        if len(verifiers) >= len(self.cluster.verifiers):
+            self.cluster = extend_cluster(self._file_cluster, verifiers)
+            self._addresses = get_node_addresses(self.cluster)
 
     async def call(
         self, name: str, request: Message, reply_type: type[Reply], channel: str = "control"

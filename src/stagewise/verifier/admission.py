@@ -25,7 +25,7 @@ from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.identity import is_signature_valid
 from stagewise.transport.invitation import Ticket, open_ticket
-from stagewise.transport.peers import get_verifier_addresses
+from stagewise.transport.peers import get_verifier_addresses, select_members
 from stagewise.verifier.hosting import HostedStage
 
 NONCE_SIZE = 16
@@ -53,7 +53,6 @@ class Admissions:
         self._run_secret = run_secret
         self._mirror = mirror
         self._stages = stages
-        self._verifiers = get_verifier_addresses(config.cluster)
         self._admitted: dict[int, Connection] = {}
         self.applications: dict[str, Application] = {}
         """By invitation ID. The coordinator collects these when it polls."""
@@ -161,7 +160,7 @@ class Admissions:
             worker_id=identity.worker_id,
             stage_index=identity.stage_index,
             owner=ledger.placements[identity.stage_index].owner,
-            verifiers=self._verifiers,
+            verifiers=get_verifier_addresses(select_members(config.cluster, ledger.verifiers)),
             model=config.model,
             compression=config.compression,
             eviction=eviction.evidence if eviction else None,

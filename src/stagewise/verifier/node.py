@@ -134,6 +134,8 @@ class Verifier:
         raise RequestError("unexpected_message", f"a verifier does not accept {type(message)}")
 
     def _follow_ledger(self) -> None:
+        self._peers.add_verifiers(self._mirror.state.verifiers)
+        self._prober.add_verifiers(self._mirror.state.verifiers)
         placements = self._mirror.state.placements
         if placements != self._placements:
             self._disconnect_returned_holders(placements)

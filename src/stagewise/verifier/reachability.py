@@ -44,6 +44,9 @@ class LinkProber:
         self._probes: dict[str, asyncio.Task[None]] = {}
         self._linked_verifiers: list[str] = []
 
+    def add_verifiers(self, verifiers: Sequence[str]) -> None:
+        self._peers.add_verifiers(verifiers)
+
     def set_placements(self, placements: Sequence[Placement]) -> None:
         self._linked_verifiers = find_linked_verifiers(placements, self._name)
 

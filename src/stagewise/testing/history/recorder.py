@@ -123,7 +123,9 @@ def record_detector_loads(run_path: Path, name: str, is_durable: bool = False) -
 def describe_status(status: RunStatus, node: str = OPERATOR_NODE) -> StatusReceived:
     return StatusReceived(
         committed_step_count=status.committed_step_count,
-        attempt_count=status.committed_step_count + status.refused_attempt_count,
+        attempt_count=status.committed_step_count
+        + status.discarded_step_count
+        + status.refused_attempt_count,
         weights_hashes=tuple(stage.weights_hash for stage in status.stages),
         loss=status.recent_steps[-1].loss if status.recent_steps else None,
         evicted_worker_ids=tuple(

@@ -1,0 +1,43 @@
+"""A standby verifier joins a running run, through the real commands."""
+
+from stagewise.deployment.quorum_read import open_ledger
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.launcher.resources import reserve_addresses
+from tests.cluster import invoke_command
+from tests.deployment.machines import Machines, wait_until
+
+
+def is_running(directory, name):
+    with open_ledger(RunDirectory(directory)) as ledger:
+        return name in ledger.running_names
+
+
+def test_added_verifier_replaces_a_lost_one_without_any_restart(tmp_path):
+    with Machines(tmp_path, verifier_count=2) as machines:
+        operator = machines.operator
+        machines.start_nodes()
+        for index in range(3):
+            machines.start_worker(f"worker-{index}", machines.create_invitation())
+        machines.wait_for_more_steps(2)
+        removal = f"--verifier={machines.verifier_addresses[0]}"
+        assert "has 2 verifiers" in invoke_command("init", operator, removal, expected_status=1)
+
+        invoke_command("init", operator, "--add-verifier", *reserve_addresses([], 1, machines))
+        output = invoke_command("configure", operator, expected_status=1)
+        assert "verifier-2 does not answer" in output
+        machines.replace_disk("verifier-2", operator / "bundles" / "verifier-2")
+        machines.start_nodes("verifier-2")
+        wait_until(lambda: is_running(operator, "verifier-2"))
+        assert "Added verifier-2" in invoke_command("configure", operator)
+
+        # Each loss leaves a majority only with the new verifier.
+        machines.kill_nodes("verifier-1")
+        assert machines.wait_for_more_steps(3)["stages"][0]["backup"] == "verifier-2"
+        machines.replace_disk("verifier-1", operator / "bundles" / "verifier-1")
+        machines.start_nodes("verifier-1")
+        machines.wait_for_status(lambda status: status["stages"][0]["backup"] == "verifier-1")
+        machines.kill_nodes("verifier-0")
+        status = machines.wait_for_more_steps(3)
+        assert all(worker["state"] != "evicted" for worker in status["workers"])
+        # This directory's run file still has two verifiers, and one of those is lost.
+        invoke_command("export", tmp_path / "coordinator-0", "-o", tmp_path / "model")

@@ -1,0 +1,107 @@
+"""Verifiers join the ledger's quorum under faults. All times are virtual."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from tests.storage.test_replication import heal_cluster, inject_random_fault, use_virtual_time
+from tests.storage.virtual_cluster import VirtualCluster
+
+
+async def start_with_members(member_count, *arguments, **options):
+    """Start all mirrors, and coordinators whose run files have only the first `member_count`."""
+    cluster = VirtualCluster(*arguments, **options)
+    section = replace(cluster.config.cluster, verifiers=(*cluster.verifiers[:member_count],))
+    for name in cluster.coordinators:
+        cluster.coordinator_configs[name] = replace(cluster.config, cluster=section)
+    cluster.start()
+    await cluster.wait_for_appends()
+    return cluster
+
+
+def restart_with_all_verifiers(cluster, name):
+    cluster.coordinator_configs[name] = cluster.config
+    cluster.crash(name)
+    cluster.start(name)
+
+
+@use_virtual_time
+async def test_verifier_joins_only_once_it_answers():
+    cluster = await start_with_members(1, 2)
+    cluster.crash("verifier-1")
+    restart_with_all_verifiers(cluster, "coordinator-0")
+    await cluster.wait_for_appends()
+    assert len(cluster.nodes["coordinator-0"].state.verifiers) == 1
+    cluster.start()
+    await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_new_verifiers_cannot_confirm_their_addition_without_the_old_majority():
+    cluster = await start_with_members(3, 7)
+    ledger = cluster.nodes["coordinator-0"]
+    begin_epoch = ledger._begin_epoch
+
+    async def begin_epoch_without_old_majority(election):
+        cluster.isolate("verifier-1")
+        cluster.isolate("verifier-2")
+        incarnations = {name: cluster.nodes[name]._incarnation for name in cluster.verifiers}
+        election.incarnations.update(incarnations)
+        await begin_epoch(election)
+
+    ledger._begin_epoch = begin_epoch_without_old_majority
+    await ledger.add_verifiers(cluster.verifiers)
+    await cluster.assert_stalled()
+    assert "needs 2 mirrors and has 1" in ledger.stall_cause
+    heal_cluster(cluster)
+    await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_coordinator_with_an_old_run_file_needs_the_new_quorum():
+    cluster = await start_with_members(2, 5, 2)
+    await cluster.nodes[cluster.leader].add_verifiers(cluster.verifiers)
+    await cluster.check_convergence()
+    cluster.crash("verifier-0", "verifier-1")
+    await cluster.wait_for_appends()
+    cluster.crash()
+    cluster.erase("coordinator-1")
+    cluster.start("coordinator-1", "verifier-0", "verifier-1")
+    await cluster.assert_stalled()
+    cluster.start(*cluster.verifiers)
+    await cluster.check_convergence()
+
+
+@pytest.mark.parametrize("seed", range(30))
+@use_virtual_time
+async def test_additions_under_random_faults_lose_no_confirmed_record(seed):
+    member_count, verifier_count = [(2, 3), (2, 5), (3, 4), (3, 7), (4, 6)][seed % 5]
+    cluster = await start_with_members(
+        member_count, verifier_count, seed // 5 % 3 + 1, seed // 15 % 2 == 1, seed
+    )
+    for _ in range(30):
+        if (ledger := cluster.nodes.get(cluster.leader)) and cluster.random.random() < 0.3:
+            count = len(ledger.state.verifiers) + cluster.random.randint(1, 3)
+            await ledger.add_verifiers(cluster.verifiers[:count])
+            await asyncio.sleep(cluster.random.uniform(0, 0.1))
+        await inject_random_fault(cluster, [*cluster.coordinators, "verifier-0"])
+    for name in cluster.coordinators:
+        restart_with_all_verifiers(cluster, name)
+    heal_cluster(cluster)
+    await cluster.check_convergence()
+
+
+@pytest.mark.parametrize("is_erased", [False, True])
+@use_virtual_time
+async def test_three_of_four_stall_if_two_restart_and_one_of_those_is_empty(is_erased):
+    cluster = await start_with_members(4, 4, 2)
+    await cluster.check_convergence()
+    cluster.crash("verifier-1", "verifier-2", "verifier-3")
+    if is_erased:
+        cluster.erase("verifier-2")
+    cluster.start("verifier-1", "verifier-2")
+    if is_erased:
+        await cluster.assert_stalled()
+        cluster.start("verifier-3")
+    await cluster.check_convergence()
