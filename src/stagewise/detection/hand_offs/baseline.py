@@ -5,26 +5,28 @@ from functools import partial
 
 import msgspec
 import numpy as np
-import torch
+from torch import Tensor
 
-DECAY = 0.6
+DECAY = 0.5
+"""The weight of the earlier steps in each running average."""
 RELATIVE_RIDGE = 0.02
 WEIGHT_SAMPLE_SIZE = 1024
 """Enough for a median within a few percent. The sample is stored with each detector state."""
 
 
-class Moments(msgspec.Struct, array_like=True):
+class Moments(msgspec.Struct, frozen=True, array_like=True):
     """Of the normalized tokens `[reference, output - reference]`."""
 
     means: np.ndarray
     covariance: np.ndarray
 
 
-class Statistics(msgspec.Struct, array_like=True):
-    """The center and the mean absolute deviation of each feature."""
+class Statistics(msgspec.Struct, frozen=True, array_like=True):
+    """By feature."""
 
     centers: np.ndarray
     spreads: np.ndarray
+    """The mean absolute deviation, or the recent movement of the center if that is larger."""
 
 
 class Baseline(msgspec.Struct, frozen=True):
@@ -40,17 +42,13 @@ class Baseline(msgspec.Struct, frozen=True):
 class Predictor:
     """Matrices that act on normalized rows `[reference, output]`, fixed for one attempt.
 
-    The whiteners and the last `sketch` rows of `error_matrix` are upper triangular.
+    `update_whitener` and the last `sketch` rows of `error_matrix` are upper triangular.
     """
 
     update_whitener: np.ndarray
     """[sketch, sketch]: whitens `output - reference`."""
-    reference_whitener: np.ndarray
-    """[sketch, sketch]: whitens the reference, mean included."""
-    residual_matrix: np.ndarray
-    """[2 * sketch, sketch]: maps a row to the output minus its linear prediction."""
     error_matrix: np.ndarray
-    """[2 * sketch, sketch]: `residual_matrix`, followed by whitening."""
+    """[2 * sketch, sketch]: maps a row to the whitened error of the linear prediction."""
     error_offset: np.ndarray
     """[sketch]: the mean of `row @ error_matrix`."""
     rounding_energy: float
@@ -67,15 +65,24 @@ def _add_ridge(covariance: np.ndarray, noise_energy: float) -> np.ndarray:
     return covariance + ridge * np.eye(size)
 
 
-def invert_ridge(covariance: np.ndarray, noise_energy: float) -> np.ndarray:
-    """Return the inverse of `covariance` plus isotropic noise."""
-    factor = torch.linalg.cholesky(torch.from_numpy(_add_ridge(covariance, noise_energy)))
-    return torch.cholesky_inverse(factor).float().numpy()
-
-
 def _compute_whitener(covariance: np.ndarray, noise_energy: float) -> np.ndarray:
     """Return W such that `rows @ W` has about unit covariance, with a floor at the noise."""
     return np.linalg.inv(np.linalg.cholesky(_add_ridge(covariance, noise_energy))).T
+
+
+def update_average(average: np.ndarray | None, values: np.ndarray) -> np.ndarray:
+    return values if average is None else DECAY * average + (1 - DECAY) * values
+
+
+def update_statistics(statistics: Statistics | None, current: Statistics) -> Statistics:
+    """The centers' movement counts as spread: after a jump, the next step can jump as far."""
+    if statistics is None:
+        return current
+    movements = np.abs(current.centers - statistics.centers)
+    return Statistics(
+        update_average(statistics.centers, current.centers),
+        np.maximum(update_average(statistics.spreads, current.spreads), movements),
+    )
 
 
 def update_moments(moments: Moments | None, rows: np.ndarray) -> Moments:
@@ -97,14 +104,19 @@ def update_moments(moments: Moments | None, rows: np.ndarray) -> Moments:
     )
 
 
-def sample_weights(replica: torch.Tensor) -> np.ndarray:
+def sample_weights(replica: Tensor) -> np.ndarray:
     """Return evenly spaced values of the flat weights."""
     return replica.numpy()[np.linspace(0, len(replica) - 1, WEIGHT_SAMPLE_SIZE).astype(int)]
 
 
-def has_weight_change(sample: np.ndarray, previous: np.ndarray, fraction: float) -> bool:
-    """Return whether the median weight has moved by more than `fraction` of its magnitude."""
-    return bool(np.median(np.abs(sample - previous)) > fraction * np.median(np.abs(previous)))
+def compute_weight_change(sample: np.ndarray, previous: np.ndarray, hidden_size: int) -> float:
+    """Return the median change of a weight, relative to the median magnitude.
+
+    The divisor is at most the magnitude in a matrix that preserves norms. In a diverged model, a
+    change that is small relative to the weights still changes the stage's function completely.
+    """
+    magnitude = np.minimum(np.median(np.abs(previous)), hidden_size**-0.5)
+    return float(np.median(np.abs(sample - previous)) / magnitude)
 
 
 def fit_predictor(
@@ -114,19 +126,15 @@ def fit_predictor(
     if moments is None:
         moments = Moments(np.zeros(2 * size), np.eye(2 * size) / size)
     means, covariance = moments.means.astype(np.float64), moments.covariance.astype(np.float64)
-    reference_moments = covariance[:size, :size] + np.outer(means[:size], means[:size])
     whiten = partial(_compute_whitener, noise_energy=rounding_energy)
-    coefficients = (
-        invert_ridge(covariance[:size, :size], rounding_energy) @ covariance[:size, size:]
-    )
+    reference_covariance = _add_ridge(covariance[:size, :size], rounding_energy)
+    coefficients = np.linalg.solve(reference_covariance, covariance[:size, size:])
     identity = np.eye(size)
     update_to_residual = np.concatenate((-coefficients, identity))
     error_whitener = whiten(update_to_residual.T @ covariance @ update_to_residual)
     residual_matrix = np.concatenate((-coefficients - identity, identity))
     return Predictor(
         update_whitener=whiten(covariance[size:, size:]).astype(np.float32, order="C"),
-        reference_whitener=whiten(reference_moments).astype(np.float32, order="C"),
-        residual_matrix=residual_matrix.astype(np.float32, order="C"),
         error_matrix=(residual_matrix @ error_whitener).astype(np.float32),
         error_offset=(means @ update_to_residual @ error_whitener).astype(np.float32),
         error_floor=float(rounding_energy * np.square(error_whitener).sum() / size),

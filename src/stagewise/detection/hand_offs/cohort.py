@@ -1,38 +1,36 @@
-"""Groups results by worker."""
+"""The statistics of a cohort. Each worker has one vote, so a fast worker cannot decide them."""
 
-from dataclasses import dataclass
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
-MAX_SAMPLES_PER_WORKER = 8
+
+class CohortStatistics(NamedTuple):
+    """By feature. The two medians differ if the number of workers is even."""
+
+    lower_medians: np.ndarray
+    upper_medians: np.ndarray
+    spreads: np.ndarray
+    """The median over workers of the mean absolute deviation."""
 
 
-@dataclass(frozen=True)
-class Cohort:
-    """The rows of one attempt grouped by worker. Slots beyond a worker's share are invalid."""
-
-    worker_ids: list[int]
-    groups: list[list[int]]
-    """All rows of each worker, also those beyond the slots."""
-    rows: np.ndarray
-    """[workers, slots]: the index of each sample in the caller's arrays, or 0 if invalid."""
-    is_valid: np.ndarray
-    """[workers, slots]"""
-    counts: np.ndarray
-    """[workers]: the number of valid slots."""
-
-
-def create_cohort(
-    worker_ids: list[int], max_samples_per_worker: int = MAX_SAMPLES_PER_WORKER
-) -> Cohort:
-    """Group the first `max_samples_per_worker` rows of each worker. `worker_ids` is not empty."""
+def group_rows(worker_ids: Sequence[int]) -> np.ndarray:
+    """Return each worker's indices into `worker_ids` as [workers, slots], padded with -1."""
     groups: dict[int, list[int]] = {}
     for row, worker_id in enumerate(worker_ids):
         groups.setdefault(worker_id, []).append(row)
-    slot_count = min(max_samples_per_worker, max(map(len, groups.values())))
-    padding = [-1] * slot_count
-    rows = np.array([(group + padding)[:slot_count] for group in groups.values()])
-    is_valid = rows >= 0
-    return Cohort(
-        list(groups), list(groups.values()), np.maximum(rows, 0), is_valid, is_valid.sum(1)
-    )
+    slot_count = max(map(len, groups.values()))
+    return np.array([rows + [-1] * (slot_count - len(rows)) for rows in groups.values()])
+
+
+def compute_statistics(features: np.ndarray, worker_ids: Sequence[int]) -> CohortStatistics:
+    """Summarize `features` [results, features]. A worker's vote is the median of its rows."""
+    rows = group_rows(worker_ids)
+    is_valid = rows[..., None] >= 0
+    counts, workers = is_valid.sum((1, 2)), np.arange(len(rows))
+    ordered = np.sort(np.where(is_valid, features[rows], np.inf), 1)
+    votes = np.sort((ordered[workers, (counts - 1) // 2] + ordered[workers, counts // 2]) / 2, 0)
+    lower, upper = (len(rows) - 1) // 2, len(rows) // 2
+    deviations = np.abs(ordered - votes[lower]).mean(1, where=is_valid)
+    return CohortStatistics(votes[lower], votes[upper], np.sort(deviations, 0)[lower])

@@ -1,8 +1,4 @@
-"""Measures the results of one attempt as they arrive, and gates them.
-
-The gate rejects only what no honest result can be, because its decision is final and it cannot see
-how far the stage has drifted. The statistical verdict follows when the direction is sealed.
-"""
+"""Measures the hand-offs of one attempt as they arrive, and flags them when a cohort is sealed."""
 
 from collections.abc import Sequence
 
@@ -10,32 +6,46 @@ import numpy as np
 from torch import Tensor
 
 from stagewise.codecs.hand_off import HandOffCodec, HandOffs, decode_hand_offs, view_hand_offs
-from stagewise.detection.hand_offs import rules
 from stagewise.detection.hand_offs.baseline import (
     Baseline,
+    Statistics,
+    compute_weight_change,
     fit_predictor,
-    has_weight_change,
     sample_weights,
-    update_moments,
-)
-from stagewise.detection.hand_offs.cohort import create_cohort
-from stagewise.detection.hand_offs.features import (
-    Measurements,
-    measure_against_inputs,
-    measure_hand_offs,
-    select_retained_tokens,
-)
-from stagewise.detection.hand_offs.fences import (
-    Fences,
-    compute_statistics,
-    extend_violations,
     update_average,
+    update_moments,
+    update_statistics,
 )
-from stagewise.detection.hand_offs.losses import LossFences, find_impossible_losses, measure_losses
+from stagewise.detection.hand_offs.cohort import compute_statistics, group_rows
+from stagewise.detection.hand_offs.features import (
+    Feature,
+    Measurements,
+    compute_widenings,
+    measure_hand_offs,
+    predict_untrained_centers,
+)
+from stagewise.detection.hand_offs.losses import (
+    LossFeature,
+    compute_loss_widenings,
+    find_impossible_losses,
+    measure_losses,
+    predict_untrained_loss_centers,
+)
 from stagewise.detection.hand_offs.observation import Flag, Observation
-from stagewise.detection.hand_offs.sketch import MAX_SKETCH_SIZE, Sketcher, create_projection
+from stagewise.detection.hand_offs.projection import WIDTH
+from stagewise.detection.hand_offs.rules import (
+    find_baseline_flags,
+    find_cohort_outliers,
+    select_thresholds,
+)
+from stagewise.detection.hand_offs.sketch import Sketcher, create_projection
 from stagewise.model.layout import StageLayout
 
+MIN_ROUNDING_ENERGY = 1e-4
+"""A floor of the noise in every feature, as a fraction of a token's energy."""
+FORWARD_TOKEN_FLOOR, BACKWARD_TOKEN_FLOOR = 1e-9, 0.03
+"""A token with almost no gradient of its own receives some through attention, and weighs less."""
+MAX_BASELINE_MICROBATCHES = 24
 LOSS_RESOLUTION = 1e-6
 """A float32 loss below this value may be rounded to zero while its gradient is not."""
 MIN_MAGNITUDE = 1e-6
@@ -54,19 +64,18 @@ class Inspector:
         baselines: tuple[Baseline, Baseline],
         is_untrained: bool,
     ) -> None:
+        """`baselines` are forward and backward. `is_untrained`: the weights are still random."""
         self._layout, self._baselines, self._is_untrained = layout, baselines, is_untrained
         self._sketcher = Sketcher(layout, replica, create_projection(layout, secret))
         self._weight_sample = sample_weights(replica)
         codec = HandOffCodec(hand_off_codec, 1, layout.model.hidden_size)
-        energy = max(1e-4, 2 * codec.relative_error**2)
-        size = min(layout.model.hidden_size, MAX_SKETCH_SIZE)
-        self._forward_predictor = fit_predictor(baselines[0].moments, size, 1e-9, energy)
-        self._backward_predictor = fit_predictor(baselines[1].moments, size, 0.03, energy)
-        forward = rules.FIRST_STAGE_LIMITS if layout.is_first else rules.ACTIVATION_LIMITS
-        backward = rules.LAST_STAGE_LIMITS if layout.is_last else rules.GRADIENT_LIMITS
-        self._rules: tuple[Fences, Fences] = (
-            LossFences(layout.model) if layout.is_last else rules.HandOffFences(forward, energy),
-            rules.HandOffFences(backward, energy),
+        energy = max(MIN_ROUNDING_ENERGY, 2 * codec.relative_error**2)
+        size = min(layout.model.hidden_size, WIDTH)
+        self._forward_predictor = fit_predictor(
+            baselines[0].moments, size, FORWARD_TOKEN_FLOOR, energy
+        )
+        self._backward_predictor = fit_predictor(
+            baselines[1].moments, size, BACKWARD_TOKEN_FLOOR, energy
         )
 
     @np.errstate(all="ignore")
@@ -96,8 +105,6 @@ class Inspector:
         else:
             losses, full_inputs = np.asarray(outputs), decode_hand_offs(references)
             self._observe_losses(observations, full_inputs, sketches, losses, labels.numpy())
-        for observation, rows in zip(observations, select_retained_tokens(sketches), strict=True):
-            observation.input_rows = rows
         return observations
 
     @np.errstate(all="ignore")
@@ -115,15 +122,14 @@ class Inspector:
         ]
         if input_gradients is None:
             return observations
-        full_results = view_hand_offs(input_gradients)
-        results = self._sketcher.project_rows(full_results)
+        results = self._sketcher.project_rows(view_hand_offs(input_gradients))
         if output_gradients is None:
             references = np.array([item.gradient_reference for item in forward])
         else:
             references = self._sketcher.project_rows(view_hand_offs(output_gradients))
         measurements = measure_hand_offs(references, results, self._backward_predictor)
-        for item, features, rows in zip(forward, *measurements, strict=True):
-            measure_against_inputs(item.input_rows, rows, features)
+        column = LossFeature.INPUT_SIZE if self._layout.is_last else Feature.INPUT_SIZE
+        measurements.features[:, Feature.INPUT_SIZE] = _stack_features(forward)[:, column]
         _attach_hand_offs(observations, measurements, references, results)
         return observations
 
@@ -131,37 +137,52 @@ class Inspector:
     def find_flags(self, cohort: list[Observation], is_forward: bool) -> dict[int, Flag]:
         """Return the flags of a cohort by microbatch."""
         flags = {item.microbatch: Flag(True, item.violation) for item in cohort if item.violation}
-        measured = [item for item in cohort if item.features is not None and not item.violation]
-        if not measured:
+        if not (measured := _select_measured(cohort)):
             return flags
-        baseline, fences = self._baselines[not is_forward], self._rules[not is_forward]
-        statistics = baseline.statistics
-        if baseline.weight_sample is not None and has_weight_change(
-            self._weight_sample, baseline.weight_sample, fences.get_max_weight_change(statistics)
-        ):
-            statistics = None
-        features = np.array([item.features for item in measured])
-        groups = create_cohort([item.worker_id for item in measured])
-        current = compute_statistics(features, groups, fences.get_tie_breakers(statistics))
-        rows = fences.find_flags(features, groups, current, statistics, self._is_untrained)
-        rows |= extend_violations(rows, groups)
-        return flags | {measured[row].microbatch: flag for row, flag in rows.items()}
+        features, worker_ids = _stack_features(measured), [item.worker_id for item in measured]
+        thresholds = select_thresholds(self._layout, is_forward)
+        row_flags = find_cohort_outliers(features, worker_ids, thresholds)
+        statistics, weight_change = self._select_statistics(features, worker_ids, is_forward)
+        if statistics is not None and weight_change < 1:
+            is_loss = self._layout.is_last and is_forward
+            compute = compute_loss_widenings if is_loss else compute_widenings
+            widenings = weight_change + compute(features, statistics.centers)
+            row_flags |= find_baseline_flags(features, statistics, widenings, thresholds)
+        return flags | {measured[row].microbatch: flag for row, flag in row_flags.items()}
 
     def update_baseline(
         self, baseline: Baseline, clean: list[Observation], is_forward: bool
     ) -> Baseline:
         """Return `baseline` moved toward the `clean` results, with one vote for each worker."""
-        clean = [item for item in clean if item.features is not None and not item.violation]
-        if not clean:
+        if not (clean := _select_measured(clean)):
             return baseline
-        groups = create_cohort([item.worker_id for item in clean], 24)
-        features = np.array([item.features for item in clean])
-        indices = groups.rows.T[groups.is_valid.T][:24].tolist()
+        worker_ids = [item.worker_id for item in clean]
+        lower, upper, spreads = compute_statistics(_stack_features(clean), worker_ids)
+        interleaved = group_rows(worker_ids).T
+        indices = interleaved[interleaved >= 0][:MAX_BASELINE_MICROBATCHES].tolist()
         rows = [rows for index in indices if (rows := clean[index].rows) is not None]
         return Baseline(
             update_moments(baseline.moments, np.concatenate(rows)) if rows else None,
-            self._rules[not is_forward].update_baseline(baseline.statistics, features, groups),
+            update_statistics(baseline.statistics, Statistics((lower + upper) / 2, spreads)),
             update_average(baseline.weight_sample, self._weight_sample),
+        )
+
+    def _select_statistics(
+        self, features: np.ndarray, worker_ids: list[int], is_forward: bool
+    ) -> tuple[Statistics | None, float]:
+        """Return what is expected of the `features`, and the change of the weights since then."""
+        if self._is_untrained:
+            medians = compute_statistics(features, worker_ids).lower_medians
+            if self._layout.is_last and is_forward:
+                centers = predict_untrained_loss_centers(medians, self._layout.model)
+            else:
+                centers = predict_untrained_centers(medians)
+            return Statistics(centers, np.zeros_like(centers)), 0.0
+        baseline = self._baselines[0 if is_forward else 1]
+        if baseline.weight_sample is None:
+            return baseline.statistics, 0.0
+        return baseline.statistics, compute_weight_change(
+            self._weight_sample, baseline.weight_sample, self._layout.model.hidden_size
         )
 
     def _observe_losses(
@@ -187,6 +208,14 @@ class Inspector:
                 observation.violation = (
                     "the token losses are all equal, or outside the head's range"
                 )
+
+
+def _select_measured(observations: list[Observation]) -> list[Observation]:
+    return [item for item in observations if item.features is not None and not item.violation]
+
+
+def _stack_features(observations: list[Observation]) -> np.ndarray:
+    return np.array([item.features for item in observations])
 
 
 def _attach_features(observations: list[Observation], features: np.ndarray) -> None:

@@ -1,4 +1,4 @@
-"""What the detector retains of one hand-off until its attempt has ended."""
+"""What the detector retains of one result until its attempt has ended, and its verdict."""
 
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -10,7 +10,7 @@ class Flag(NamedTuple):
     """Why the statistics do not confirm a result."""
 
     is_violation: bool
-    """Whether the result contradicts the structure of the model. Otherwise it is an outlier."""
+    """A violation is dropped. Any other flag is an outlier, which counts if peers reproduce it."""
     detail: str
 
 
@@ -21,16 +21,10 @@ class Observation:
     worker_id: int
     microbatch: int
     violation: str | None = None
-    """What the gate found that no honest result can have."""
+    """What the gate found that no correct result can have."""
     features: np.ndarray | None = None
-    """A row of `Measurements.features`. None backward at the first stage, which sends nothing."""
+    """By `Feature` or `LossFeature`. None backward at the first stage, which sends nothing."""
     rows: np.ndarray | None = None
     """A row of `Measurements.rows`, which enters the baseline if the microbatch is clean."""
-    input_rows: np.ndarray | None = None
-    """Only forward: the sketch of the retained tokens of the input."""
     gradient_reference: np.ndarray | None = None
     """Only forward at the last stage: the sketch that the input gradient is compared with."""
-
-    @property
-    def passed_gate(self) -> bool:
-        return self.violation is None

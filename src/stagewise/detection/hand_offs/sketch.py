@@ -6,6 +6,7 @@ a table lookup: the token's embedding at the first stage, and the label's row of
 last. No layer is evaluated.
 """
 
+import functools
 import math
 
 import blake3
@@ -22,17 +23,16 @@ from stagewise.detection.hand_offs.projection import (
 )
 from stagewise.model.layout import StageLayout
 
-MAX_SKETCH_SIZE = WIDTH
 
-
+@functools.lru_cache(maxsize=16)
 def create_projection(layout: StageLayout, secret: bytes) -> Projection | None:
-    """Return the stage's secret [hidden, MAX_SKETCH_SIZE] matrix, or None for a narrow model."""
+    """Return the stage's secret [hidden, WIDTH] matrix, or None for a narrow model."""
     hidden_size = layout.model.hidden_size
-    if hidden_size <= MAX_SKETCH_SIZE:
+    if hidden_size <= WIDTH:
         return None
     stream = blake3.blake3(b"hand-off projection %d " % layout.stage_index + secret)
-    entries = np.frombuffer(stream.digest(hidden_size * MAX_SKETCH_SIZE), np.uint8)
-    return orthonormalize_bytes(entries.reshape(hidden_size, MAX_SKETCH_SIZE))
+    entries = np.frombuffer(stream.digest(hidden_size * WIDTH), np.uint8)
+    return orthonormalize_bytes(entries.reshape(hidden_size, WIDTH))
 
 
 class Sketcher:
