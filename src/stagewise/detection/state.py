@@ -7,6 +7,7 @@ import numpy as np
 
 from stagewise.detection.eviction_policy import MAX_STRIKE_SCORE, DecayingScore, WorkerRecord
 from stagewise.detection.hand_offs.baseline import Baseline, Moments, Statistics
+from stagewise.detection.hand_offs.losses import LossFeature
 from stagewise.protocol.records import Evidence
 
 FORMAT_VERSION = 4
@@ -78,7 +79,7 @@ def _migrate_version_3(data: bytes) -> DetectorState:
     """Keep the baselines, the pending evictions, and each worker's fraction of the threshold."""
     old = msgspec.msgpack.decode(data, type=_Version3, dec_hook=_decode_array)
     directions = (old.forward, old.backward)
-    forward, backward = (Baseline(d.moments, d.statistics, d.weight_sample) for d in directions)
+    forward, backward = map(_migrate_baseline, directions)
     state = DetectorState(baselines=(forward, backward))
     strikes = [scores for item in directions for scores in (item.strikes.scores, item.disputes)]
     entries = [(key, *item) for scores in strikes for key, item in scores.workers.items()]
@@ -93,6 +94,14 @@ def _migrate_version_3(data: bytes) -> DetectorState:
         for worker_id, evidence in scores.evictions.items():
             state.records[worker_id] = WorkerRecord(DecayingScore(MAX_STRIKE_SCORE + 1), evidence)
     return state
+
+
+def _migrate_baseline(old: _Version3Direction) -> Baseline:
+    """Delete the total gain, the radial component and the novelty from a hand-off's features."""
+    statistics = old.statistics
+    if statistics is not None and len(statistics.centers) > len(LossFeature):
+        statistics = Statistics(*np.delete([statistics.centers, statistics.spreads], [5, 6, 9], 1))
+    return Baseline(old.moments, statistics, old.weight_sample)
 
 
 def _encode_array(array: np.ndarray) -> tuple[tuple[int, ...], bytes]:

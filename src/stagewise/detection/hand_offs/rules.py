@@ -30,8 +30,6 @@ class Thresholds(NamedTuple):
     """Below and above the center."""
     invariant: Feature | None = None
     """The model's structure fixes this feature, so a single deviating result is a violation."""
-    is_baseline_reliable: bool = True
-    """Whether deviations from the baseline are violations if most of a cohort has one."""
 
 
 ACTIVATION_THRESHOLDS = Thresholds(
@@ -55,7 +53,8 @@ GRADIENT_THRESHOLDS = ACTIVATION_THRESHOLDS._replace(
 LAST_STAGE_THRESHOLDS = Thresholds(
     ACTIVATION_THRESHOLDS.cohort, {Feature.SLOPE: (0.42, 0.42), Feature.GAIN: (inf, 6.0)}
 )
-FIRST_STAGE_THRESHOLDS = LAST_STAGE_THRESHOLDS._replace(is_baseline_reliable=False)
+FIRST_STAGE_THRESHOLDS = Thresholds(ACTIVATION_THRESHOLDS.cohort, {})
+"""The update can be hundreds of times the embedding. The checksum replaces the baseline rule."""
 LOSS_THRESHOLDS = Thresholds(
     cohort={LossFeature.DEVIATION: 0.2, LossFeature.CORRELATION: 0.2, LossFeature.NORMALIZER: 0.3},
     baseline={LossFeature.CORRELATION: (0.17, inf), LossFeature.NORMALIZER: (0.9, 0.9)},
@@ -87,14 +86,17 @@ def find_cohort_outliers(
 def find_baseline_flags(
     features: np.ndarray, baseline: Statistics, widenings: np.ndarray, thresholds: Thresholds
 ) -> dict[int, Flag]:
-    """Return flags by row. `widenings` holds the fraction to add to each row's thresholds."""
+    """Return flags by row. `widenings` holds the fraction to add to each row's thresholds.
+
+    If most rows deviate, the peers that would repeat them may be as wrong, so all are violations.
+    """
     flags: dict[int, Flag] = {}
     for feature, (below, above) in thresholds.baseline.items():
         center = baseline.centers[feature]
         factors = 1 + widenings + SPREAD_MULTIPLE * baseline.spreads[feature]
         limits = center - below * factors, center + above * factors
         flags = _flag_rows(features, feature, *limits, feature is thresholds.invariant) | flags
-    if thresholds.is_baseline_reliable and 2 * len(flags) > len(features):
+    if 2 * len(flags) > len(features):
         return {row: Flag(True, flag.detail) for row, flag in flags.items()}
     return flags
 

@@ -82,7 +82,6 @@ class UploadChecksum:
     def evaluate_upload(
         self,
         inputs: Sequence[bytes],
-        labels: Sequence[bytes],
         outputs: Sequence[bytes],
         output_gradients: Sequence[bytes],
         input_gradients: Sequence[bytes],
@@ -168,8 +167,7 @@ class UploadChecksum:
                 is_usable &= np.abs(gains) > MIN_RELATIVE_GAIN * np.abs(gains).mean()
                 continue
             if name.endswith(OUTPUT_SUFFIXES):
-                rows = np.empty((self._channel_count, shape[1]), np.float32)
-                decoder.decode_range(start + channels.start * shape[1], rows.reshape(-1))
+                rows = self._decode_channel_rows(decoder, start, shape[1])
                 weights, gradient, gains = weights[channels].T, rows.T, unit_gains
             else:
                 weights, chunks = weights[:, channels], _decode_rows(decoder, start, shape)
@@ -178,6 +176,16 @@ class UploadChecksum:
             product += weights.T @ gradient * (gains[:, None] / gains)
             covariance += terms.T @ terms * (np.outer(gains, gains) / np.square(gains).mean())
         return _Side(product, covariance), is_usable
+
+    def _decode_channel_rows(self, decoder: GradientDecoder, start: int, width: int) -> np.ndarray:
+        """Return the selected rows of the matrix [hidden, `width`] at index `start`."""
+        # The codec's blocks divide the hidden size, but need not divide `width`.
+        alignment, size = self._layout.model.hidden_size, self._channel_count * width
+        start += self._channels.start * width
+        offset = start % alignment
+        values = np.empty(math.ceil((offset + size) / alignment) * alignment, np.float32)
+        decoder.decode_range(start - offset, values)
+        return values[offset : offset + size].reshape(-1, width)
 
     def _decode_hand_offs(self, payloads: Sequence[bytes]) -> np.ndarray:
         """Return the selected channels of all tokens, as [tokens, channels]."""
