@@ -197,7 +197,6 @@ class StageTasks:
         """Test an upload against the share's hand-offs. Blocks, and is safe in any thread."""
         return self._checksum.evaluate_upload(
             [work.input for work in share],
-            [work.labels for work in share],
             [work.output for work in share],
             [work.output_gradient for work in share],
             [work.input_gradient for work in share],
