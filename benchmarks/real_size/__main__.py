@@ -1,0 +1,137 @@
+"""Measure one end-stage verifier of the `7b` preset under the whole load of its stage.
+
+    python -m benchmarks.real_size [--stage first] [--step-seconds 0] [--set KEY=VALUE]
+
+A production coordinator and verifier run over TLS on loopback, with the verifier alone on its
+cores. Its 30 workers replay tensors of the real sizes, so it computes every check and audit, and
+ignores the verdicts. A replayed neighbour sends the hand-offs, receives the second copy, and
+stores its own updates and snapshots on the verifier. Links are unlimited, and each attempt's flow
+lasts as long as is needed for one step every `--step-seconds`.
+
+Needs about 40 GB of memory and 60 GB of disk. Prints a JSON line for each step, and a summary.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import psutil
+
+from stagewise.deployment.requirements import estimate_requirements
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.launcher.resources import reserve_addresses
+from stagewise.storage.files import read_state
+
+WARM_UP_STEP_COUNT = 4
+SETTINGS = (
+    *("model.stage_count=2", "model.layer_count=4", "scheduling.min_workers_per_stage=30"),
+    *("compression.weight_gradient=int1", "storage.snapshot_interval_steps=8"),
+    *("storage.checkpoint_count=0", "monitoring.dashboard=false"),
+)
+
+
+def start_nodes(stack: contextlib.ExitStack, directory: Path, options: argparse.Namespace) -> dict:
+    coordinator, *verifiers = reserve_addresses([], 3, stack)
+    settings = (*SETTINGS, f"training.step_count={options.steps}", *options.set)
+    command = [sys.executable, "-m", "stagewise", "init", directory, "--preset=7b"]
+    command += [f"--coordinator={coordinator}", f"--verifier={','.join(verifiers)}"]
+    subprocess.run([*command, *(f"--set={item}" for item in settings)], check=True, stdout=subprocess.DEVNULL)
+    cores, processes = sorted(os.sched_getaffinity(0)), {}
+    for role in ("coordinator", "verifier", "neighbour", "workers-0", "workers-1", "workers-2"):
+        arguments = (role, directory, int(options.stage == "last"), options.step_seconds)
+        own_cores = cores[: options.cores] if role == "verifier" else cores[options.cores :]
+        command = ["taskset", "-c", ",".join(map(str, own_cores or cores)), sys.executable]
+        command += ["-m", "benchmarks.real_size.nodes", *map(str, arguments)]
+        environment = os.environ | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+        processes[role] = stack.enter_context(subprocess.Popen(command, env=environment))
+        stack.callback(processes[role].kill)
+    return processes
+
+
+def measure_disk_bytes(directory: Path) -> int:
+    total = 0
+    for path in directory.rglob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            total += path.stat().st_size
+    return total
+
+
+def read_peak_memory(process_id: int) -> int:
+    status = Path(f"/proc/{process_id}/status").read_text()
+    return 1024 * int(status.partition("VmHWM:")[2].split()[0])
+
+
+def observe_steps(directory: Path, processes: dict, step_count: int) -> list[dict]:
+    """Return the measurements of every step. `directory` is the verifier's."""
+    verifier = psutil.Process(processes["verifier"].pid)
+    steps, peak_disk_bytes, has_snapshot = [], 0, False
+    last_time, last_cpu_seconds = time.time(), 0.0
+    while len(steps) < step_count:
+        time.sleep(0.1)
+        if exited := [role for role, process in processes.items() if process.poll() is not None]:
+            sys.exit(f"{exited} exited")
+        peak_disk_bytes = max(peak_disk_bytes, measure_disk_bytes(directory))
+        has_snapshot |= any(directory.parents[3].glob("snapshot-*"))
+        state = read_state(directory) if (directory / "probe").exists() else None
+        for summary in state.recent_steps[len(steps) :] if state else ():
+            cpu_seconds = sum(verifier.cpu_times()[:2])
+            steps.append(
+                {
+                    "step": summary.step,
+                    "seconds": round(summary.unix_time - last_time, 2),
+                    "cpu_seconds": round(cpu_seconds - last_cpu_seconds, 1),
+                    "has_snapshot": has_snapshot,
+                    "admitted_count": summary.admitted_count,
+                    "refusal_count": state.refusal_count,
+                    "peak_memory_gb": round(read_peak_memory(verifier.pid) / 1e9, 1),
+                    "peak_disk_gb": round(peak_disk_bytes / 1e9, 1),
+                    **{name: round(value, 1) for name, value in summary.phase_seconds.items()},
+                }
+            )
+            print(json.dumps(steps[-1]), flush=True)
+            last_time, last_cpu_seconds, has_snapshot = summary.unix_time, cpu_seconds, False
+    return steps
+
+
+def summarize_steps(steps: list[dict], run_directory: RunDirectory) -> dict:
+    median_seconds = statistics.median(step["seconds"] for step in steps)
+    snapshot_seconds = max((step["seconds"] for step in steps if step["has_snapshot"]), default=0)
+    estimate = estimate_requirements(run_directory.read_config(), 30)["verifier"]
+    return {
+        "step_seconds": [step["seconds"] for step in steps],
+        "median_seconds": round(median_seconds, 2),
+        "snapshot_ratio": round(snapshot_seconds / median_seconds, 2),
+        "cpu_seconds": round(statistics.mean(step["cpu_seconds"] for step in steps), 1),
+        "peak_memory_gb": steps[-1]["peak_memory_gb"],
+        "estimated_memory_gb": round(estimate.memory_bytes / 1e9, 1),
+        "peak_disk_gb": steps[-1]["peak_disk_gb"],
+        "estimated_disk_gb": round(estimate.disk_bytes / 1e9, 1),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--stage", choices=["first", "last"], default="last")
+    parser.add_argument("--steps", type=int, default=19)
+    parser.add_argument("--step-seconds", type=float, default=8.0)
+    parser.add_argument("--cores", type=int, default=16)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    options = parser.parse_args()
+    with contextlib.ExitStack() as stack:
+        run_directory = RunDirectory(Path(stack.enter_context(tempfile.TemporaryDirectory())))
+        processes = start_nodes(stack, run_directory.path, options)
+        name = f"verifier-{int(options.stage == 'last')}"
+        directory = run_directory.get_bundle(name).get_node_directory(name)
+        steps = observe_steps(directory, processes, options.steps)
+        print(json.dumps(summarize_steps(steps[WARM_UP_STEP_COUNT:], run_directory)))
+
+
+if __name__ == "__main__":
+    main()

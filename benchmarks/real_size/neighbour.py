@@ -1,0 +1,156 @@
+"""The other verifier: a production mirror and backup, with a replayed stage and no large files."""
+
+import asyncio
+import functools
+import itertools
+from collections import defaultdict
+
+import numpy as np
+from blake3 import blake3
+
+from benchmarks.real_size.workers import create_hand_offs
+from stagewise.codecs.stage import StageCodecs
+from stagewise.model.layout import create_layout
+from stagewise.protocol import trusted as messages
+from stagewise.protocol.records import Hop, StageCommit
+from stagewise.protocol.trusted import Direction
+from stagewise.storage.blobs import create_blob_id
+from stagewise.storage.footprint import estimate_stage_sizes
+from stagewise.transport.disk import SystemDisk
+from stagewise.verifier import node
+from stagewise.verifier.attempt.flow import Inbox
+from stagewise.verifier.attempt.work_items import DIGEST_SIZE
+from stagewise.verifier.durability import SNAPSHOT_LIFETIME_ATTEMPTS
+
+MAX_STORED_BYTES = 1 << 20
+HAND_OFF_FLOW_FRACTION = 0.25
+
+
+def create_blob(size: float) -> tuple[str, memoryview]:
+    """Return the hash and the content. Pages of zeros take no memory."""
+    content = np.zeros(round(size), np.uint8).data
+    return create_blob_id(0, content).partition("-")[2], content
+
+
+class ReplayedStage:
+    """Replaces `HostedStage`."""
+
+    stage = None
+
+    def __init__(self, step_seconds, mark_snapshot, host, config, stage_index, _, mirror, blobs):
+        self._mark_snapshot, self._mirror, self._blobs = mark_snapshot, mirror, blobs
+        self._stage_index, self._config = stage_index, config
+        self._step_seconds, self._flow_end_time = step_seconds, 0.0
+        codecs = StageCodecs(create_layout(config.model, stage_index), config.compression)
+        self._payloads = create_hand_offs(codecs)
+        self._digests = [blake3(payload).digest(DIGEST_SIZE) for payload in self._payloads]
+        sizes = estimate_stage_sizes(config, stage_index)
+        self._update, self._snapshot = create_blob(sizes.update), create_blob(sizes.snapshot)
+        self._backup, self._stored_snapshot = f"verifier-{1 - stage_index}", None
+        self._inboxes = defaultdict(Inbox)
+
+    async def run(self):
+        interval = self._config.storage.snapshot_interval_steps
+        for version in itertools.count(0, interval):
+            while self._mirror.state.committed_step_count < version:
+                await self._mirror.wait_for_length(self._mirror.state.length + 1)
+            await self._store_snapshot()
+
+    def follow_ledger(self):
+        """The stage has no state."""
+
+    def create_report(self, activity):
+        is_ready = self._get_worker_ids() and self._stored_snapshot
+        return messages.StageReport(None if is_ready else "starting", [])
+
+    def get_inbox(self, attempt):
+        return self._inboxes[attempt]
+
+    async def handle_request(self, request, send):
+        match request:
+            case messages.Plan():
+                return await self._run_flow(request, send)
+            case messages.Reduce():
+                return messages.ReduceReport([], {}, 1.0, 1.0, [])
+            case messages.Prepare():
+                return messages.Prepared(await self._store_step(request))
+        return messages.Aborted(None, [])
+
+    async def _run_flow(self, plan, send):
+        loop = asyncio.get_running_loop()
+        end_time = self._flow_end_time = max(loop.time(), self._flow_end_time + self._step_seconds)
+        if self._stage_index == 0:
+            await self._send_hand_offs(plan, Direction.FORWARD, send)
+            received = await self._receive_hand_offs(plan, Direction.BACKWARD)
+        else:
+            received = await self._receive_hand_offs(plan, Direction.FORWARD)
+            await self._send_hand_offs(plan, Direction.BACKWARD, send)
+        await asyncio.sleep(end_time - loop.time())
+        hops = {}
+        for index, digest in received.items():
+            sent = self._digests[index % len(self._digests)]
+            chain = (b"", sent, digest, b"") if self._stage_index == 0 else (digest, b"", b"", sent)
+            hops[index] = Hop(self._get_worker_ids(), *chain)
+        return messages.FlowReport(hops, {}, [])
+
+    async def _send_hand_offs(self, plan, direction, send):
+        address, count = (plan.attempt, 1 - self._stage_index, direction), len(plan.sample_ids)
+        for index in range(count):
+            send(messages.HandOff(*address, [index], [self._payloads[index % len(self._payloads)]]))
+            await asyncio.sleep(HAND_OFF_FLOW_FRACTION * self._step_seconds / count)
+        await send(messages.Seal(*address, list(range(count))))
+
+    async def _receive_hand_offs(self, plan, direction):
+        digests = {}
+        while True:
+            for event in await self._inboxes[plan.attempt].take_all(direction):
+                if isinstance(event, messages.Seal):
+                    del self._inboxes[plan.attempt]
+                    return digests
+                for index, payload in zip(event.microbatches, event.payloads, strict=True):
+                    digests[index] = blake3(payload).digest(DIGEST_SIZE)
+
+    async def _store_step(self, request):
+        ledger, (update_hash, update) = self._mirror.state, self._update
+        snapshot_id, snapshot_version = self._stored_snapshot
+        detector_id = create_blob_id(ledger.attempt_count, b"")
+        update_id = f"{ledger.attempt_count}-{update_hash}"
+        blobs = {detector_id: b"", update_id: update, **request.attachments}
+        await self._blobs.replicate_blobs(blobs, [], self._backup)
+        return StageCommit(
+            *("", "", snapshot_id, snapshot_version, update_id, detector_id),
+            holders=(f"verifier-{self._stage_index}", self._backup),
+            contributors=self._get_worker_ids(),
+            accepted_counts=(1,),
+            settings_hash=ledger.settings_hash,
+        )
+
+    async def _store_snapshot(self):
+        ledger, (snapshot_hash, snapshot) = self._mirror.state, self._snapshot
+        version = ledger.committed_step_count
+        blob_id = f"{ledger.attempt_count + SNAPSHOT_LIFETIME_ATTEMPTS}-{snapshot_hash}"
+        self._blobs._outgoing[blob_id] = snapshot
+        with self._mark_snapshot():
+            await self._blobs.write_in_background(blob_id, [])
+            await self._blobs.replicate_in_background(blob_id, self._backup)
+        self._stored_snapshot = blob_id, version
+
+    def _get_worker_ids(self):
+        return tuple(self._mirror.state.eligible_worker_ids[self._stage_index])
+
+
+def install_neighbour(step_seconds: float, mark_snapshot) -> None:
+    """A real neighbour has a disk of its own, so this one discards the content of large files."""
+    write_files = SystemDisk.write_files
+
+    async def write_small_files(disk, files):
+        await write_files(disk, {name: data[:MAX_STORED_BYTES] for name, data in files.items()})
+
+    async def discard_stream(disk, name, chunks):
+        async for _ in chunks:
+            pass
+        await write_files(disk, {name: b""})
+
+    SystemDisk.write_files, SystemDisk.write_stream = write_small_files, discard_stream
+    node.HostedStage = functools.partial(ReplayedStage, step_seconds, mark_snapshot)
+    node.SCRUB_SECONDS = 10**6
