@@ -1,0 +1,40 @@
+# One eviction policy
+
+## Problem
+
+95 tests could evict, each with its own model of an honest worker. One flipped bit made a whole share
+wrong, which three of them counted as many independent events: 17 of 20 such workers were evicted in
+that step. A mistyped learning rate evicted a whole stage.
+
+## Decision
+
+Only a result that peers refute is a strike, and at most one counts until the worker has been told and
+has tested itself. The statistics choose what is dropped and what gets more auditors.
+
+The number of strikes follows from P5 under transient faults. With one fault in 1,000 steps, 480 workers
+have 24,000 faults in a run. The chance that `k − 1` more follow within `W` attempts is about
+`(W / 1000)^(k−1) / (k−1)!`. For one honest eviction in 100 runs:
+
+| Strikes | Longest window | Attempts to evict a gross attacker |
+|--:|--:|--:|
+| 3 | 1 | Impossible within the window |
+| 4 | 13 | 4 |
+| **5** | **56** | **5** |
+| 6 | 137 | 6 |
+
+With four, an attacker that cheats in every fifth step is never evicted. Six leaves too little slack under
+the target of 8 attempts. The score falls by one in 50 attempts.
+
+An attacker can stay below that rate. It then commits almost nothing, because all its work gets a second
+auditor for the rest of the run, and it spends its time in backoff: 4, 32, 256, then 512 attempts.
+
+## Rejected
+
+- **Passes lower the score.** A worker that is honest in shadow shares then cancels its own strikes.
+- **Audits in place of shadow shares.** It would delete a mechanism, but a worker that reviews honestly
+  and cheats only in its own shares would wait out each backoff, and miss P4's 20 steps. Shadow shares
+  stay, with the size of real ones.
+- **Dropping a refuted upload's microbatches.** That changes a quarter of all other uploads, and three
+  colluders could refuse every attempt. Peers now supply the gradient, and the admitted set stays.
+- **Backoff for everyone who earns it.** On an overloaded machine all workers are late. At most a third
+  of a stage is held back, which is as many as can be hostile.
