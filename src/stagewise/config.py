@@ -9,6 +9,7 @@ NonNegativeInt = Annotated[int, msgspec.Meta(ge=0)]
 PositiveFloat = Annotated[float, msgspec.Meta(gt=0, le=1e30)]
 NonNegativeFloat = Annotated[float, msgspec.Meta(ge=0, le=1e30)]
 Fraction = Annotated[float, msgspec.Meta(ge=0, le=1)]
+MAX_STEPS_IN_FLIGHT = 8
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -48,6 +49,10 @@ class TrainingConfig(Section, frozen=True, kw_only=True):
     microbatch_count: PositiveInt = 256
     min_admitted_fraction: Fraction = 0.5
     """An attempt that admits a smaller fraction of its microbatches is refused."""
+    max_steps_in_flight: Annotated[int, msgspec.Meta(ge=1, le=MAX_STEPS_IN_FLIGHT)] = 1
+    """A step starts once the step this many before it has committed. 1 is synchronous training."""
+    overlap_ramp_steps: NonNegativeInt = 300
+    """The number of steps in flight grows from 1 over this many steps."""
     max_sample_retries: NonNegativeInt = 3
     """A sample that is flagged more often than this is recorded as dropped."""
     settings_revision: NonNegativeInt = 0

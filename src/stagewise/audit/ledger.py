@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 
 from stagewise.audit.report import AuditReport
-from stagewise.config import ClusterConfig
+from stagewise.config import MAX_STEPS_IN_FLIGHT, ClusterConfig
 from stagewise.protocol.records import Commit, Rollback
 from stagewise.storage.entry import Entry, check_link, decode_checked, parse_entries
 from stagewise.storage.errors import LogDamagedError, RecordError
@@ -47,6 +47,8 @@ class Replay:
     state: LedgerState = field(default_factory=LedgerState)
     steps: deque[CommittedStep] = field(default_factory=deque)
     """The steps whose routes are retained."""
+    replica_hashes: dict[int, tuple[str, ...]] = field(default_factory=dict)
+    """By version, for those on which the next commit can have been computed."""
 
     def apply_entry(self, entry: Entry) -> None:
         """Raise `LogDamagedError` if `entry` cannot follow the entries so far."""
@@ -54,7 +56,10 @@ class Replay:
         check_link(state.head_hash, entry)
         if isinstance(record, Commit):
             hashes = tuple(stage.replica_hash if stage else "" for stage in state.stages)
-            step = CommittedStep(record, state.plan_samples(record.planned_count), hashes)
+            self.replica_hashes[state.committed_step_count] = hashes
+            self.replica_hashes.pop(state.committed_step_count - MAX_STEPS_IN_FLIGHT, None)
+            hashes = self.replica_hashes.get(record.weight_version, ())
+            step = CommittedStep(record, state.list_planned_samples(record), hashes)
         try:
             state.apply(record, entry.hash)
         except RecordError as error:

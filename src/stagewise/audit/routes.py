@@ -23,7 +23,7 @@ def find_route_violation(
     if routes.attempt != commit.attempt:
         return f"the routes belong to {routes.attempt}, not to {commit.attempt}"
     if routes.replica_hashes != step.replica_hashes:
-        return "the workers did not use the weights of the previous committed step"
+        return f"the workers did not use the weights of version {commit.weight_version}"
     # The ledger plans a committed sample no second time, so equal sets imply at most one commit.
     admitted = set(step.planned_samples).difference(commit.requeued, commit.dropped)
     if missing := admitted.difference(routes.hops):

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 import msgspec
 
@@ -21,6 +22,7 @@ from stagewise.protocol.records import (
     Refusal,
     StepRoutes,
     create_eviction,
+    encode_ranges,
 )
 from stagewise.protocol.settings import hash_config
 from stagewise.protocol.status import DIVERGENCE_PREFIX, Stall
@@ -47,12 +49,21 @@ MIN_PREPARE_STALL_SECONDS = 3.0
 PREPARE_STALL_RATIO = 4
 
 
+class AttemptPlan(NamedTuple):
+    """What an attempt computes."""
+
+    id: AttemptId
+    weight_version: int
+    replica_hashes: tuple[str, ...]
+    sample_ids: list[int]
+
+
 class _TooFewAdmittedError(AttemptRefusedError):
     """Verification left too few microbatches for a step."""
 
 
 class Attempt:
-    """Drives the next attempt of the ledger to its record."""
+    """Drives one attempt to its record."""
 
     def __init__(
         self,
@@ -62,6 +73,7 @@ class Attempt:
         peers: Peers,
         health: HealthMonitor,
         sampler: Sampler,
+        plan: AttemptPlan,
     ) -> None:
         state = ledger.state
         self._host = host
@@ -69,37 +81,50 @@ class Attempt:
         self._ledger = ledger
         self._caller = StageCaller(peers, health, state.placements)
         self._sampler = sampler
-        self._id = AttemptId(state.epoch, state.attempt_count, state.committed_step_count)
+        self.plan = plan
+        self._id = plan.id
         self._placements = state.placements
         self._stage_indices = range(config.model.stage_count)
-        self._sample_ids = state.plan_samples(config.training.microbatch_count)
+        self._sample_ids = plan.sample_ids
         self._seal: AttemptSeal | None = None
-        self._refusal: Stall | None = None
+        self.refusal: Stall | None = None
         self._eviction_count = len(state.evictions)
         self._phase_seconds: dict[str, float] = {}
-        self._phase_start_time = asyncio.get_running_loop().time()
+        self.start_time = self._phase_start_time = asyncio.get_running_loop().time()
 
-    async def run(self) -> Stall | None:
-        """Return None after a commit, and the reason after a refusal."""
+    async def run_flow(self) -> None:
+        """Run and seal both passes. Earlier attempts may still be open."""
         try:
-            self._seal = seal = await self._run_flow()
-            self._end_phase("flow")
+            self._seal = await self._seal_microbatches()
+        except AttemptRefusedError as error:
+            self.refusal = error.stall
+        self._end_phase("flow")
+
+    async def commit_or_refuse(self) -> None:
+        """Append the attempt's record. All earlier attempts must have ended."""
+        if (seal := self._seal) is None:
+            assert self.refusal is not None
+            return await self._refuse_attempt(self.refusal)
+        try:
             reports = await self._reduce_gradients(seal)
             self._end_phase("reduce")
             commit = await self._prepare_step(seal, reports)
             await self._commit_step(commit)
-        except AttemptRefusedError as refusal:
-            self._refusal = refusal.stall
-            self._refusal = await self._refuse_attempt(refusal)
-        return self._refusal
+        except AttemptRefusedError as error:
+            await self._refuse_attempt(error.stall, isinstance(error, _TooFewAdmittedError))
 
-    async def _run_flow(self) -> AttemptSeal:
+    def _assign_step(self) -> AttemptId:
+        """Return the ID for the record. Its step is lower than planned after a refusal."""
+        return msgspec.structs.replace(self._id, step=self._ledger.state.committed_step_count)
+
+    async def _seal_microbatches(self) -> AttemptSeal:
         samples = await self._host.run_blocking(self._sampler.get_samples, self._sample_ids)
         plans = [
             Plan(
                 self._id,
                 stage_index,
                 ledger_length=self._ledger.state.length,
+                weight_version=self.plan.weight_version,
                 sample_ids=self._sample_ids,
                 tokens=encode_tokens(samples[:, :-1])
                 if stage_index == self._stage_indices[0]
@@ -151,7 +176,7 @@ class Attempt:
             self._config.training.max_sample_retries,
         )
         return Commit(
-            attempt=self._id,
+            attempt=self._assign_step(),
             stages=tuple(reply.stage for reply in prepared),
             routes=routes_id,
             planned_count=len(self._sample_ids),
@@ -161,6 +186,8 @@ class Attempt:
             gradient_norm=gradient_norm,
             unix_time=self._host.get_unix_time(),
             phase_seconds=self._phase_seconds,
+            sample_ranges=encode_ranges(self._sample_ids),
+            staleness=state.committed_step_count - self.plan.weight_version,
             settings_hash=hash_config(self._config),
         )
 
@@ -170,9 +197,9 @@ class Attempt:
         except RecordError as error:  # The operator evicted a contributor in the meantime.
             raise AttemptRefusedError(None, str(error)) from error
 
-    async def _refuse_attempt(self, refusal: AttemptRefusedError) -> Stall:
+    async def _refuse_attempt(self, stall: Stall, has_too_few: bool = False) -> None:
         """Keep the evidence of this attempt, at every stage that can still store it."""
-        stall, clean = refusal.stall, []
+        self.refusal, clean = stall, []
         if self._seal is not None:
             self._seal.remove_evicted(self._ledger.state.evictions)
             clean = self._seal.admitted
@@ -186,15 +213,14 @@ class Attempt:
 
         replies = await asyncio.gather(*map(abort_stage, self._stage_indices))
         await self._record_evictions(replies)
-        if isinstance(refusal, _TooFewAdmittedError):
-            stall = self._explain_removals(stall, replies)
+        if has_too_few:
+            self.refusal = stall = self._explain_removals(stall, replies)
         logger.info("attempt %d is refused: %s", self._id.number, stall)
         detectors = tuple(reply.detector for reply in replies)
         unix_time = self._host.get_unix_time()
         await self._ledger.append(
-            Refusal(self._id, stall.cause, stall.stage_index, detectors, unix_time)
+            Refusal(self._assign_step(), stall.cause, stall.stage_index, detectors, unix_time)
         )
-        return stall
 
     def _explain_removals(self, stall: Stall, replies: Sequence[Aborted]) -> Stall:
         """Name what the audits found. If no worker is at fault, the model is."""
@@ -217,7 +243,7 @@ class Attempt:
                     backup = self._placements[stage_index].backup
                     cause = f"the step is not stored with a copy on {backup} after {seconds:.0f} s"
                     return Stall(stage_index, cause)
-        return self._refusal
+        return self.refusal
 
     async def _record_evictions(
         self, reports: Iterable[FlowReport | ReduceReport | Aborted]
@@ -243,11 +269,9 @@ class Attempt:
             )
 
     def _encode_routes(self, seal: AttemptSeal) -> bytes:
-        stages = self._ledger.state.stages
-        replica_hashes = tuple(stage.replica_hash if stage else "" for stage in stages)
         hops = {self._sample_ids[index]: tuple(route) for index, route in seal.routes.items()}
         return msgspec.msgpack.encode(
-            StepRoutes(ROUTES_FORMAT_VERSION, self._id, replica_hashes, hops)
+            StepRoutes(ROUTES_FORMAT_VERSION, self._assign_step(), self.plan.replica_hashes, hops)
         )
 
     def _end_phase(self, name: str) -> None:

@@ -10,7 +10,8 @@ from stagewise.coordinator.deferred_records import DeferredRecords
 from stagewise.coordinator.enrolment import bind_invitations, create_identities
 from stagewise.coordinator.health import POLL_SECONDS, HealthMonitor
 from stagewise.coordinator.placement import PlacementPlan, place_stages
-from stagewise.coordinator.status import estimate_max_attempt_seconds
+from stagewise.coordinator.status import estimate_max_attempt_seconds, estimate_min_attempt_seconds
+from stagewise.coordinator.window import AttemptWindow
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.records import Assignment, Enrolment, InvitationBinding, Placement, Settings
 from stagewise.protocol.settings import get_shared_settings
@@ -20,6 +21,7 @@ from stagewise.storage.errors import RecordError
 from stagewise.storage.footprint import estimate_current_footprints
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.settings import select_latest_config
+from stagewise.training.schedule import compute_depth
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers, get_verifier_addresses, parse_address
 
@@ -28,6 +30,8 @@ logger = logging.getLogger(__name__)
 # Refusals are how attackers get evicted, so the first ones are not delayed.
 FREE_REFUSAL_COUNT = 20
 MAX_REFUSAL_DELAY_SECONDS = 2.0
+# Of the even spacing of attempts. Below 1, so that the spacing itself never sets the pace.
+MIN_SPACING_FRACTION = 0.8
 
 
 class Leader:
@@ -49,8 +53,9 @@ class Leader:
         }
         self._health = HealthMonitor(peers, list(self._machines), config.cluster.failover_seconds)
         self._refusal: Stall | None = None
-        self._attempt: Attempt | None = None
-        self._overdue_time = 0.0
+        self._refusal_count = 0
+        self._retry_time = 0.0
+        self._window = AttemptWindow(self._record_attempt_end)
         # Reports from before the last refusal or assignment say nothing about the next attempt.
         self._required_ledger_length = ledger.state.length
 
@@ -59,13 +64,13 @@ class Leader:
             group.create_task(self._ledger.run_replication())
             group.create_task(self._health.run())
             group.create_task(self._enrol_workers())
-            await self._run_attempts()
+            await self._run_attempts(group)
 
     def get_run_state(self) -> RunState:
         state = self._ledger.state
         if state.committed_step_count >= self._config.training.step_count:
             return "finished"
-        if state.is_paused and self._attempt is None:
+        if state.is_paused and not self._window:
             return "paused"
         if not (stalls := self.find_stalls()):
             return "training"
@@ -75,15 +80,16 @@ class Leader:
 
     def find_stalls(self) -> list[Stall]:
         """Return why no step commits. A refusal counts until the next commit."""
-        now = asyncio.get_running_loop().time()
+        now, oldest = asyncio.get_running_loop().time(), self._window.oldest
+        allowed_seconds = estimate_max_attempt_seconds(self._ledger.state.recent_steps)
         # Within a healthy step of minutes, a worker or a verifier can be silent for seconds.
-        if self._attempt and not self._refusal and now < self._overdue_time:
+        if oldest and not self._refusal and now < oldest.start_time + allowed_seconds:
             return []
         stalls = self._add_shortages(self._find_unready_stages())
         if self._ledger.stall_cause is not None:
             # It comes first, because no stage can move or be served without the ledger.
             stalls.insert(0, Stall(None, self._ledger.stall_cause))
-        stall = (self._attempt.find_stall() if self._attempt else None) or self._refusal
+        stall = (oldest.find_stall() if oldest else None) or self._refusal
         return stalls or ([stall] if stall else [])
 
     def list_faults(self) -> list[str]:
@@ -97,32 +103,34 @@ class Leader:
         report = self._health.get_report(placements[stage_index].owner)
         return report.stages.get(stage_index) if report else None
 
-    async def _run_attempts(self) -> None:
+    async def _run_attempts(self, group: asyncio.TaskGroup) -> None:
         if (values := get_shared_settings(self._config)) != self._ledger.state.settings:
             await self._ledger.append(Settings(values))
             self._required_ledger_length = self._ledger.state.length
-        refusal_count = 0
         while True:
             await self._wait_until_ready()
-            allowed_seconds = estimate_max_attempt_seconds(self._ledger.state.recent_steps)
-            self._overdue_time = asyncio.get_running_loop().time() + allowed_seconds
-            self._attempt = Attempt(
-                self._host, self._config, self._ledger, self._peers, self._health, self._sampler
-            )
-            self._refusal = await self._attempt.run()
-            self._attempt = None
-            refusal_count = refusal_count + 1 if self._refusal else 0
-            if self._refusal is not None:
-                self._required_ledger_length = self._ledger.state.length
-                excess_count = max(0, refusal_count - FREE_REFUSAL_COUNT)
-                await asyncio.sleep(min(excess_count * POLL_SECONDS, MAX_REFUSAL_DELAY_SECONDS))
+            state, training = self._ledger.state, self._config.training
+            plan = self._window.plan_attempt(state, training.microbatch_count)
+            context = (self._host, self._config, self._ledger, self._peers, self._health)
+            self._window.open_attempt(Attempt(*context, self._sampler, plan), group)
+            if (depth := compute_depth(training, plan.id.step)) > 1:
+                # Attempts that start together would compete for the same links at every stage.
+                seconds = estimate_min_attempt_seconds(state.recent_steps)
+                await asyncio.sleep(MIN_SPACING_FRACTION * seconds / depth)
+
+    def _record_attempt_end(self, refusal: Stall | None) -> None:
+        self._refusal, self._refusal_count = refusal, self._refusal_count + 1 if refusal else 0
+        if refusal is not None:
+            self._required_ledger_length = self._ledger.state.length
+            delay_seconds = max(0, self._refusal_count - FREE_REFUSAL_COUNT) * POLL_SECONDS
+            now = asyncio.get_running_loop().time()
+            self._retry_time = now + min(delay_seconds, MAX_REFUSAL_DELAY_SECONDS)
+        self._health.notify()
 
     async def _wait_until_ready(self) -> None:
         """Move stages off failed verifiers until every stage can run an attempt."""
         while True:
-            await self._health.wait_until(
-                lambda: self.deferred_records or self._find_new_placements() or self._is_ready()
-            )
+            await self._health.wait_until(self._can_proceed)
             if self.deferred_records:
                 await self.deferred_records.append_records()
                 self._config = self._ledger.state.resolve_config(self._config)
@@ -133,6 +141,12 @@ class Leader:
             logger.info("assigning stages to %s", [placement.owner for placement in placements])
             await self._ledger.append(Assignment(placements))
             self._required_ledger_length = self._ledger.state.length
+
+    def _can_proceed(self) -> bool:
+        """A record that changes what attempts depend on waits until none is open."""
+        if self.deferred_records or self._find_new_placements():
+            return not self._window
+        return self._is_ready()
 
     def _plan_placements(self) -> PlacementPlan:
         state = self._ledger.state
@@ -145,7 +159,16 @@ class Leader:
 
     def _is_ready(self) -> bool:
         state = self._ledger.state
-        if state.is_paused or state.committed_step_count >= self._config.training.step_count:
+        training, step = self._config.training, state.committed_step_count + len(self._window)
+        if (
+            state.is_paused
+            or step >= training.step_count
+            or len(self._window) >= compute_depth(training, step)
+            or self._window.has_failed_attempt
+            # While attempts are refused, each one must see the strikes of the last.
+            or (self._window and self._refusal)
+            or asyncio.get_running_loop().time() < self._retry_time
+        ):
             return False
         return not self._find_unready_stages() and all(
             (report := self._health.get_report(placement.owner)) is not None

@@ -70,10 +70,17 @@ def create_run_status(
     )
 
 
+def estimate_min_attempt_seconds(steps: Sequence[StepSummary]) -> float:
+    return min(_list_durations(steps))
+
+
+def _list_durations(steps: Sequence[StepSummary]) -> list[float]:
+    return [sum(item.phase_seconds.values()) for item in steps[-OVERDUE_STEP_COUNT:]] or [0.0]
+
+
 def estimate_max_attempt_seconds(steps: Sequence[StepSummary]) -> float:
     """Return the age at which the attempt after `steps` is overdue."""
-    durations = [sum(item.phase_seconds.values()) for item in steps[-OVERDUE_STEP_COUNT:]]
-    return OVERDUE_RATIO * statistics.median(durations or [0.0])
+    return OVERDUE_RATIO * statistics.median(_list_durations(steps))
 
 
 def _create_worker_status(

@@ -4,7 +4,7 @@ Steps are numbered from 0: step `s` turns the weights of version `s` into versio
 """
 
 from collections.abc import Iterable, Sequence
-from itertools import pairwise
+from itertools import groupby, pairwise
 
 import msgspec
 
@@ -24,8 +24,9 @@ class AttemptId(msgspec.Struct, frozen=True, order=True, array_like=True):
 
     epoch: int
     number: int
-    """The count of commits and refusals in the ledger when the attempt opened."""
+    """The count of commits and refusals that precede the attempt's own record."""
     step: int
+    """In a record, the count of commits before it. Until then, the count that is expected."""
 
 
 OPERATOR_CHECK = "operator"
@@ -199,8 +200,7 @@ class Commit(Record, frozen=True):
     routes: BlobId
     """An encoded `StepRoutes`, on the holders of the last stage."""
     planned_count: int
-    """The attempt ran `LedgerState.plan_samples(planned_count)`. Each of these samples is in
-    `requeued`, is in `dropped`, or is committed."""
+    """Each sample that the attempt ran is in `requeued`, is in `dropped`, or is committed."""
     requeued: dict[int, int]
     """The number of retries used so far, by sample ID."""
     dropped: tuple[int, ...]
@@ -210,10 +210,25 @@ class Commit(Record, frozen=True):
     phase_seconds: dict[str, float]
     settings_hash: str = ""
     """Of the settings with which the coordinator ran the step."""
+    sample_ranges: tuple[tuple[int, int], ...] = ()
+    """The samples, as half-open ranges. If empty, they are the next ones of the data cursor."""
+    staleness: int = 0
+    """The number of steps that were committed while the attempt was open."""
+
+    @property
+    def weight_version(self) -> int:
+        """The version of the replicas on which the workers computed."""
+        return self.attempt.step - self.staleness
 
     @property
     def admitted_count(self) -> int:
         return self.planned_count - len(self.requeued) - len(self.dropped)
+
+
+def encode_ranges(values: Sequence[int]) -> tuple[tuple[int, int], ...]:
+    """Return the half-open ranges whose concatenation is `values`."""
+    runs = (list(run) for _, run in groupby(enumerate(values), lambda item: item[1] - item[0]))
+    return tuple((run[0][1], run[-1][1] + 1) for run in runs)
 
 
 class Refusal(Record, frozen=True):

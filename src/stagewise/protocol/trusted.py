@@ -5,6 +5,7 @@
     coordinator -> stage    Prepare  -> Prepared        followed by a Commit record
     coordinator -> stage    Abort    -> Aborted         followed by a Refusal record
 
+The flows of several attempts overlap. The other phases run for one attempt at a time, in order.
 Microbatches are identified by their index in the attempt.
 """
 
@@ -35,6 +36,7 @@ class Plan(StageMessage, frozen=True):
     """Open an attempt, once the verifier has the first `ledger_length` records."""
 
     ledger_length: int
+    weight_version: int
     sample_ids: list[int]
     tokens: list[bytes]
     """Input token IDs by microbatch. Empty except at the first stage."""

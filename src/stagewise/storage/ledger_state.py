@@ -5,9 +5,10 @@ appends it, every mirror checks it again, and the audit replays the same fold. T
 depends on the number of workers and on the retention settings, never on the number of steps.
 """
 
+import itertools
 from collections import Counter
-from collections.abc import Iterable
-from itertools import chain, islice
+from collections.abc import Container, Iterable
+from itertools import chain, filterfalse, islice
 
 import msgspec
 
@@ -130,10 +131,17 @@ class LedgerState(msgspec.Struct):
         checkpoint = file_config.model.checkpoint or self.model.checkpoint
         return apply_stored_settings(file_config, self.settings | {"model.checkpoint": checkpoint})
 
-    def plan_samples(self, count: int) -> list[int]:
-        """Return the sample IDs of the next attempt: requeued samples first, then fresh ones."""
-        retried, fresh = self._split_plan(count)
-        return [*retried, *fresh]
+    def plan_samples(self, count: int, reserved: Container[int] = ()) -> list[int]:
+        """Return the samples of a new attempt: requeued ones first, and none in `reserved`."""
+        available = chain(self.retry_counts, itertools.count(self.next_sample_id))
+        return list(islice(filterfalse(reserved.__contains__, available), count))
+
+    def list_planned_samples(self, commit: Commit) -> list[int]:
+        """Return the samples that the attempt of `commit`, which is the next record, ran."""
+        if not commit.sample_ranges:
+            return self.plan_samples(commit.planned_count)
+        ranges = itertools.starmap(range, commit.sample_ranges)
+        return list(islice(chain.from_iterable(ranges), commit.planned_count + 1))
 
     def get_current_blobs(self, stage_index: int) -> list[BlobId]:
         """Return the blobs without which the stage cannot continue."""
@@ -225,10 +233,6 @@ class LedgerState(msgspec.Struct):
         self.length += 1
         self.head_hash = entry_hash
 
-    def _split_plan(self, count: int) -> tuple[list[int], range]:
-        retried = list(islice(self.retry_counts, count))
-        return retried, range(self.next_sample_id, self.next_sample_id + count - len(retried))
-
     def _validate_stage_count(self, field_name: str, count: int) -> None:
         if count != len(self.stages):
             raise RecordError(f"{field_name} has {count} items for {len(self.stages)} stages")
@@ -299,13 +303,19 @@ class LedgerState(msgspec.Struct):
     def _validate_samples(self, record: Commit) -> None:
         if record.admitted_count < 1:
             raise RecordError(f"step {record.attempt.step} admits no microbatch")
-        retried, fresh = self._split_plan(record.planned_count)
+        planned = self.list_planned_samples(record)
+        if len(planned) != record.planned_count or _has_duplicates(planned):
+            raise RecordError(f"sample_ranges are not {record.planned_count} distinct samples")
+        for sample_id in planned if min(planned) < self.next_sample_id else ():
+            if sample_id < self.next_sample_id and sample_id not in self.retry_counts:
+                raise RecordError(f"sample {sample_id} is already committed or dropped")
+        if not 0 <= record.staleness <= record.attempt.step:
+            raise RecordError(f"weight version {record.weight_version} does not exist")
         excluded = [*record.requeued, *record.dropped]
         if _has_duplicates(excluded):
             raise RecordError(f"step {record.attempt.step} requeues or drops a sample twice")
-        for sample_id in set(excluded).difference(retried):
-            if sample_id not in fresh:
-                raise RecordError(f"sample {sample_id} was not planned for {record.attempt}")
+        if unplanned := set(excluded).difference(planned):
+            raise RecordError(f"sample {min(unplanned)} was not planned for {record.attempt}")
 
     def _validate_participants(self, stage_index: int, stage: StageCommit) -> None:
         owner, backup = self.placements[stage_index].owner, self.placements[stage_index].backup
@@ -426,9 +436,12 @@ class LedgerState(msgspec.Struct):
         self.cursors = {version: self.cursors[version] for version in versions}
 
     def _consume_samples(self, record: Commit) -> None:
-        retried, fresh = self._split_plan(record.planned_count)
-        for sample_id in retried:
+        planned = set(self.list_planned_samples(record))
+        fresh = range(self.next_sample_id, max(self.next_sample_id, max(planned) + 1))
+        for sample_id in planned.intersection(self.retry_counts):
             del self.retry_counts[sample_id]
+        # An earlier attempt had these samples, and was refused.
+        self.retry_counts.update(dict.fromkeys(filterfalse(planned.__contains__, fresh), 0))
         self.retry_counts.update(sorted(record.requeued.items()))
         self.next_sample_id = fresh.stop
 

@@ -1,8 +1,8 @@
-"""The learning-rate schedule."""
+"""The schedules of the learning rate and of the number of steps in flight."""
 
 import math
 
-from stagewise.config import OptimizerConfig
+from stagewise.config import OptimizerConfig, TrainingConfig
 
 
 def compute_learning_rate(config: OptimizerConfig, step: int) -> float:
@@ -15,3 +15,10 @@ def compute_learning_rate(config: OptimizerConfig, step: int) -> float:
     progress = min((step - config.warmup_steps) / decay_length, 1.0)
     final = config.final_learning_rate_fraction
     return config.learning_rate * (final + (1 - final) * (1 + math.cos(math.pi * progress)) / 2)
+
+
+def compute_depth(config: TrainingConfig, step: int) -> int:
+    """Return how many steps may be in flight once the zero-based `step` has started."""
+    if step >= config.overlap_ramp_steps:
+        return config.max_steps_in_flight
+    return 1 + (config.max_steps_in_flight - 1) * step // config.overlap_ramp_steps

@@ -68,7 +68,7 @@ class Stage:
         """Open the attempt, and run its flow."""
         pool = self.workers.pool
         pool.enrolled_count = len(ledger.eligible_worker_ids[plan.stage_index])
-        replica = self.workers.prepare_attempt(self.state.version)
+        replica = self.workers.prepare_attempt(plan.weight_version)
         tasks = StageTasks(
             self._host,
             plan.attempt,

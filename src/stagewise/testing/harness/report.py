@@ -100,7 +100,7 @@ class RunTotals:
 
     def _count_samples(self, commit: Commit) -> None:
         self.planned_count += commit.planned_count
-        self.last_sample_ids = sample_ids = self.state.plan_samples(commit.planned_count)
+        self.last_sample_ids = sample_ids = self.state.list_planned_samples(commit)
         for sample_id, kind in zip(sample_ids, self._workload.get_kinds(sample_ids), strict=True):
             if sample_id in commit.requeued:
                 retry_count = self.state.retry_counts.get(sample_id, 0)

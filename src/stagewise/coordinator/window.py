@@ -1,0 +1,58 @@
+"""The open attempts of a leader. Their flows overlap, and they end in order."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+
+from stagewise.coordinator.attempt import Attempt, AttemptPlan
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.status import Stall
+from stagewise.storage.ledger_state import LedgerState
+
+
+class AttemptWindow:
+    """A refusal releases its samples and its step number, and cancels no later attempt."""
+
+    def __init__(self, on_end: Callable[[Stall | None], None]) -> None:
+        """`on_end` gets None after each commit, and the reason after each refusal."""
+        self._on_end = on_end
+        self._attempts: deque[Attempt] = deque()
+        self._last_end: asyncio.Future[None] | None = None
+
+    def __len__(self) -> int:
+        return len(self._attempts)
+
+    @property
+    def oldest(self) -> Attempt | None:
+        return self._attempts[0] if self._attempts else None
+
+    @property
+    def has_failed_attempt(self) -> bool:
+        return any(attempt.refusal is not None for attempt in self._attempts)
+
+    def plan_attempt(self, state: LedgerState, microbatch_count: int) -> AttemptPlan:
+        """Plan on the newest committed weights, assuming that every open attempt commits."""
+        # The oldest attempt stays in the window for a moment after its record is confirmed.
+        plans = [item.plan for item in self._attempts if item.plan.id.number >= state.attempt_count]
+        reserved = {sample_id for plan in plans for sample_id in plan.sample_ids}
+        version = state.committed_step_count
+        return AttemptPlan(
+            AttemptId(state.epoch, state.attempt_count + len(plans), version + len(plans)),
+            version,
+            tuple(stage.replica_hash if stage else "" for stage in state.stages),
+            state.plan_samples(microbatch_count, reserved),
+        )
+
+    def open_attempt(self, attempt: Attempt, group: asyncio.TaskGroup) -> None:
+        self._attempts.append(attempt)
+        self._last_end = group.create_task(self._run_attempt(attempt, self._last_end))
+
+    async def _run_attempt(
+        self, attempt: Attempt, predecessor: asyncio.Future[None] | None
+    ) -> None:
+        await attempt.run_flow()
+        if predecessor is not None:
+            await asyncio.shield(predecessor)
+        await attempt.commit_or_refuse()
+        self._attempts.popleft()
+        self._on_end(attempt.refusal)
