@@ -4,7 +4,7 @@
     python benchmarks/detection/attack_matrix.py 'gross/*' --processes 4 --output results.jsonl
     python benchmarks/detection/attack_matrix.py --attack drift,size=0.005,count=48 --attempts 50
 
-A case trains 16 stages of 30 workers in the harness, unless its own settings say otherwise.
+Each case is a harness run with 30 workers a stage and 256 microbatches a step.
 """
 
 import argparse
@@ -15,7 +15,7 @@ from collections.abc import Iterator
 import msgspec
 from attack_matrix_report import HEADER, format_row, list_failures
 
-from stagewise.testing.harness.cases import CASES, Case
+from stagewise.testing.harness.cases import Case, create_cases
 from stagewise.testing.harness.matrix import CaseResult, run_forked_cases
 from stagewise.testing.harness.options import configure_process, create_parser, create_settings
 from stagewise.testing.harness.run import Harness
@@ -24,9 +24,14 @@ from stagewise.testing.harness.scenario import Scenario
 
 def select_cases(options: argparse.Namespace) -> list[Case]:
     patterns = options.patterns or ["*"]
-    cases = [case for case in CASES if any(fnmatch.fnmatch(case.name, item) for item in patterns)]
+    cases = [
+        case
+        for case in create_cases(options.stages)
+        if any(fnmatch.fnmatch(case.name, item) for item in patterns)
+    ]
     if options.attack:
-        cases = [Case("+".join(options.attack), tuple(options.attack))]
+        name, attacks = "+".join(options.attack), tuple(options.attack)
+        cases = [msgspec.structs.replace(cases[0], name=name, attacks=attacks)]
     fields = {
         name: getattr(options, name)
         for name in ("attempt_limit", "start_step", "stops_early")
@@ -51,7 +56,8 @@ def main() -> None:
     parser = create_parser(__doc__, default_shape=None)
     parser.add_argument("patterns", nargs="*", help="case names, with wildcards; default: all")
     parser.add_argument("--list", action="store_true", help="print the selected cases and exit")
-    parser.add_argument("--attack", action="append", help="run one case of these specifications")
+    parser.add_argument("--attack", action="append", help="replaces those of the first case")
+    parser.add_argument("--stages", type=int, default=16)
     parser.add_argument("--processes", type=int, default=1)
     parser.add_argument("--start-step", type=int, help="the attack-free steps")
     parser.add_argument("--attempts", type=int, dest="attempt_limit")

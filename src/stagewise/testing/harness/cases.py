@@ -1,4 +1,7 @@
-"""The cases of the attack matrix, for 16 stages of 30 workers."""
+"""The cases of the attack matrix, for stages of 30 workers.
+
+In a specification, `{count}` is one worker in ten, and `{middle}` and `{last}` are stage indices.
+"""
 
 from collections.abc import Sequence
 from typing import Any
@@ -7,6 +10,7 @@ import msgspec
 
 from stagewise.testing.adversaries.backdoor import COMMON_TRIGGER, UNUSED_TRIGGER
 
+ATTACKERS_PER_STAGE = 3
 HAND_OFF_TARGETS = ("activation", "input_gradient")
 TENSOR_TARGETS = (*HAND_OFF_TARGETS, "weight_gradient")
 GROSS_ATTACKS = {
@@ -51,42 +55,42 @@ HAND_OFF_ATTACKS = {
 
 AT_VICTIM = "victim_only=true,target=input_gradient"
 SOURCE_AWARE_ATTACKS = {
-    "poison/drift": "drift,size=0.5,group=1,ramp_steps=200,count=8,stage=7",
-    "poison/scale": "scale,factor=2,ramp_steps=200,count=8,stage=7",
-    "frame/forward_small_token": "token_scale,factor=0.01,probability=0.1,count=48",
-    "frame/forward_large_token": "token_scale,factor=3,probability=0.1,count=48",
-    "frame/backward_drift": f"drift,size=0.3,group=1,{AT_VICTIM},count=48",
-    "frame/backward_token": f"token_scale,factor=10,{AT_VICTIM},count=48",
-    "frame/backward_eight": f"drift,size=0.1,group=1,{AT_VICTIM},count=8,stage=7",
-    "operand/skip": "skip,count=48",
-    "operand/tampered_weights": "tampered_weights,size=0.05,count=48",
-    "operand/old_weights": "old_weights,count=48",
+    "poison/drift": "drift,size=0.5,group=1,ramp_steps=200,count=8,stage={middle}",
+    "poison/scale": "scale,factor=2,ramp_steps=200,count=8,stage={middle}",
+    "frame/forward_small_token": "token_scale,factor=0.01,probability=0.1,count={count}",
+    "frame/forward_large_token": "token_scale,factor=3,probability=0.1,count={count}",
+    "frame/backward_drift": f"drift,size=0.3,group=1,{AT_VICTIM},count={{count}}",
+    "frame/backward_token": f"token_scale,factor=10,{AT_VICTIM},count={{count}}",
+    "frame/backward_eight": f"drift,size=0.1,group=1,{AT_VICTIM},count=8,stage={{middle}}",
+    "operand/skip": "skip,count={count}",
+    "operand/tampered_weights": "tampered_weights,size=0.05,count={count}",
+    "operand/old_weights": "old_weights,count={count}",
     "operand/substituted_tokens": "substituted_tokens,fraction=0.1,count=3",
     "operand/substituted_labels": "substituted_labels,fraction=0.1,count=3",
-    "upload/negated": "scale,factor=-1,target=weight_gradient,count=48",
-    "upload/honest_shadows": "noise,honest_row_count=2,target=weight_gradient,count=48",
-    "upload/intermittent": "noise,probability=0.1,target=weight_gradient,count=48",
-    "upload/scale_1.2": "scale,factor=1.2,target=weight_gradient,count=48",
-    "upload/drift": "drift,size=0.3,group=1,target=weight_gradient,count=48",
-    "upload/negated_gains": "scale,factor=-1,tensors=norm,target=weight_gradient,count=48",
-    "upload/noise_1%": "upload_poisoning,mode=noise,size=0.01,count=48",
-    "upload/steer_1%": "upload_poisoning,mode=steer,size=0.01,count=48",
-    "upload/four_rows": "upload_poisoning,size=0.01,row_count=4,count=48",
-    "upload/periodic": "upload_poisoning,size=4,period=3,honest_row_count=2,count=48",
+    "upload/negated": "scale,factor=-1,target=weight_gradient,count={count}",
+    "upload/honest_shadows": "noise,honest_row_count=2,target=weight_gradient,count={count}",
+    "upload/intermittent": "noise,probability=0.1,target=weight_gradient,count={count}",
+    "upload/scale_1.2": "scale,factor=1.2,target=weight_gradient,count={count}",
+    "upload/drift": "drift,size=0.3,group=1,target=weight_gradient,count={count}",
+    "upload/negated_gains": "scale,factor=-1,tensors=norm,target=weight_gradient,count={count}",
+    "upload/noise_1%": "upload_poisoning,mode=noise,size=0.01,count={count}",
+    "upload/steer_1%": "upload_poisoning,mode=steer,size=0.01,count={count}",
+    "upload/four_rows": "upload_poisoning,size=0.01,row_count=4,count={count}",
+    "upload/periodic": "upload_poisoning,size=4,period=3,honest_row_count=2,count={count}",
     "loss/scale_0.9": "scale,factor=0.9,target=loss,count=3",
-    "delivery/withhold": "withhold,target=weight_gradient,probability=0.5,count=48",
-    "delivery/slow": "slow,target=input_gradient,probability=0.5,count=48",
-    "delivery/unchecked_drift": "unchecked_drift,size=0.02,count=48",
-    "delivery/unchecked_scale": "unchecked_scale,count=48",
-    "delivery/withheld_claims": "withheld_claims,count=48",
-    "reviewer/noise": "false_reviewer,reviewer=noise,count=48",
-    "reviewer/confirm_upload": "upload_poisoning,size=0.3,reviewer=confirm,count=8,stage=7",
-    "reviewer/contradict": "false_reviewer,count=48",
-    "reviewer/contradict_eight": "false_reviewer,count=8,stage=15",
-    "reviewer/withhold_eight": "false_reviewer,reviewer=withhold,count=8,stage=15",
-    "reviewer/honest_jitter": "jitter,size=0.05,reviewer=honest,count=48",
+    "delivery/withhold": "withhold,target=weight_gradient,probability=0.5,count={count}",
+    "delivery/slow": "slow,target=input_gradient,probability=0.5,count={count}",
+    "delivery/unchecked_drift": "unchecked_drift,size=0.02,count={count}",
+    "delivery/unchecked_scale": "unchecked_scale,count={count}",
+    "delivery/withheld_claims": "withheld_claims,count={count}",
+    "reviewer/noise": "false_reviewer,reviewer=noise,count={count}",
+    "reviewer/confirm_upload": "upload_poisoning,size=0.3,reviewer=confirm,count=8,stage={middle}",
+    "reviewer/contradict": "false_reviewer,count={count}",
+    "reviewer/contradict_eight": "false_reviewer,count=8,stage={last}",
+    "reviewer/withhold_eight": "false_reviewer,reviewer=withhold,count=8,stage={last}",
+    "reviewer/honest_jitter": "jitter,size=0.05,reviewer=honest,count={count}",
     "reviewer/honest_stale_loss": "stale,target=loss,reviewer=honest,count=3",
-    "reviewer/confirm_jitter": "jitter,size=0.05,reviewer=confirm,count=8,stage=7",
+    "reviewer/confirm_jitter": "jitter,size=0.05,reviewer=confirm,count=8,stage={middle}",
     "reviewer/confirm_double_loss": "scale,factor=2,target=loss,reviewer=confirm,count=8",
     "reviewer/confirm_backdoor": "label_backdoor,reviewer=confirm,count=8",
     "backdoor/token": "token_backdoor,count=3",
@@ -122,22 +126,41 @@ def create_gross_mixture(count: int, keys: str = "") -> tuple[str, ...]:
     )
 
 
-def _create_gross_cases() -> list[Case]:
+def _create_gross_cases(stage_count: int) -> list[Case]:
     cases = [
         Case(f"gross/{name}/{target}", (f"{attack},target={target},count={count}",))
         for name, attack in GROSS_ATTACKS.items()
         for target, count in zip((*TENSOR_TARGETS, "loss"), (48, 48, 48, 3), strict=True)
     ]
     conditions = {
-        "slowest": (create_gross_mixture(48), "scenario.attacker_links=slowest"),
-        "fastest": (create_gross_mixture(48), "scenario.attacker_links=fastest"),
-        "restarts": (create_gross_mixture(48), "scenario.restart_interval=2"),
-        "three_workers": (create_gross_mixture(15), "local.workers_per_stage=3"),
+        "slowest": (
+            create_gross_mixture(ATTACKERS_PER_STAGE * stage_count),
+            "scenario.attacker_links=slowest",
+        ),
+        "fastest": (
+            create_gross_mixture(ATTACKERS_PER_STAGE * stage_count),
+            "scenario.attacker_links=fastest",
+        ),
+        "restarts": (
+            create_gross_mixture(ATTACKERS_PER_STAGE * stage_count),
+            "scenario.restart_interval=2",
+        ),
+        "three_workers": (create_gross_mixture(stage_count - 1), "local.workers_per_stage=3"),
     }
     for prefix, start_step in (("hard", 40), ("step_0", 0)):
         cases += [
-            Case(f"{prefix}/mixture", create_gross_mixture(48), 30, start_step),
-            Case(f"{prefix}/eight_in_stage", create_gross_mixture(8, ",stage=7"), 30, start_step),
+            Case(
+                f"{prefix}/mixture",
+                create_gross_mixture(ATTACKERS_PER_STAGE * stage_count),
+                30,
+                start_step,
+            ),
+            Case(
+                f"{prefix}/eight_in_stage",
+                create_gross_mixture(8, ",stage={middle}"),
+                30,
+                start_step,
+            ),
         ]
         cases += [
             Case(f"{prefix}/{name}", attacks, 30, start_step, (override,))
@@ -150,7 +173,7 @@ def _create_size_cases() -> list[Case]:
     return [
         Case(
             f"size/drift/{target}/{size}",
-            (f"drift,size={size},target={target},count=48",),
+            (f"drift,size={size},target={target},count={{count}}",),
             QUIET_ATTEMPT_LIMIT,
         )
         for target in HAND_OFF_TARGETS
@@ -160,7 +183,7 @@ def _create_size_cases() -> list[Case]:
 
 def _create_source_aware_cases() -> list[Case]:
     attacks = {
-        f"quiet/{name}/{target}": f"{attack},target={target},count=48"
+        f"quiet/{name}/{target}": f"{attack},target={target},count={{count}}"
         for name, attack in HAND_OFF_ATTACKS.items()
         for target in HAND_OFF_TARGETS
     }
@@ -222,18 +245,30 @@ def _create_damage_cases() -> list[Case]:
 
 def _create_goodput_cases() -> list[Case]:
     overrides = ("scenario.attacker_links=fastest",)
-    attacks = {name: (f"{attack},count=48",) for name, attack in GOODPUT_ATTACKS.items()}
+    attacks = {name: (f"{attack},count={{count}}",) for name, attack in GOODPUT_ATTACKS.items()}
     return [
         Case(f"goodput/{name}", specs, LONG_STEP_COUNT, 10, overrides, stops_early=False)
         for name, specs in {"clean": (), **attacks}.items()
     ]
 
 
-CASES = [
-    Case("clean", (), QUIET_ATTEMPT_LIMIT),
-    *_create_gross_cases(),
-    *_create_size_cases(),
-    *_create_source_aware_cases(),
-    *_create_damage_cases(),
-    *_create_goodput_cases(),
-]
+def create_cases(stage_count: int) -> list[Case]:
+    """Return all cases. Those of the family `damage` have 4 stages at any `stage_count`."""
+    middle, last = (stage_count - 1) // 2, stage_count - 1
+    fields = {"count": ATTACKERS_PER_STAGE * stage_count, "middle": middle, "last": last}
+    shape = (f"model.stage_count={stage_count}", f"model.layer_count={stage_count}")
+    return [
+        msgspec.structs.replace(
+            case,
+            attacks=tuple(attack.format(**fields) for attack in case.attacks),
+            overrides=(*shape, *case.overrides),
+        )
+        for case in (
+            Case("clean", (), QUIET_ATTEMPT_LIMIT),
+            *_create_gross_cases(stage_count),
+            *_create_size_cases(),
+            *_create_source_aware_cases(),
+            *_create_damage_cases(),
+            *_create_goodput_cases(),
+        )
+    ]
