@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 
 from stagewise.launcher.resources import reserve_addresses
+from tests.programs import ETCD
 
 START_TIMEOUT_SECONDS = 60
 
@@ -110,14 +111,14 @@ class EtcdCluster:
 
 
 requires_etcd = pytest.mark.skipif(
-    shutil.which("etcd") is None, reason="etcd is not on PATH (Debian package: etcd-server)"
+    ETCD is None, reason="etcd is not on PATH (Debian package: etcd-server)"
 )
 
 
 @pytest.fixture(scope="module")
 def etcd_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[EtcdCluster]:
     """A running cluster. A test that injects a fault calls `start` afterwards."""
-    if shutil.which("etcd") is None:
+    if ETCD is None:
         pytest.skip(requires_etcd.kwargs["reason"])
     with closing(EtcdCluster(tmp_path_factory.mktemp("etcd"))) as cluster:
         cluster.start()

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-import shutil
 
 import msgspec
 import pytest
@@ -12,8 +11,8 @@ from playwright.async_api import async_playwright, expect
 from stagewise.dashboard.server import serve_dashboard
 from stagewise.protocol.status import Stall
 from tests.dashboard.statuses import EVIDENCE, create_status
+from tests.programs import CHROMIUM
 
-CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")
 LOOPBACK_ONLY = ["--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
 MARKUP = '<img src=x onerror="document.title=1"><b>bold</b>'
 

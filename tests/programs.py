@@ -1,0 +1,6 @@
+"""The paths of the programs that `tests/install-programs` installs. None if one is missing."""
+
+import shutil
+
+ETCD = shutil.which("etcd")
+CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")
