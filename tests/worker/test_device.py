@@ -1,3 +1,4 @@
+import shutil
 from types import SimpleNamespace
 
 import psutil
@@ -6,7 +7,7 @@ import torch
 
 from stagewise.config import ModelConfig
 from stagewise.model.layout import create_layout
-from stagewise.worker.device import create_tested_executor
+from stagewise.worker.device import create_tested_executor, explain_unusable_gpu
 from stagewise.worker.errors import WorkerError
 
 LAYOUT = create_layout(ModelConfig(), 1)
@@ -27,3 +28,23 @@ def test_gpu_worker_needs_both_kinds_of_memory(
     monkeypatch.setattr(psutil, "virtual_memory", lambda: SimpleNamespace(available=host_bytes))
     with pytest.raises(WorkerError, match=f"Stage 1 needs .* {expected_location}.*Close other"):
         create_tested_executor(LAYOUT, "cuda")
+
+
+@pytest.mark.parametrize(
+    ("cuda_version", "visible_devices", "expected_remedy"),
+    [
+        (None, None, "Install a CUDA build"),
+        ("13.0", "", "Unset"),
+        ("13.0", None, "update the driver"),
+    ],
+)
+def test_unusable_gpu_is_explained(monkeypatch, cuda_version, visible_devices, expected_remedy):
+    monkeypatch.setattr(torch.cuda, "is_available", lambda: False)
+    monkeypatch.setattr(torch.version, "cuda", cuda_version)
+    monkeypatch.delenv("CUDA_VISIBLE_DEVICES", raising=False)
+    if visible_devices is not None:
+        monkeypatch.setenv("CUDA_VISIBLE_DEVICES", visible_devices)
+    monkeypatch.setattr(shutil, "which", lambda name: None)
+    assert explain_unusable_gpu() is None
+    monkeypatch.setattr(shutil, "which", lambda name: name)
+    assert expected_remedy in explain_unusable_gpu()

@@ -56,15 +56,14 @@ def test_weights_with_another_hash_are_not_used():
     assert error.value.code == "old_weights"
 
 
-def test_delta_of_a_refused_step_leaves_the_committed_replica_usable():
+def test_delta_leaves_the_previous_replica_usable():
     engine = create_loaded_engine()
     task = create_forward(engine, [0], torch.ones(1, 8, 64))
     expected = engine.execute_batch([task])
     delta = engine.codecs.replica.encode_delta(2 * WEIGHTS, WEIGHTS)
-    engine.execute_batch([WeightsDelta(REPLICA_HASH, hash_weights(2 * WEIGHTS), delta)])
+    engine.execute_batch([WeightsDelta(REPLICA_HASH, hash_weights(2 * WEIGHTS), delta, 2)])
     assert engine.declare_weights().replica_hashes == [hash_weights(2 * WEIGHTS), REPLICA_HASH]
     assert engine.execute_batch([task]) == expected
-    assert engine.declare_weights().replica_hashes == [REPLICA_HASH]
 
 
 def test_batched_requests_get_the_results_of_separate_ones():
@@ -104,6 +103,6 @@ def test_faulty_device_fails_the_self_test():
         def run_forward(self, keys, inputs, labels):
             return 1.2 * super().run_forward(keys, inputs, labels)
 
-    assert device.create_tested_executor(LAYOUT, "cpu").dtype == torch.float32
+    assert device.create_tested_executor(LAYOUT, "cpu").device.type == "cpu"
     with pytest.raises(WorkerError, match="self-test of cpu failed"):
-        device.compare_with_reference(FaultyExecutor(LAYOUT))
+        device.run_self_test(FaultyExecutor(LAYOUT))

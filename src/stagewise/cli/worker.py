@@ -69,7 +69,7 @@ def _convert_cap(context: click.Context, parameter: click.Parameter, mbit: float
     "--state-dir",
     "state_directory",
     type=click.Path(file_okay=False, path_type=Path),
-    help="Holds the worker's key. Default: a directory for this invitation in your profile.",
+    help="Holds the key and the saved weights. Default: one for this invitation in your profile.",
 )
 @click.option(
     "--name", default="", envvar="STAGEWISE_NAME", help="Shown with your contribution to the run."
@@ -135,15 +135,22 @@ def _select_device_name(requested_name: str) -> str:
     """Fail before the invitation is used if the device does not exist."""
     import torch
 
-    from stagewise.worker.device import select_device
+    from stagewise.numerics.devices import set_current_device
+    from stagewise.worker.device import INSTALLATION_URL, explain_unusable_gpu, select_device
 
     try:
         device = select_device(requested_name)
-        torch.zeros(1, device=device).item()
+        torch.ones(1, device=device).item()
+        set_current_device(device)
     except (AssertionError, ImportError, RuntimeError) as error:
         cause = str(error).partition("\n")[0].partition(". ")[0]
-        message = f"cannot use {requested_name}: {cause}. Use auto, cuda, cuda:N, mps or cpu."
+        remedy = explain_unusable_gpu() or "Use auto, cuda, cuda:N, mps or cpu."
+        if "no kernel image" in cause:
+            remedy = f"Install a PyTorch build for this GPU's architecture from {INSTALLATION_URL}"
+        message = f"cannot use {requested_name}: {cause}. {remedy}"
         raise click.BadParameter(message, param_hint="--device") from error
+    if requested_name == "auto" and (explanation := explain_unusable_gpu()):
+        click.echo(explanation, err=True)
     return str(device)
 
 

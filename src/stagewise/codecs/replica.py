@@ -3,11 +3,13 @@
 A delta quantizes `weights - replica`, so whatever one delta omits is part of the next. Its payload
 is one bfloat16 scale for each block, then the packed codes. Applying it computes
 `replica + scale * level`. The product of a bfloat16 and a small integer is exact in float32, so the
-result has one IEEE 754 rounding and is identical on every CPU, with or without fused multiply-add.
+result has one IEEE 754 rounding and is identical on every device, with or without fused
+multiply-add.
 """
 
 import functools
 import math
+from collections.abc import Sequence
 
 import blake3
 import numpy as np
@@ -28,6 +30,7 @@ from stagewise.codecs.floats import decode_floats, view_bytes
 from stagewise.jit import compile_kernel, create_input_type
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_floats, concatenate_buffers
+from stagewise.numerics.devices import allocate_on_device
 from stagewise.numerics.parallel import get_thread_count
 from stagewise.protocol.parts import Buffer
 
@@ -40,6 +43,7 @@ MIN_SCALE = 1e-30
 """Smaller scales become 0, so that a product is never subnormal."""
 PARALLEL_HASH_MIN_BYTES = 1 << 26
 TILE_BLOCK_COUNT = 16
+ACCELERATOR_CHUNK_BLOCK_COUNT = 128 * CHUNK_BLOCK_COUNT
 
 
 def hash_weights(flat: Tensor) -> str:
@@ -174,9 +178,46 @@ class ReplicaCodec:
         check_payload_size(f"the {self.name} replica delta", len(delta), self.delta_size)
         if self.name == "float32":
             return decode_floats(delta, "float32")
+        return self._apply_on_cpu(replica, delta, allocate_floats(self._parameter_count))
+
+    def import_delta(self, delta: Buffer, device: torch.device) -> Tensor:
+        """Return a copy of `delta` on `device`, for `apply_deltas`."""
+        check_payload_size(f"the {self.name} replica delta", len(delta), self.delta_size)
+        return torch.tensor(np.frombuffer(delta, np.uint8), device=device)
+
+    def apply_deltas(self, replica: Tensor, deltas: Sequence[Tensor]) -> Tensor:
+        """Like `apply_delta` for one or more imported deltas, on the device of `replica`."""
+        if self.name == "float32":
+            return deltas[-1].view(torch.float32)
+        output = allocate_on_device(self._parameter_count, replica.device)
+        for delta in deltas:
+            if replica.is_cpu:
+                replica = self._apply_on_cpu(replica, view_bytes(delta), output)
+            else:
+                replica = self.apply_with_torch(replica, delta, output)
+        return output
+
+    def apply_with_torch(self, replica: Tensor, delta: Tensor, output: Tensor) -> Tensor:
+        """Write the next replica to `output`, on any device, with the bits of the CPU's kernel."""
+        bit_count, size = self.packing.bit_count, self.packing.block_size
+        max_code, block_count = (1 << bit_count) - 1, ACCELERATOR_CHUNK_BLOCK_COUNT
+        shifts = torch.arange(0, 8, bit_count, dtype=torch.uint8, device=delta.device)[:, None]
+        for sources, targets, scales, packed in zip(
+            replica.view(-1, size).split(block_count),
+            output.view(-1, size).split(block_count),
+            delta[: self._scales_size].view(torch.bfloat16).float()[:, None].split(block_count),
+            delta[self._scales_size :].split(block_count * size * bit_count // 8),
+            strict=True,
+        ):
+            planes = packed.view(-1, 1, GROUP_SIZE * bit_count // 8) >> shifts
+            codes = planes.bitwise_and_(max_code).view(torch.int8).view(-1)[: sources.numel()]
+            levels = codes.mul_(2).sub_(max_code).float().view_as(sources)
+            torch.addcmul(sources, levels, scales, out=targets)
+        return output
+
+    def _apply_on_cpu(self, replica: Tensor, delta: Buffer, output: Tensor) -> Tensor:
         scales = decode_floats(memoryview(delta)[: self._scales_size], "bfloat16").numpy()
         packed = np.frombuffer(delta, np.uint8, offset=self._scales_size)
-        output = allocate_floats(self._parameter_count)
         blocks = (self._view_blocks(replica), self._view_blocks(output))
         operands = (packed, scales, self.packing.bit_count, *blocks)
         self.packing.process_blocks(functools.partial(_apply_range, *operands))

@@ -86,11 +86,15 @@ class BlockRotation:
     def sample_coordinates(self, flat: Tensor, indices: np.ndarray) -> np.ndarray:
         """Return the rotated coordinates `indices` of `flat`."""
         values = flat.detach().reshape(-1, self._block_size)
-        block_indices, column_indices = np.divmod(indices.astype(np.int64), self._block_size)
-        table = np.stack([block_indices, block_indices % CHUNK_BLOCK_COUNT, column_indices])
-        chunks = torch.from_numpy(table).to(flat.device).split(self._chunk_block_count // 4, 1)
+        device_indices = torch.from_numpy(indices.astype(np.int64)).to(flat.device)
+        block_indices = device_indices // self._block_size
+        table = (
+            block_indices,
+            block_indices % CHUNK_BLOCK_COUNT,
+            device_indices % self._block_size,
+        )
         coordinates = []
-        for blocks, sign_rows, columns in chunks:
+        for blocks, sign_rows, columns in torch.stack(table).split(self._chunk_block_count // 4, 1):
             terms = values.index_select(0, blocks).mul_(self._signs.index_select(0, sign_rows))
             coordinates.append(terms.mul_(self._matrix.index_select(0, columns)).sum(1))
         return torch.cat(coordinates).cpu().numpy()

@@ -9,9 +9,8 @@ from typing import NamedTuple
 from stagewise.config import RunConfig
 from stagewise.model.layout import create_layout
 from stagewise.storage.footprint import PROCESS_BYTES, estimate_footprint, estimate_stage_sizes
-from stagewise.worker.memory import HOST_BYTES_PER_PARAMETER, estimate_memory_bytes
+from stagewise.worker.memory import HOST_BYTES_PER_PARAMETER, estimate_device_bytes
 
-BFLOAT16_BYTES = 2
 COMMIT_BYTES_PER_STAGE = 500
 COMMIT_BYTES_PER_WORKER = 3
 
@@ -26,7 +25,7 @@ class Requirements(NamedTuple):
 
 
 def estimate_requirements(config: RunConfig, workers_per_stage: int) -> dict[str, Requirements]:
-    """Return the requirements by role. A worker computes on a GPU, in bfloat16."""
+    """Return the requirements by role. A worker computes on a GPU."""
     model, training = config.model, config.training
     verifier_count = len(config.cluster.verifiers)
     stages, workers = zip(
@@ -40,7 +39,7 @@ def estimate_requirements(config: RunConfig, workers_per_stage: int) -> dict[str
         for index in range(verifier_count)
     ]
     layouts = (create_layout(model, index) for index in range(model.stage_count))
-    gpu_bytes = max(estimate_memory_bytes(layout, BFLOAT16_BYTES) for layout in layouts)
+    gpu_bytes = max(estimate_device_bytes(layout) for layout in layouts)
     token_bytes = 2 * 4 * training.microbatch_count * model.sequence_length
     return {
         "coordinator": base._replace(sent_bytes=token_bytes),
@@ -72,4 +71,6 @@ def _estimate_stage(
     share = sizes.hand_offs / worker_count
     parameter_count = create_layout(config.model, stage_index).parameter_count
     worker_memory = PROCESS_BYTES + HOST_BYTES_PER_PARAMETER * parameter_count
-    return verifier, Requirements(worker_memory, 0, share + sizes.upload, share + sizes.delta)
+    return verifier, Requirements(
+        worker_memory, 4 * parameter_count, share + sizes.upload, share + sizes.delta
+    )

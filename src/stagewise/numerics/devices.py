@@ -1,16 +1,18 @@
 """The few calls that differ between the CPU and an accelerator."""
 
-import contextlib
+from concurrent.futures import Future
 
 import torch
 from torch import Tensor
 
 from stagewise.numerics.buffers import allocate_floats
+from stagewise.numerics.parallel import run_in_background
 
 
-def use_device(device: torch.device) -> contextlib.AbstractContextManager[object]:
+def set_current_device(device: torch.device) -> None:
     """Make `device` current in this thread. Each new thread starts on `cuda:0`."""
-    return torch.cuda.device(device) if device.type == "cuda" else contextlib.nullcontext()
+    if device.type == "cuda" and device.index is not None:
+        torch.cuda.set_device(device)
 
 
 def allocate_on_device(count: int, device: torch.device) -> Tensor:
@@ -24,3 +26,20 @@ def copy_to_host(tensor: Tensor) -> Tensor:
         return tensor.cpu()
     # PyTorch reuses pinned buffers, which saves the page faults and the driver's staging copy.
     return torch.empty(tensor.shape, dtype=tensor.dtype, pin_memory=True).copy_(tensor)
+
+
+def start_host_copy(tensor: Tensor) -> Future[Tensor]:
+    """Run `copy_to_host` beside later operations on the device. They must not modify `tensor`."""
+    if not tensor.is_cuda:
+        result = Future[Tensor]()
+        result.set_result(tensor.cpu())
+        return result
+    stream = torch.cuda.Stream(tensor.device)
+    stream.wait_stream(torch.cuda.current_stream(tensor.device))
+
+    def copy_on_stream() -> Tensor:
+        set_current_device(tensor.device)
+        with torch.cuda.stream(stream):
+            return copy_to_host(tensor)
+
+    return run_in_background(copy_on_stream)

@@ -10,7 +10,7 @@ import functools
 import math
 import os
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any, TypeVar
 
 import numpy as np
@@ -19,6 +19,7 @@ import torch
 PARALLEL_MIN_ELEMENTS = 1 << 22
 TASKS_PER_THREAD = 4
 """With more than one, a thread that shares its core does not delay the whole operation."""
+BACKGROUND_THREAD_COUNT = 3
 
 Result = TypeVar("Result")
 
@@ -42,9 +43,14 @@ def get_thread_count() -> int:
 
 
 @functools.cache
-def _get_executor(process_id: int, thread_count: int) -> ThreadPoolExecutor:
+def _get_executor(process_id: int, thread_count: int, name: str = "task") -> ThreadPoolExecutor:
     """Concurrent operations share one queue. A forked process needs its own threads."""
-    return ThreadPoolExecutor(thread_count, "task")
+    return ThreadPoolExecutor(thread_count, name)
+
+
+def run_in_background(function: Callable[[], Result]) -> Future[Result]:
+    """Start `function` on a thread that `map_tasks` does not use."""
+    return _get_executor(os.getpid(), BACKGROUND_THREAD_COUNT, "background").submit(function)
 
 
 def map_tasks(

@@ -20,6 +20,8 @@ MAX_OWNER_WAIT_SECONDS = 1.0
 MAX_PAYLOAD_COUNT = 1024
 MAX_TASK_SIZE = 8
 """The microbatches in one `Forward` or `Backward`."""
+MAX_SHARE_SIZE = 2**31 - 1
+ShareSize = Annotated[int, msgspec.Meta(gt=0, le=MAX_SHARE_SIZE)]
 PERTURBATION_SIGNS = (1, -1)
 
 
@@ -79,6 +81,14 @@ class Ready(Message, frozen=True):
     download_hash: str | None
     """The replica of an interrupted download, of which the worker has `download_size` bytes."""
     download_size: int
+    max_share_size: ShareSize = MAX_SHARE_SIZE
+    """The number of microbatches of one attempt for which the worker has memory."""
+
+
+class ShareLimit(Message, frozen=True):
+    """A notification that replaces `Ready.max_share_size`."""
+
+    max_share_size: ShareSize
 
 
 class Drain(Message, frozen=True):
@@ -295,6 +305,7 @@ WORKER_MESSAGES = (
     Hello,
     Join,
     Ready,
+    ShareLimit,
     Drain,
     LinkSample,
     Tensors,

@@ -8,6 +8,7 @@ from torch import Tensor
 from stagewise.codecs.stage import StageCodecs
 from stagewise.detection.audits.measurements import derive_projection_key, project_coordinates
 from stagewise.model.executor import StageExecutor
+from stagewise.numerics.devices import start_host_copy
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.worker import (
     Backward,
@@ -25,15 +26,18 @@ from stagewise.worker.audits import run_passes, sample_gradient
 class WorkerAttempt:
     """`executor` has the attempt's weights, and no other attempt uses it."""
 
-    def __init__(self, codecs: StageCodecs, executor: StageExecutor) -> None:
+    def __init__(self, codecs: StageCodecs, executor: StageExecutor, replica_hash: str) -> None:
+        self.executor = executor
+        self.replica_hash = replica_hash
+        self.share_size = 0
         self._codecs = codecs
-        self._executor = executor
         self._unchallenged: dict[int, Tensor] = {}
-        """The exact gradient of each upload, by codec seed."""
+        """The exact gradient of each upload, on the CPU, by codec seed."""
 
     def run_forward(self, tasks: Sequence[Forward]) -> list[Tensors]:
         codecs = self._codecs
-        outputs = self._executor.run_forward(
+        self.share_size += sum(len(task.microbatches) for task in tasks)
+        outputs = self.executor.run_forward(
             [index for task in tasks for index in task.microbatches],
             codecs.decode_inputs([payload for task in tasks for payload in task.inputs]),
             codecs.decode_labels([payload for task in tasks for payload in task.labels]),
@@ -45,7 +49,7 @@ class WorkerAttempt:
         codecs = self._codecs
         microbatches = [index for task in tasks for index in task.microbatches]
         payloads = [payload for task in tasks for payload in task.output_gradients]
-        gradients = self._executor.run_backward(
+        gradients = self.executor.run_backward(
             microbatches, codecs.decode_output_gradients(payloads)
         )
         if gradients is None:
@@ -56,32 +60,34 @@ class WorkerAttempt:
         return self._create_replies(payloads, tasks)
 
     def take_over(self, request: TakeOver) -> None:
-        run_passes(self._executor, self._codecs, request.microbatches, request.operands)
+        self.share_size += len(request.microbatches)
+        run_passes(self.executor, self._codecs, request.microbatches, request.operands)
 
     def compute_upload(self, request: Upload) -> WeightGradient:
-        gradient = self._executor.compute_weight_gradient(request.microbatches)
-        if self._executor.checks_results and not math.isfinite(gradient.dot(gradient)):
+        gradient = self.executor.compute_weight_gradient(request.microbatches)
+        if self.executor.checks_results and not math.isfinite(gradient.dot(gradient)):
             raise RequestError("non_finite", "the device computed a non-finite weight gradient")
-        self._unchallenged[request.seed] = gradient
-        codec = self._codecs.get_gradient_codec(request.codec)
-        return WeightGradient(memoryview(codec.encode(gradient, request.seed)))
+        host_copy = start_host_copy(gradient)
+        payload = self._codecs.get_gradient_codec(request.codec).encode(gradient, request.seed)
+        self._unchallenged[request.seed] = host_copy.result()
+        return WeightGradient(memoryview(payload))
 
     def answer_challenge(self, request: ChallengeUpload) -> Claims:
         sample = request.sample
         exact = sample_gradient(self._codecs, self._unchallenged.pop(sample.codec_seed), sample)
         values = exact.astype("<f4").tobytes()
         key = derive_projection_key(sample, values)
-        projections = [
-            project_coordinates(sample_gradient(self._codecs, gradient, sample), sample, key)
-            for gradient in self._executor.compute_group_gradients(request.groups)
-        ]
+        gradients = self.executor.compute_group_gradients(request.groups)
+        # A loop variable would keep one gradient on the device while the next is computed.
+        samples = (sample_gradient(self._codecs, next(gradients), sample) for _ in request.groups)
+        projections = [project_coordinates(row, sample, key) for row in samples]
         return Claims(values, b"".join(row.astype("<f4").tobytes() for row in projections))
 
     def _decline_non_finite(
         self, payloads: list[bytes], is_finite: Callable[[bytes], bool]
     ) -> list[bytes]:
         """Send nothing in place of a result that would count as an attack."""
-        if not self._executor.checks_results:
+        if not self.executor.checks_results:
             return payloads
         return [payload if is_finite(payload) else b"" for payload in payloads]
 

@@ -29,9 +29,8 @@ def run_audit(
     reviewer.load_weights(weights)
     rows = [_measure_repetition(reviewer, codecs, request)]
     for sign in PERTURBATION_SIGNS if request.perturbation_seed is not None else ():
-        generator = torch.Generator(weights.device).manual_seed(request.perturbation_seed or 0)
-        noise = torch.empty_like(weights).normal_(generator=generator)
-        reviewer.load_weights(noise.mul_(sign * PERTURBATION_SIZE).add_(1).mul_(weights))
+        reviewer.unload_weights()
+        reviewer.load_weights(_perturb_weights(weights, request.perturbation_seed or 0, sign))
         rows.append(_measure_repetition(reviewer, codecs, request))
     return Measurements(np.stack(rows).astype("<f4").tobytes())
 
@@ -51,6 +50,12 @@ def run_passes(
 def sample_gradient(codecs: StageCodecs, gradient: Tensor, sample: GradientSample) -> np.ndarray:
     codec = codecs.get_gradient_codec(sample.codec)
     return codec.sample_coordinates(gradient, sample.codec_seed, get_sample_indices(sample))
+
+
+def _perturb_weights(weights: Tensor, seed: int, sign: int) -> Tensor:
+    generator = torch.Generator(weights.device).manual_seed(seed)
+    noise = torch.empty_like(weights).normal_(generator=generator)
+    return noise.mul_(sign * PERTURBATION_SIZE).add_(1).mul_(weights)
 
 
 def _measure_repetition(reviewer: StageExecutor, codecs: StageCodecs, request: Audit) -> np.ndarray:

@@ -1,20 +1,20 @@
-"""Selects the device, and proves that it fits a stage and computes it correctly.
+"""Selects the device, and checks that it fits a stage and computes it correctly."""
 
-A faulty device would look like an attacker to the verifier, so the worker tests it before it
-accepts any work.
-"""
+import os
+import shutil
 
 import psutil
 import torch
 
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
-from stagewise.worker.errors import WorkerError
-from stagewise.worker.memory import HOST_BYTES_PER_PARAMETER, estimate_memory_bytes
+from stagewise.numerics.devices import set_current_device
+from stagewise.worker.errors import MEMORY_REMEDY, WorkerError
+from stagewise.worker.memory import estimate_device_bytes, estimate_host_bytes
+from stagewise.worker.self_test import run_self_test, run_short_self_test
 
-# bfloat16 differs from float32 by about 1% over a stage.
-MAX_SELF_TEST_ERROR = 0.05
 GIBIBYTE = 2**30
+INSTALLATION_URL = "https://pytorch.org/get-started/locally/"
 
 
 def select_device(name: str = "auto") -> torch.device:
@@ -24,64 +24,45 @@ def select_device(name: str = "auto") -> torch.device:
     return torch.accelerator.current_accelerator(check_available=True) or torch.device("cpu")
 
 
+def explain_unusable_gpu() -> str | None:
+    """Return the cause and the remedy, if the machine has an NVIDIA driver that PyTorch ignores."""
+    if shutil.which("nvidia-smi") is None or torch.cuda.is_available():
+        return None
+    prefix = f"This machine has an NVIDIA driver, but PyTorch {torch.__version__}"
+    if torch.version.cuda is None:
+        return f"{prefix} is built without CUDA. Install a CUDA build from {INSTALLATION_URL}"
+    if (visible := os.environ.get("CUDA_VISIBLE_DEVICES")) is not None:
+        return f"{prefix} finds no GPU with CUDA_VISIBLE_DEVICES={visible!r}. Unset that variable."
+    return (
+        f"{prefix} cannot initialize CUDA {torch.version.cuda}. If nvidia-smi fails or shows an "
+        f"older CUDA version, update the driver or install an older build from {INSTALLATION_URL}"
+    )
+
+
 def create_tested_executor(layout: StageLayout, device_name: str = "auto") -> StageExecutor:
     """Return an executor on the device, or raise `WorkerError` with the remedy."""
     device = select_device(device_name)
+    set_current_device(device)
+    torch.set_float32_matmul_precision("highest")  # An environment variable can enable TF32.
     _check_memory(layout, device)
     executor = StageExecutor(layout, device)
-    compare_with_reference(executor)
+    run_self_test(executor)
+    run_short_self_test(executor)  # Compiles the kernels that later tests need.
     return executor
 
 
 def _check_memory(layout: StageLayout, device: torch.device) -> None:
-    device_bytes = estimate_memory_bytes(layout, 4)
-    host_bytes = HOST_BYTES_PER_PARAMETER * layout.parameter_count
     checks = []
-    if device.type == "cuda":
-        checks.append((f"on {device}", device_bytes, torch.cuda.mem_get_info(device)[0]))
-    elif device.type == "cpu":
-        # The executor computes on the replica itself, and returns its gradient without a copy.
-        host_bytes += device_bytes - 8 * layout.parameter_count
-    else:
-        host_bytes += device_bytes
+    if is_cuda := device.type == "cuda":
+        torch.cuda.empty_cache()  # The memory of an earlier engine counts as free.
+        free_bytes = torch.cuda.mem_get_info(device)[0]
+        checks.append((f"on {device}", estimate_device_bytes(layout), free_bytes))
+    host_bytes = estimate_host_bytes(layout, is_cuda)
     checks.append(("of system memory", host_bytes, psutil.virtual_memory().available))
     for location, required, available in checks:
         if required > available:
             raise WorkerError(
                 f"Stage {layout.stage_index} needs {required / GIBIBYTE:.1f} GiB {location}, and "
-                f"{available / GIBIBYTE:.1f} GiB is free. Close other programs, or select another "
-                "device with --device. The invitation stays valid for this state directory."
-            )
-
-
-def compare_with_reference(executor: StageExecutor) -> None:
-    """Run one random microbatch on `executor` and in float32 on the CPU."""
-    layout, model = executor.layout, executor.layout.model
-    generator = torch.Generator().manual_seed(0)
-    weights = torch.randn(layout.parameter_count, generator=generator)
-    weights *= model.hidden_size**-0.5
-    for tensor in layout.split(weights).values():
-        if tensor.dim() == 1:
-            tensor.fill_(1.0)
-    shape = (1, model.sequence_length)
-    tokens = torch.randint(model.vocabulary_size, shape, generator=generator)
-    hidden, gradient = torch.randn(2, *shape, model.hidden_size, generator=generator)
-
-    def compute_results(candidate: StageExecutor) -> list[torch.Tensor]:
-        candidate.load_weights(weights)
-        inputs = tokens if layout.is_first else hidden
-        outputs = candidate.run_forward([0], inputs, tokens if layout.is_last else None)
-        candidate.run_backward([0], None if layout.is_last else gradient)
-        weight_gradient = candidate.compute_weight_gradient([0])
-        candidate.clear()
-        return [outputs, weight_gradient]
-
-    expected_results = compute_results(StageExecutor(layout))
-    for actual, expected in zip(compute_results(executor), expected_results, strict=True):
-        error = float(actual.sub_(expected).norm() / expected.norm())
-        if not error <= MAX_SELF_TEST_ERROR:
-            raise WorkerError(
-                f"The self-test of {executor.device} failed: its results differ from the CPU's by "
-                f"{error:.1%} (limit {MAX_SELF_TEST_ERROR:.0%}). Update the driver, remove any "
-                "overclocking, or use --device cpu."
+                f"{available / GIBIBYTE:.1f} GiB is free. {MEMORY_REMEDY} The invitation stays "
+                "valid for this state directory."
             )

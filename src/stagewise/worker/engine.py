@@ -7,9 +7,11 @@ from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
+from stagewise.numerics.devices import set_current_device
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import (
+    MAX_SHARE_SIZE,
     Audit,
     Backward,
     ChallengeUpload,
@@ -19,12 +21,14 @@ from stagewise.protocol.worker import (
     Ready,
     SelfTest,
     TakeOver,
+    Tensors,
     Upload,
     WeightsChunk,
     WeightsDelta,
 )
 from stagewise.worker.attempt import WorkerAttempt
 from stagewise.worker.audits import run_audit
+from stagewise.worker.health import DeviceHealth
 from stagewise.worker.replicas import ReplicaStore
 
 logger = logging.getLogger(__name__)
@@ -45,25 +49,62 @@ def can_batch(batch: Sequence[Message], request: Message, max_size: int = MAX_BA
     return request.attempt == tasks[0].attempt and row_count <= max_size
 
 
+def _is_declined(reply: Message) -> bool:
+    return isinstance(reply, Tensors) and not any(reply.payloads)
+
+
 class Engine:
     """Dispatches requests to the replicas and the open attempts. It outlives connections."""
 
     def __init__(
-        self, layout: StageLayout, compression: CompressionConfig, executor: StageExecutor
+        self,
+        layout: StageLayout,
+        compression: CompressionConfig,
+        executor: StageExecutor,
+        max_share_size: int = MAX_SHARE_SIZE,
     ) -> None:
         self.codecs = StageCodecs(layout, compression)
         self.max_batch_size = min(
             MAX_BATCH_SIZE, MAX_BATCH_TOKEN_COUNT // layout.model.sequence_length
         )
         self._executor = executor
-        self._replicas = ReplicaStore(self.codecs.replica)
+        self._replicas = ReplicaStore(self.codecs.replica, executor.device)
+        self._health = DeviceHealth(executor, max_share_size)
         self._attempts: dict[AttemptId, WorkerAttempt] = {}
 
+    @property
+    def max_share_size(self) -> int:
+        return self._health.max_share_size
+
     def declare_weights(self) -> Ready:
-        return self._replicas.declare_replicas()
+        return self._replicas.declare_replicas(self.max_share_size)
+
+    def export_replica(self) -> tuple[str, memoryview] | None:
+        set_current_device(self._executor.device)
+        return self._replicas.export_newest()
 
     def execute_batch(self, batch: Sequence[Message]) -> Sequence[Message]:
-        """Return one reply for each request. `batch` must satisfy `can_batch`."""
+        """Return one reply for each request. `batch` must satisfy `can_batch`.
+
+        Raises `WorkerError` if the device is faulty.
+        """
+        request = batch[0]
+        try:
+            set_current_device(self._executor.device)
+            replies = self._dispatch_batch(batch)
+        except Exception as error:
+            share_size = max((item.share_size for item in self._attempts.values()), default=0)
+            self._health.record_error(request, error, share_size)
+            raise
+        finally:
+            for attempt in self._attempts.values() if self._replicas.is_large else ():
+                attempt.executor.unload_weights()
+        self._health.record_success(request)
+        if isinstance(request, Forward) and any(map(_is_declined, replies)):
+            self._health.test_device()
+        return replies
+
+    def _dispatch_batch(self, batch: Sequence[Message]) -> Sequence[Message]:
         match request := batch[0]:
             case Forward():
                 forward = [task for task in batch if isinstance(task, Forward)]
@@ -83,6 +124,8 @@ class Engine:
                 return self._get_attempt(request.attempt).answer_challenge(request)
             case Audit():
                 replica = self._replicas.get_replica(request.replica_hash)
+                if request.perturbation_seed is not None:
+                    self._replicas.reserve_copy(request.replica_hash)
                 return run_audit(self._executor.create_reviewer(), self.codecs, replica, request)
             case WeightsDelta():
                 self._replicas.apply_delta(request)
@@ -90,6 +133,7 @@ class Engine:
                 self._replicas.append_chunk(request)
             case SelfTest():
                 logger.warning("this worker has a strike: %s", request.reason)
+                self._health.test_device()
                 self._replicas.verify_replicas()
             case MeasureLink():
                 return LinkSample(bytes(request.size))
@@ -107,13 +151,20 @@ class Engine:
                 if key.epoch == request.attempt.epoch
                 and key.number >= request.oldest_attempt_number
             }
+            self._health.record_attempt()
             executor = self._executor.create_sibling()
             executor.load_weights(self._replicas.get_replica(request.replica_hash))
             executor.begin_attempt(request.attempt.step, request.attempt.number)
-            self._attempts[request.attempt] = WorkerAttempt(self.codecs, executor)
-        return self._attempts[request.attempt]
+            self._attempts[request.attempt] = WorkerAttempt(
+                self.codecs, executor, request.replica_hash
+            )
+        return self._get_attempt(request.attempt)
 
-    def _get_attempt(self, attempt: AttemptId) -> WorkerAttempt:
-        if attempt not in self._attempts:
-            raise RequestError("unknown_attempt", f"no forward pass ran in {attempt}")
-        return self._attempts[attempt]
+    def _get_attempt(self, attempt_id: AttemptId) -> WorkerAttempt:
+        if (attempt := self._attempts.get(attempt_id)) is None:
+            raise RequestError("unknown_attempt", f"no forward pass ran in {attempt_id}")
+        if self._replicas.is_large:
+            if not self._replicas.has_replica(attempt.replica_hash):
+                raise RequestError("unknown_attempt", f"the weights of {attempt_id} are released")
+            attempt.executor.load_weights(self._replicas.get_replica(attempt.replica_hash))
+        return attempt

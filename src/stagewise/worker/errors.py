@@ -3,6 +3,12 @@
 from stagewise.protocol.eviction_text import describe_eviction
 from stagewise.protocol.records import Evidence
 
+DEVICE_REMEDY = (
+    "Restart the worker. If this recurs, update the driver, remove any overclocking, or select "
+    "another device with --device."
+)
+MEMORY_REMEDY = "Close other programs, or select another device with --device."
+
 
 class WorkerError(Exception):
     """The worker cannot take part in the run. The message names the cause and the remedy."""

@@ -1,20 +1,33 @@
 """The memory that a worker needs for a stage. It does not import PyTorch."""
 
 from stagewise.model.layout import StageLayout
+from stagewise.model.memory import MAX_SAVED_BYTES, estimate_saved_bytes
 
-# The share of a step for which saved activations must fit.
-PLANNED_MICROBATCH_COUNT = 16
-# In float32: two replicas during an update, and a weight gradient.
-HOST_BYTES_PER_PARAMETER = 12
+PLANNED_ATTEMPT_COUNT = 4
+"""The number of open attempts that the estimates assume."""
+MAX_MATERIALIZED_COUNT = 3
+"""The number of versions of a large stage's weights that the device holds as whole tensors."""
+HOST_BYTES_PER_PARAMETER = 16
+"""In float32: the replica that is hashed, and up to three uploads that await their challenges."""
 
 
-def estimate_memory_bytes(layout: StageLayout, bytes_per_value: int) -> int:
-    """Return the device memory for weights, one weight gradient and a share's saved tensors."""
-    model = layout.model
-    values_per_token = len(layout.layer_indices) * (
-        14 * model.hidden_size + 5 * model.intermediate_size
-    )
-    if layout.is_last:
-        values_per_token += 2 * model.vocabulary_size
-    saved_count = PLANNED_MICROBATCH_COUNT * model.sequence_length * values_per_token
-    return (layout.parameter_count + saved_count) * bytes_per_value + 4 * layout.parameter_count
+def estimate_device_bytes(layout: StageLayout) -> int:
+    """Return the memory for the replicas, one weight gradient and the passes of any share."""
+    microbatch_bytes = estimate_saved_bytes(layout)
+    saved_bytes = MAX_SAVED_BYTES // microbatch_bytes * microbatch_bytes
+    deltas_bytes = PLANNED_ATTEMPT_COUNT * layout.parameter_count // 4
+    flat_bytes = 4 * (MAX_MATERIALIZED_COUNT + 1) * layout.parameter_count
+    return flat_bytes + deltas_bytes + saved_bytes + 3 * microbatch_bytes
+
+
+def estimate_host_bytes(layout: StageLayout, has_device_memory: bool) -> int:
+    """Return the system memory that is independent of the share."""
+    device_bytes = 0 if has_device_memory else estimate_device_bytes(layout)
+    return HOST_BYTES_PER_PARAMETER * layout.parameter_count + device_bytes
+
+
+def estimate_max_share_size(layout: StageLayout, has_device_memory: bool, usable_bytes: int) -> int:
+    """Return the microbatches of one attempt whose arguments fit in half the remaining memory."""
+    free_bytes = (usable_bytes - estimate_host_bytes(layout, has_device_memory)) // 2
+    argument_bytes = 2 * 4 * layout.model.sequence_length * layout.model.hidden_size
+    return max(1, free_bytes // (PLANNED_ATTEMPT_COUNT * argument_bytes))

@@ -5,15 +5,18 @@ import math
 from collections.abc import Callable, Mapping
 
 from stagewise.config import CompressionConfig
-from stagewise.model.layout import create_layout
-from stagewise.protocol.worker import Admission
+from stagewise.model.layout import StageLayout, create_layout
+from stagewise.protocol.worker import MAX_SHARE_SIZE, Admission
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.inline import select_compute_host
 from stagewise.transport.invitation import Invitation
 from stagewise.worker.engine import Engine, ExecutorFactory
+from stagewise.worker.errors import WorkerError
 from stagewise.worker.joining import Joiner
+from stagewise.worker.memory import estimate_max_share_size
+from stagewise.worker.replica_cache import load_cached_replica, save_replica
 from stagewise.worker.session import Session
 from stagewise.worker.status import WorkerProgress
 
@@ -48,7 +51,7 @@ async def run_worker(
         progress.verifier, progress.activity = None, "connecting to the run"
         joined = await _join_unless_drained(joiner, owner, drain, progress)
         if joined is None:
-            return
+            break
         connection, admission = joined
         try:
             progress.worker_id, progress.stage_index = admission.worker_id, admission.stage_index
@@ -61,14 +64,34 @@ async def run_worker(
             if engine is None:
                 progress.activity = "testing the device"
                 layout = create_layout(admission.model, admission.stage_index)
-                executor = await host.run_blocking(create_executor, layout)
+                engine = await _create_engine(host, layout, admission.compression, create_executor)
                 token_count = layout.model.sequence_length
                 host = select_compute_host(host, layout.parameter_count * token_count)
-                engine = Engine(layout, admission.compression, executor)
             session = Session(host, connection, engine, progress)
             owner = await session.run(joiner, admission.owner, drain)
+        except WorkerError:
+            if engine is not None:
+                await save_replica(host, engine)
+            raise
         finally:
             connection.close("the worker left")
+    if engine is not None:
+        progress.activity = "saving the weights"
+        await save_replica(host, engine)
+
+
+async def _create_engine(
+    host: Host,
+    layout: StageLayout,
+    compression: CompressionConfig,
+    create_executor: ExecutorFactory,
+) -> Engine:
+    usable_bytes = host.measure_usable_memory()
+    executor = await host.run_blocking(create_executor, layout)
+    share_size = estimate_max_share_size(layout, executor.device.type == "cuda", usable_bytes)
+    engine = Engine(layout, compression, executor, min(share_size, MAX_SHARE_SIZE))
+    await load_cached_replica(host, engine)
+    return engine
 
 
 async def _join_unless_drained(

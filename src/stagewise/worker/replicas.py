@@ -1,55 +1,161 @@
-"""The recent versions of a stage's weights on a worker, each checked against its hash."""
+"""The recent versions of a stage's weights on a worker's device, each checked against its hash.
 
+Five versions of a large stage would fill a GPU. Only the oldest and the most recently used ones are
+therefore whole tensors, and the others are rebuilt from their deltas. A large version is also used
+while another thread hashes it. A mismatch then fails the first request after the hash is known.
+"""
+
+import itertools
+from concurrent.futures import wait
+from dataclasses import dataclass
+
+import torch
 from torch import Tensor
 
 from stagewise.codecs.replica import ReplicaCodec, hash_weights
+from stagewise.numerics.devices import copy_to_host, start_host_copy
+from stagewise.numerics.parallel import run_in_background
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.worker import Ready, WeightsChunk, WeightsDelta
+from stagewise.worker.memory import MAX_MATERIALIZED_COUNT
+
+MIN_LARGE_REPLICA_BYTES = 1 << 27
+
+
+@dataclass(eq=False)
+class _Version:
+    """Has `values`, or can be rebuilt from `source`: its base and its delta."""
+
+    replica_hash: str
+    values: Tensor | None = None
+    source: "tuple[_Version, Tensor] | None" = None
+    last_use: int = 0
+
+
+class _HashCheck:
+    """Copies a replica to the CPU and hashes it, in other threads."""
+
+    def __init__(self, values: Tensor, expected_hash: str) -> None:
+        self.expected_hash = expected_hash
+        self.host_copy = host_copy = start_host_copy(values)
+        self.actual_hash = run_in_background(lambda: hash_weights(host_copy.result()))
 
 
 class ReplicaStore:
-    """It outlives connections, and so does an interrupted download."""
+    """It outlives connections, and so does an interrupted download.
 
-    def __init__(self, codec: ReplicaCodec) -> None:
-        self._codec = codec
-        self._replicas: list[tuple[str, Tensor]] = []
-        """With their hashes, newest first."""
+    If `is_large`, a caller must release the result of `get_replica` before its next call.
+    """
+
+    def __init__(self, codec: ReplicaCodec, device: torch.device) -> None:
+        self.is_large = codec.full_size >= MIN_LARGE_REPLICA_BYTES
+        self._codec, self._device = codec, device
+        self._keeps_deltas = self.is_large and codec.delta_size < codec.full_size
+        self._versions: list[_Version] = []
+        """Newest first."""
+        self._use_counter = itertools.count(1)
+        self._check: _HashCheck | None = None
+        """Of the newest version."""
         self._download = bytearray()
         self._download_hash: str | None = None
 
-    def declare_replicas(self) -> Ready:
-        return Ready([name for name, _ in self._replicas], self._download_hash, len(self._download))
+    def declare_replicas(self, max_share_size: int) -> Ready:
+        hashes = [version.replica_hash for version in self._versions]
+        return Ready(hashes, self._download_hash, len(self._download), max_share_size)
 
     def get_replica(self, replica_hash: str) -> Tensor:
-        if replica_hash not in (replicas := dict(self._replicas)):
-            raise RequestError("old_weights", f"the worker's replicas are {list(replicas)}")
-        return replicas[replica_hash]
+        if self._check is not None and self._check.actual_hash.done():
+            self._finish_check()
+        return self._materialize_version(self._find_version(replica_hash))
+
+    def reserve_copy(self, replica_hash: str) -> None:
+        """Leave room on the device for the caller's temporary copy of that replica."""
+        self._release_least_recent(self._find_version(replica_hash))
+
+    def has_replica(self, replica_hash: str) -> bool:
+        return any(version.replica_hash == replica_hash for version in self._versions)
+
+    def export_newest(self) -> tuple[str, memoryview] | None:
+        """Return a hash and a full replica. A large one is available even after a device error."""
+        if self._check is not None:
+            return self._check.expected_hash, self._codec.encode_full(
+                self._check.host_copy.result()
+            )
+        if not self._versions:
+            return None
+        values = copy_to_host(self._materialize_version(self._versions[0]))
+        return self._versions[0].replica_hash, self._codec.encode_full(values)
 
     def apply_delta(self, request: WeightsDelta) -> None:
-        base = self.get_replica(request.base_hash)
-        del self._replicas[request.retained_count - 1 :]
-        self._install_replica(self._codec.apply_delta(base, request.delta), request.replica_hash)
+        self._finish_check()
+        delta = self._codec.import_delta(request.delta, self._device)
+        newest = _Version(
+            request.replica_hash, source=(self._find_version(request.base_hash), delta)
+        )
+        retained = [newest, *self._versions[: request.retained_count - 1]]
+        for version in reversed(retained):
+            if version.source and not (self._keeps_deltas and version.source[0] in retained):
+                self._materialize_version(version)
+                version.source = None
+        self._versions, self._check = retained[1:], None
+        values = self._materialize_version(newest)
+        if self.is_large:
+            self._check = _HashCheck(values, newest.replica_hash)
+        else:
+            self._compare_hashes(hash_weights(values), newest.replica_hash)
+        self._versions = retained
 
     def append_chunk(self, chunk: WeightsChunk) -> None:
         self._download_hash = chunk.replica_hash
         self._download[chunk.offset :] = chunk.content
         if len(self._download) >= self._codec.full_size:
             content, self._download, self._download_hash = self._download, bytearray(), None
-            self._replicas = []
-            self._install_replica(self._codec.decode_full(content), chunk.replica_hash)
+            self._versions, self._check = [], None
+            values = self._codec.decode_full(content)
+            self._compare_hashes(hash_weights(values), chunk.replica_hash)
+            self._versions = [_Version(chunk.replica_hash, values.to(self._device))]
 
     def verify_replicas(self) -> None:
         """Discard all replicas if the memory of one has changed."""
-        replicas, self._replicas = self._replicas, []
-        for replica_hash, replica in replicas:
-            _check_hash(replica, replica_hash)
-        self._replicas = replicas
+        for version in reversed(self._versions):
+            actual_hash = hash_weights(copy_to_host(self._materialize_version(version)))
+            self._compare_hashes(actual_hash, version.replica_hash)
 
-    def _install_replica(self, replica: Tensor, expected_hash: str) -> None:
-        _check_hash(replica, expected_hash)
-        self._replicas.insert(0, (expected_hash, replica))
+    def _find_version(self, replica_hash: str) -> _Version:
+        for version in self._versions:
+            if version.replica_hash == replica_hash:
+                return version
+        raise RequestError("old_weights", f"the worker has no replica {replica_hash}")
 
+    def _materialize_version(self, version: _Version) -> Tensor:
+        version.last_use, base, deltas = next(self._use_counter), version, []
+        while base.values is None:
+            assert base.source is not None
+            base, delta = base.source
+            deltas.append(delta)
+        if not deltas:
+            return base.values
+        self._release_least_recent(base)
+        version.values = self._codec.apply_deltas(base.values, deltas[::-1])
+        return version.values
 
-def _check_hash(replica: Tensor, expected_hash: str) -> None:
-    if (actual_hash := hash_weights(replica)) != expected_hash:
-        raise RequestError("hash_mismatch", f"replica is {actual_hash}, not {expected_hash}")
+    def _release_least_recent(self, required: _Version) -> None:
+        """Make room for one more whole tensor."""
+        whole = [version for version in self._versions if version.values is not None]
+        candidates = [version for version in whole if version.source and version is not required]
+        if candidates and len(whole) >= MAX_MATERIALIZED_COUNT:
+            released = min(candidates, key=lambda version: version.last_use)
+            if self._check is not None and released is self._versions[0]:
+                wait([self._check.host_copy])
+            released.values = None
+
+    def _finish_check(self) -> None:
+        if (check := self._check) is not None:
+            error = check.actual_hash.exception()
+            actual_hash = f"unreadable ({error!r})" if error else check.actual_hash.result()
+            self._compare_hashes(actual_hash, check.expected_hash)
+
+    def _compare_hashes(self, actual_hash: str, expected_hash: str) -> None:
+        if actual_hash != expected_hash:
+            self._versions, self._check = [], None
+            raise RequestError("hash_mismatch", f"replica is {actual_hash}, not {expected_hash}")

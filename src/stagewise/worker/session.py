@@ -3,12 +3,14 @@
 import asyncio
 import logging
 from collections import deque
+from collections.abc import Sequence
 
 from stagewise.protocol.base import Done, Message, RequestError
-from stagewise.protocol.worker import Drain, Progress, WeightsChunk
+from stagewise.protocol.worker import Drain, Progress, ShareLimit, WeightsChunk
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.worker.engine import Engine, can_batch
+from stagewise.worker.errors import WorkerError
 from stagewise.worker.joining import Joiner
 from stagewise.worker.status import WorkerProgress
 
@@ -42,10 +44,15 @@ class Session:
         self._queue: deque[tuple[Message, asyncio.Future[Message]]] = deque()
         self._has_requests = asyncio.Event()
         self._leaderless_count = 0
+        self._declared_share_size = engine.max_share_size
+        self._failure: WorkerError | None = None
         connection.handler = self._accept_request
 
     async def run(self, joiner: Joiner, owner: str, drain: asyncio.Event) -> str | None:
-        """Serve until the connection ends. Return the verifier to dial next, if it is known."""
+        """Serve until the connection ends. Return the verifier to dial next, if it is known.
+
+        Raises `WorkerError` if the device is faulty.
+        """
         try:
             await self._connection.call(self._engine.declare_weights(), Done)
         except (ConnectionError, RequestError) as error:
@@ -60,6 +67,8 @@ class Session:
             self._has_requests.set()
             # The executor is not thread-safe, so its call must end before the next session.
             await executing
+        if self._failure is not None:
+            raise self._failure
         return next_owner
 
     def _accept_request(self, message: Message) -> asyncio.Future[Message] | None:
@@ -85,7 +94,10 @@ class Session:
                 continue
             batch, futures = self._take_batch()
             try:
-                replies = await self._host.run_blocking(self._engine.execute_batch, batch)
+                replies = await self._execute_batch(batch)
+            except WorkerError as error:
+                self._failure = error
+                self._connection.close("the worker's device failed")
             except Exception as error:
                 # Running out of memory ends here too. A task error never gives a strike.
                 logger.warning("%s failed: %r", type(batch[0]).__name__, error)
@@ -100,6 +112,14 @@ class Session:
                         future.set_result(reply)
             if self._queue:
                 await _yield_to_transport()
+
+    async def _execute_batch(self, batch: list[Message]) -> Sequence[Message]:
+        try:
+            return await self._host.run_blocking(self._engine.execute_batch, batch)
+        finally:
+            if self._engine.max_share_size != self._declared_share_size:
+                self._declared_share_size = self._engine.max_share_size
+                self._connection.notify(ShareLimit(self._declared_share_size))
 
     def _take_batch(self) -> tuple[list[Message], list[asyncio.Future[Message]]]:
         batch: list[Message] = []

@@ -13,7 +13,7 @@ from typing import Any
 
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.trusted import Direction, FlowReport, HandOff, Plan, Seal
-from stagewise.verifier.attempt.shares import Shares
+from stagewise.verifier.attempt.shares import NO_MEMORY_CAUSE, Shares
 from stagewise.verifier.attempt.tasks import TensorRequest
 from stagewise.verifier.attempt.upload_requests import UploadRequests
 from stagewise.verifier.attempt.work_items import WorkItem, describe_hops
@@ -142,8 +142,8 @@ class Flow:
             for event in await self._inbox.take_all(direction):
                 match event:
                     case HandOff():
-                        pending.update(event.microbatches)
                         self._accept_hand_off(event)
+                        pending.update(self._shares.work_items.keys() & event.microbatches)
                     case Seal():
                         untainted = event.passed
                     case _TaskResult():
@@ -172,10 +172,14 @@ class Flow:
             self.first_arrival_time = asyncio.get_running_loop().time()
         if hand_off.direction is Direction.FORWARD:
             for index, payload in arrivals:
+                if not self._shares.has_room():
+                    self.problem = NO_MEMORY_CAUSE
+                    break
                 labels = self._plan.labels[index] if self._layout.is_last else b""
                 work_items[index] = WorkItem(index, payload, labels, self._shares.draw_link())
             self._dispatch_tasks(
-                self._run_forward, [work_items[index] for index in hand_off.microbatches]
+                self._run_forward,
+                [work_items[index] for index in hand_off.microbatches if index in work_items],
             )
         else:
             for index, payload in arrivals:

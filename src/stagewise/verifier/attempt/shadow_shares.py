@@ -75,7 +75,7 @@ class ShadowShares:
         sources = self._sources
         uplinks = [work.link.uplink for work in sources.work_items]
         size = sources.mean_share_size * link.uplink / statistics.harmonic_mean(uplinks)
-        count = min(max(1, round(size)), len(sources.work_items))
+        count = min(max(1, round(size)), len(sources.work_items), link.max_share_size)
         return [
             WorkItem(work.microbatch, work.input, work.labels, link, work.output_gradient)
             for work in self._tasks.host.random.sample(sources.work_items, count)

@@ -1,5 +1,7 @@
 """Draws the workers of one attempt, and moves a lost worker's share to others."""
 
+from collections import Counter
+
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.status import DIVERGENCE_PREFIX
 from stagewise.verifier.attempt.tasks import StageTasks
@@ -8,6 +10,11 @@ from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.pool import ActiveWorkers
 from stagewise.verifier.scheduling.routing import Router
 from stagewise.verifier.scheduling.workers import NO_WORKER_CAUSE
+
+NO_MEMORY_CAUSE = (
+    "the workers have no memory for all microbatches: add workers, or lower "
+    "training.microbatch_count"
+)
 
 
 class Shares:
@@ -18,15 +25,25 @@ class Shares:
         self.tasks = tasks
         self.active = active
         self.work_items: dict[int, WorkItem] = {}
+        self._share_sizes = Counter[WorkerLink]()
         capacities = self.pool.capacity.compute_capacities(active.links)
         self._router = Router(capacities, tasks.host.random)
 
-    def draw_link(self) -> WorkerLink:
+    def has_room(self, microbatch_count: int = 1) -> bool:
+        """Return False if workers are active, but the limit of each excludes this many more."""
+        links = self.active.links.values()
+        return not links or any(self._can_accept(link, microbatch_count) for link in links)
+
+    def draw_link(self, microbatch_count: int = 1) -> WorkerLink:
+        if not self.has_room(microbatch_count):
+            raise RequestError("stalled", NO_MEMORY_CAUSE)
         while (worker_id := self._router.draw_worker()) is not None:
-            if (link := self.active.links.get(worker_id)) is not None:
+            if (link := self.active.links.get(worker_id)) is None:
+                self._router.remove_worker(worker_id)
+            elif self._can_accept(link, microbatch_count):
                 link.last_share_attempt = self.tasks.attempt.number
+                self._share_sizes[link] += microbatch_count
                 return link
-            self._router.remove_worker(worker_id)
         if all(link.last_error_code == "non_finite" for link in self.active.planned_uplinks):
             raise RequestError("stalled", DIVERGENCE_PREFIX + "no weight gradient is finite")
         raise RequestError("stalled", NO_WORKER_CAUSE)
@@ -45,7 +62,10 @@ class Shares:
 
     def reassign_work(self, work_items: list[WorkItem]) -> None:
         """Give `work_items` to another worker. The results that were handed on stay valid."""
-        link = self.draw_link()
+        link = self.draw_link(len(work_items))
         for work in work_items:
             work.link = link
         self.tasks.request_takeover(work_items)
+
+    def _can_accept(self, link: WorkerLink, microbatch_count: int) -> bool:
+        return self._share_sizes[link] + microbatch_count <= link.max_share_size

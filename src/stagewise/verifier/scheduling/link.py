@@ -73,6 +73,7 @@ class WorkerLink:
         self.worker_id = worker_id
         self.connection = connection
         self.declared = declared
+        self.max_share_size = declared.max_share_size
         self.replica_hashes: list[str] = []
         """The worker's replicas, newest first, once it has executed every request sent so far."""
         self.is_measured = False

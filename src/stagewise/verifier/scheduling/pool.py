@@ -127,7 +127,17 @@ class WorkerPool:
         for link in candidates:
             if upload_size <= link.uplink * budget_seconds:
                 self.selected[link.worker_id] = link
+        self._cover_microbatches(candidates, prompt)
         self.capacity.set_upload_budget(self.selected.values(), free_seconds)
+
+    def _cover_microbatches(self, reliable: list[WorkerLink], prompt: list[WorkerLink]) -> None:
+        """Select slower and then less reliable workers too, until their limits fit a step."""
+        missing_count = self._config.training.microbatch_count
+        missing_count -= sum(link.max_share_size for link in self.selected.values())
+        for link in sorted(prompt, key=lambda link: (link not in reliable, -link.uplink)):
+            if missing_count > 0 and link.worker_id not in self.selected:
+                self.selected[link.worker_id] = link
+                missing_count -= link.max_share_size
 
     def begin_attempt(self) -> ActiveWorkers:
         uplinks = {link: link.uplink for link in self.selected.values()}

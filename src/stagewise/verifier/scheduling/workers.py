@@ -9,7 +9,7 @@ from stagewise.detection.detector import StageDetector
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.status import WorkerState
 from stagewise.protocol.trusted import WorkerReport
-from stagewise.protocol.worker import MAX_TASK_SIZE, Drain, Progress, Ready
+from stagewise.protocol.worker import MAX_TASK_SIZE, Drain, Progress, Ready, ShareLimit
 from stagewise.training.state import StageState
 from stagewise.transport.connection import Connection
 from stagewise.verifier.scheduling.deadlines import Deadlines
@@ -66,10 +66,13 @@ class StageWorkers:
         link = WorkerLink(worker_id, connection, declared)
 
         def handle_message(message: Message) -> None:
-            if not isinstance(message, Drain):
+            if isinstance(message, Drain):
+                link.is_draining = True
+            elif isinstance(message, ShareLimit):
+                link.max_share_size = message.max_share_size
+            else:
                 connection.close(f"a worker may not send {type(message).__name__} after Ready")
                 raise RequestError("unexpected_message", type(message).__name__)
-            link.is_draining = True
 
         connection.handler = handle_message
         connection.max_frame_bytes = self._max_frame_bytes
