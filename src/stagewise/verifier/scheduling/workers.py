@@ -37,7 +37,7 @@ class StageWorkers:
         self._config = config
         self.pool = WorkerPool(config, codecs, detector)
         self.deadlines = Deadlines(config, codecs.layout, self.pool)
-        self.feed = ReplicaFeed(codecs.replica, state, 1)
+        self.feed = ReplicaFeed(codecs.replica, state, config.training.max_steps_in_flight)
         self.maintenance = WorkerMaintenance(self.pool, self.feed, codecs.hand_off_size)
         self.run_activity = ""
         self._version = state.version
