@@ -22,6 +22,10 @@ from stagewise.protocol.settings import REVISION_KEY
 from stagewise.protocol.status import RunStatus
 
 RECENT_EVICTION_COUNT = 10
+DIVERGENCE_REMEDY = (
+    "Correct the settings with `stagewise configure`. "
+    "`stagewise rollback` restores earlier weights."
+)
 
 
 @click.command("status")
@@ -38,6 +42,8 @@ def command(run_directory: RunDirectory, as_json: bool, show_workers: bool) -> N
     click.echo(_format_overview(status))
     for stall in status.stalls:
         console.print(f"{status.state}: {format_stall(stall)}", style="bold red", soft_wrap=True)
+    if status.state == "diverged":
+        click.echo(DIVERGENCE_REMEDY)
     for warning in status.warnings:
         console.print(f"warning: {escape_text(warning)}", style="bold yellow", soft_wrap=True)
     console.print(_create_stage_table(status))

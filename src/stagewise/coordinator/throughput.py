@@ -9,7 +9,7 @@ from stagewise.protocol.status import RunState, StepSummary
 WINDOW_STEP_COUNT = 20
 OVERDUE_RATIO = 2
 """A step is overdue after this multiple of the usual time."""
-OUTAGE_RATIO = 5
+OUTAGE_RATIO = 3
 """An interval above this multiple of the median is a pause or an outage, not a step time."""
 
 

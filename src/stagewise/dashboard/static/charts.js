@@ -23,7 +23,7 @@ function createScale(min, max, start, end) {
 }
 
 // Draws the axes and the hover targets, and calls drawMarks(getX, getY) for the data.
-function drawChart(container, points, { label, minValue, describePoint }, drawMarks) {
+function drawChart(container, points, { label, minValue, maxValue, describePoint }, drawMarks) {
   if (points.length === 0) {
     container.replaceChildren(createElement("p", { class: "muted" }, "No data yet."));
     return;
@@ -31,7 +31,7 @@ function drawChart(container, points, { label, minValue, describePoint }, drawMa
   const right = container.clientWidth - MARGIN.right;
   const bottom = container.clientHeight - MARGIN.bottom;
   const totals = points.map((point) => sumValues(point.values));
-  const valueTicks = computeTicks(minValue ?? Math.min(...totals), Math.max(...totals));
+  const valueTicks = computeTicks(minValue ?? Math.min(...totals), maxValue ?? Math.max(...totals));
   const [firstStep, lastStep] = [points[0].step, points.at(-1).step];
   const getX = createScale(firstStep - 0.5, lastStep + 0.5, MARGIN.left, right);
   const getY = createScale(valueTicks[0], valueTicks.at(-1), bottom, MARGIN.top);
@@ -76,15 +76,17 @@ export function drawLineChart(container, points, { label, color, minValue }) {
   });
 }
 
-// Each series is {name, color}.
+// Each series is {name, color}. The tallest bars are clipped, or a pause would flatten all others.
 export function drawStackedChart(container, points, { label, series }) {
   const describePoint = (point) =>
     series.map(({ name }, index) => `${name} ${formatNumber(point.values[index])}`).join(", ");
-  drawChart(container, points, { label, minValue: 0, describePoint }, (getX, getY) =>
+  const totals = points.map((point) => sumValues(point.values)).sort((left, right) => left - right);
+  const maxValue = Math.min(totals.at(-1), 2 * totals[Math.floor(0.9 * (totals.length - 1))]);
+  drawChart(container, points, { label, minValue: 0, maxValue, describePoint }, (getX, getY) =>
     series.map(({ color }, index) => {
       const rectangles = points.map(({ step, values }) => {
         const [lower, upper] = [index, index + 1].map((end) =>
-          getY(sumValues(values.slice(0, end))),
+          Math.max(0, getY(sumValues(values.slice(0, end)))),
         );
         return `M${getX(step - 0.5)},${lower}V${upper}H${getX(step + 0.5)}V${lower}Z`;
       });

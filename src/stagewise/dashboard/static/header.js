@@ -11,6 +11,8 @@ import {
 } from "./elements.js";
 
 const DISMISSED_KEY = "stagewise.dismissedTakeover";
+const DIVERGENCE_REMEDY =
+  "Correct the settings with `stagewise configure`. `stagewise rollback` restores earlier weights.";
 
 function createNotice(kind, heading, lines) {
   return createElement(
@@ -24,11 +26,12 @@ function createNotice(kind, heading, lines) {
 function describeStatus({ state, stalls, warnings, committed_step_count: stepCount }) {
   const notices = [];
   if (stalls.length) {
-    const headings = { starting: "Waiting to start", diverged: "The model has diverged" };
     const lines = stalls.map(({ stage_index, cause }) =>
       stage_index === null ? cause : `Stage ${stage_index}: ${cause}`,
     );
-    const heading = headings[state] ?? `Step ${formatCount(stepCount)} cannot commit`;
+    if (state === "diverged") lines.push(DIVERGENCE_REMEDY);
+    const heading =
+      state === "starting" ? "Waiting to start" : `Step ${formatCount(stepCount)} cannot commit`;
     notices.push(createNotice(state, heading, lines));
   }
   if (warnings.length) notices.push(createNotice("degraded", "The run is degraded", warnings));

@@ -19,7 +19,7 @@ function renderPanels() {
   renderSummary(status);
   renderStages(status);
   renderLossChart(displayedReply);
-  renderTimeCharts(status);
+  renderTimeCharts(displayedReply);
   renderEvictions(displayedReply);
   renderVolunteers(status);
 }

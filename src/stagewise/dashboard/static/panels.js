@@ -14,6 +14,7 @@ import {
 } from "./elements.js";
 import { WORKER_STATES } from "./workers.js";
 
+const OVERDUE_RATIO = 2;
 const SERIES_COLOR_COUNT = 7;
 const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact" });
 
@@ -43,7 +44,7 @@ export function renderSummary(status) {
     ],
     ["Training loss", status.recent_steps.at(-1)?.loss?.toFixed(3) ?? "–", "nats per token"],
     ["Learning rate", status.learning_rate.toExponential(2), `peak ${peakRate}`],
-    ["Goodput", formatNumber(status.goodput), "microbatches per second"],
+    ["Goodput", formatNumber(status.goodput), "microbatches/s"],
     ["Training time remaining", formatDuration(status.remaining_seconds || null), stepTime],
     ["Workers online", formatCount(liveCount), `of ${formatCount(status.workers.length)} enrolled`],
     [
@@ -128,16 +129,24 @@ export function renderLossChart({ status, loss_curve }) {
   });
 }
 
-export function renderTimeCharts({ recent_steps: steps }) {
+// While a step is overdue, the last point is the status's falling goodput.
+function renderGoodputChart({ status, unix_time }, intervals) {
+  const points = intervals.map(({ step, admitted_count, seconds }) => ({
+    step,
+    values: [admitted_count / seconds],
+  }));
+  const isOverdue = unix_time - intervals.at(-1)?.unix_time > OVERDUE_RATIO * status.step_seconds;
+  if (isOverdue && status.state !== "finished") {
+    points.push({ step: status.committed_step_count, values: [status.goodput] });
+  }
+  const options = { label: "Goodput", color: "var(--active)", minValue: 0 };
+  drawLineChart(getElement("goodput-chart"), points, options);
+}
+
+export function renderTimeCharts(reply) {
+  const steps = reply.status.recent_steps;
   const intervals = computeStepIntervals(steps);
-  drawLineChart(
-    getElement("goodput-chart"),
-    intervals.map(({ step, admitted_count, seconds }) => ({
-      step,
-      values: [admitted_count / seconds],
-    })),
-    { label: "Goodput", color: "var(--active)", minValue: 0 },
-  );
+  renderGoodputChart(reply, intervals);
   const phases = [...new Set(steps.flatMap((step) => Object.keys(step.phase_seconds)))];
   const series = [
     ...phases.map((name, index) => ({
