@@ -20,6 +20,8 @@ PROCESS_BYTES = 400_000_000
 """An interpreter with PyTorch loaded."""
 SCALE_OVERHEAD = 1 / 16
 """The size of an integer code's scales, relative to its values."""
+MAX_AUTO_UPLOAD_BYTES = 128 << 20
+"""`auto` selects no larger upload, because a verifier holds all those of its open attempts."""
 FLOAT32_BYTES = 4
 STATE_TENSOR_COUNT = 4
 
