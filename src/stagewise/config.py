@@ -133,7 +133,7 @@ class StorageConfig(Section, frozen=True, kw_only=True):
     snapshot_interval_steps: PositiveInt = 32
     """A stage writes its full state this often, and an update log in between."""
     checkpoint_interval_steps: PositiveInt = 1000
-    checkpoint_count: NonNegativeInt = 3
+    checkpoint_count: NonNegativeInt = 4
     """The number of earlier steps, spread over the run, that `rollback` and `export` can use."""
     route_step_count: PositiveInt = 200
     """The number of recent steps whose per-microbatch routes are retained."""

@@ -143,10 +143,10 @@ def test_existing_run_refuses_a_changed_shape_seed_or_replica_codec(override):
         check_continuation(RunConfig(), load_config(overrides=[override]))
 
 
-def test_existing_run_accepts_other_verifier_addresses_but_not_another_count():
+def test_existing_run_accepts_other_verifier_addresses_but_not_fewer_verifiers():
     existing = load_config(overrides=["cluster.verifiers=['a:1', 'b:1']"])
     check_continuation(existing, load_config(overrides=["cluster.verifiers=['a:1', 'c:1']"]))
-    with pytest.raises(DeploymentError, match="created with 2 verifiers"):
+    with pytest.raises(DeploymentError, match="has 2 verifiers"):
         check_continuation(existing, load_config(overrides=["cluster.verifiers=['a:1']"]))
 
 
