@@ -25,3 +25,6 @@ These options were compared on paper; only the last was built.
   its own update path, and changes are rare.
 - A worker learns its codecs at `Join` and is served after `Ready`, up to ten minutes later. The verifier
   refuses a `Ready` if the settings changed in between.
+- `configure` first wrote the run file after the leader's reply. In a run with random changes and killed
+  nodes, one lost reply left the file behind the ledger, and later changes were refused as outdated.
+  It now writes the file first, so repeating the command is safe.

@@ -6,6 +6,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from stagewise.deployment import control
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.launcher.resources import reserve_addresses
@@ -21,7 +22,15 @@ RATE_KEY = "optimizer.learning_rate"
 CONSTANT_RATE = ["optimizer.warmup_steps=0", "optimizer.final_learning_rate_fraction=1"]
 
 
-def test_configure_changes_the_rate_and_the_codecs_under_running_workers(tmp_path):
+def lose_reply(call_leader):
+    def call_and_fail(*arguments):
+        call_leader(*arguments)
+        raise control.NoLeaderError({}, is_stopped=True)
+
+    return call_and_fail
+
+
+def test_configure_changes_the_rate_and_the_codecs_under_running_workers(tmp_path, monkeypatch):
     overrides = [*CONSTANT_RATE, "storage.snapshot_interval_steps=100000", f"{RATE_KEY}=0.003"]
     sizes = {"stage_count": 2, "workers_per_stage": 3, "steps": 100_000}
     with start_cluster(tmp_path, overrides=overrides, **sizes) as cluster:
@@ -36,6 +45,11 @@ def test_configure_changes_the_rate_and_the_codecs_under_running_workers(tmp_pat
         status = cluster.wait_for_steps(first_step + 25)
         assert all(worker.state != "evicted" for worker in status.workers)
         assert list(map(cluster.get_pid, cluster.nodes)) == process_ids
+        with monkeypatch.context() as patch:
+            patch.setattr(control, "call_leader", lose_reply(control.call_leader))
+            arguments = ("configure", tmp_path, "--set=training.max_sample_retries=5")
+            assert "may still take effect" in invoke_command(*arguments, expected_status=1)
+        cluster.wait_for_steps(cluster.get_status().committed_step_count + 1)
         assert "already has" in invoke_command("configure", tmp_path)
         for override, cause in [("training.seed=1", "cannot change"), ("data.revision=1", "init")]:
             arguments = ("configure", tmp_path, "--set", override)
@@ -49,7 +63,7 @@ def test_configure_changes_the_rate_and_the_codecs_under_running_workers(tmp_pat
     assert "The audit passed" in invoke_command("audit", tmp_path)
 
     records = list(read_records(read_longest_ledger(cluster.run_directory)[0]))
-    assert sum(isinstance(record, Settings) for record in records) == 2
+    assert sum(isinstance(record, Settings) for record in records) == 3
     first, *_, last = (record for record in records if isinstance(record, Commit))
     stale_stage = replace(last.stages[1], settings_hash=first.settings_hash)
     records[records.index(last)] = replace(last, stages=(last.stages[0], stale_stage))

@@ -5,7 +5,7 @@ import click
 from stagewise.cli.options import override_option, pass_run_directory
 from stagewise.config import RunConfig
 from stagewise.deployment.constraints import check_continuation
-from stagewise.deployment.control import ATTEMPT_TIMEOUT_SECONDS, call_leader
+from stagewise.deployment.control import call_leader, request_change
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.provisioning import update_run_files
 from stagewise.deployment.run_directory import RunDirectory
@@ -45,16 +45,17 @@ def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
     changes = describe_changes(recorded, get_shared_settings(config))
     _check_revision(run_directory, recorded, config)
     config = assign_revision(config, recorded)
+    # If the reply is lost, the run file must not be older than the ledger.
+    update_run_files(run_directory, config)
     request = ChangeSettings(get_shared_settings(config))
     if request.values == recorded:
         click.echo("The run already has these settings.")
     else:
-        reply = call_leader(run_directory, request, Applied, ATTEMPT_TIMEOUT_SECONDS)
+        reply = request_change(run_directory, request, Applied)
         revision, step = config.training.settings_revision, reply.committed_step_count
         click.echo("\n".join([*changes, f"Revision {revision} applies from step {step}."]))
-    update_run_files(run_directory, config)
     addition = AddVerifiers(config.cluster.verifiers)
-    for name in call_leader(run_directory, addition, VerifiersAdded, ATTEMPT_TIMEOUT_SECONDS).names:
+    for name in request_change(run_directory, addition, VerifiersAdded).names:
         click.echo(f"Added {name}.")
 
 

@@ -5,7 +5,7 @@ import contextlib
 import click
 
 from stagewise.cli.options import pass_run_directory
-from stagewise.deployment.control import ATTEMPT_TIMEOUT_SECONDS, NoLeaderError, call_leader
+from stagewise.deployment.control import NoLeaderError, call_leader, request_change
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.stored_status import read_stored_status
@@ -40,7 +40,7 @@ def command(run_directory: RunDirectory, step_count: int | None, is_confirmed: b
         click.confirm(f"{question} The others are deleted permanently.", abort=True)
     request = RequestRollback(step_count)
     with leader_context:
-        reply = call_leader(run_directory, request, Applied, ATTEMPT_TIMEOUT_SECONDS)
+        reply = request_change(run_directory, request, Applied)
     click.echo(f"Rolled back from {reply.committed_step_count} to {step_count} committed steps.")
 
 

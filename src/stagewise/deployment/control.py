@@ -17,8 +17,7 @@ from stagewise.transport.peers import Peers, get_coordinator_addresses
 from stagewise.transport.system import create_host
 
 REQUEST_TIMEOUT_SECONDS = 60.0
-ATTEMPT_TIMEOUT_SECONDS = 3600.0
-"""For a request that waits until no attempt is open."""
+CHANGE_TIMEOUT_SECONDS = 3600.0
 STATUS_TIMEOUT_SECONDS = 5.0
 SUCCESSOR_TIMEOUT_SECONDS = 0.25
 
@@ -48,6 +47,17 @@ def call_leader(
     return asyncio.run(
         _call_coordinators(run_directory, peers, names, request, reply_type, timeout_seconds)
     )
+
+
+def request_change(run_directory: RunDirectory, request: Message, reply_type: type[Reply]) -> Reply:
+    """Like `call_leader`, for a request that waits until no attempt is open."""
+    try:
+        return call_leader(run_directory, request, reply_type, CHANGE_TIMEOUT_SECONDS)
+    except NoLeaderError as error:
+        raise DeploymentError(
+            f"{error}. The change may still take effect. Check `stagewise status`, or repeat the "
+            "command."
+        ) from error
 
 
 def detect_start(run_directory: RunDirectory) -> bool:
