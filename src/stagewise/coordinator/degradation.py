@@ -10,7 +10,7 @@ def find_worker_shortages(
     stages: Sequence[StageStatus], eligible_counts: Sequence[int], min_live_count: int
 ) -> Iterator[str]:
     """Compare with the other stages, because volunteers who have left stay enrolled for ever."""
-    median_count = statistics.median_high(stage.live_worker_count for stage in stages)
+    median_count = statistics.median_high([stage.live_worker_count for stage in stages] or [0])
     for stage, eligible_count in zip(stages, eligible_counts, strict=True):
         live_count = stage.live_worker_count
         if stage.stall_cause is not None or live_count in (0, eligible_count):

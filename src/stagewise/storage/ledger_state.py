@@ -1,8 +1,6 @@
 """The state of a run as a pure fold over its ledger records.
 
-Every rule that a record must satisfy is checked here, once: the leader checks a record before it
-appends it, every mirror checks it again, and the audit replays the same fold. The state's size
-depends on the number of workers and on the retention settings, never on the number of steps.
+Its size depends on the number of workers and the retention settings, never on the number of steps.
 """
 
 import itertools
@@ -15,7 +13,6 @@ import msgspec
 from stagewise.config import ModelConfig, RunConfig, StorageConfig
 from stagewise.protocol.records import (
     Assignment,
-    AttemptId,
     BlobId,
     Commit,
     DataVersion,
@@ -38,10 +35,8 @@ from stagewise.protocol.records import (
 )
 from stagewise.protocol.settings import SettingValues, apply_stored_settings, hash_settings
 from stagewise.protocol.status import StepSummary
-from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.checkpoints import Cursor, select_retained_versions
-from stagewise.storage.errors import RecordError
-from stagewise.storage.settings import validate_settings
+from stagewise.storage.record_rules import validate_record
 
 RECENT_STEP_COUNT = 200
 
@@ -167,37 +162,9 @@ class LedgerState(msgspec.Struct):
         enrolled = {worker.invitation_id: worker.worker_id for worker in self.workers.values()}
         return self.bound_invitations | enrolled
 
-    def validate(self, record: Record) -> None:
-        """Raise `RecordError` unless `record` may be the next record."""
-        if isinstance(record, Genesis) != (self.length == 0):
-            raise RecordError("Genesis must be the first record, and only the first")
-        match record:
-            case Commit():
-                self._validate_commit(record)
-            case Refusal():
-                self._validate_refusal(record)
-            case Epoch() if record.epoch <= self.epoch:
-                raise RecordError(f"epoch {record.epoch} is stale: the ledger is at {self.epoch}")
-            case Epoch() if len(record.verifiers) < len(self.verifiers):
-                raise RecordError(f"epoch {record.epoch} removes one of {self.verifiers}")
-            case Rollback():
-                self._validate_rollback(record)
-            case Settings():
-                validate_settings(self.model, self.settings, record.values)
-            case Enrolment():
-                self._validate_enrolment(record)
-            case Eviction():
-                for conviction in record.convictions:
-                    if conviction.worker_id not in self.workers:
-                        raise RecordError(f"worker {conviction.worker_id} is not enrolled")
-            case Assignment():
-                self._validate_stage_count("placements", len(record.placements))
-                if any(placement.owner == placement.backup for placement in record.placements):
-                    raise RecordError("the owner and the backup of a stage must differ")
-
     def apply(self, record: Record, entry_hash: str = "") -> None:
         """Validate and apply `record`. After a `RecordError` the state is unchanged."""
-        self.validate(record)
+        validate_record(self, record)
         match record:
             case Commit():
                 self._apply_commit(record)
@@ -232,125 +199,6 @@ class LedgerState(msgspec.Struct):
                 self.is_restored, self.checkpoints, self.routes = True, {}, {}
         self.length += 1
         self.head_hash = entry_hash
-
-    def _validate_stage_count(self, field_name: str, count: int) -> None:
-        if count != len(self.stages):
-            raise RecordError(f"{field_name} has {count} items for {len(self.stages)} stages")
-
-    def _validate_attempt(self, attempt: AttemptId) -> None:
-        expected = AttemptId(self.epoch, self.attempt_count, self.committed_step_count)
-        if attempt != expected:
-            raise RecordError(f"{attempt} is stale or out of order: expected {expected}")
-
-    def _validate_new_blob(self, blob_id: BlobId) -> None:
-        try:
-            expiry = get_blob_expiry(blob_id)
-        except ValueError:
-            raise RecordError(f"{blob_id!r} is not a blob ID") from None
-        if expiry < self.attempt_count:
-            raise RecordError(f"blob {blob_id} expired before attempt {self.attempt_count}")
-
-    def _validate_enrolment(self, record: Enrolment) -> None:
-        for worker in record.workers:
-            if worker.worker_id in self.workers:
-                raise RecordError(f"worker ID {worker.worker_id} is already in use")
-            if worker.public_key in self.workers_by_key:
-                raise RecordError(f"the key of worker {worker.worker_id} is already enrolled")
-            if worker.invitation_id in self.used_invitation_ids:
-                raise RecordError(f"invitation {worker.invitation_id} is already used")
-            if not 0 <= worker.stage_index < len(self.stages):
-                raise RecordError(f"stage_index {worker.stage_index} does not exist")
-        for field_name in ("worker_id", "public_key", "invitation_id"):
-            if _has_duplicates([getattr(worker, field_name) for worker in record.workers]):
-                raise RecordError(f"two workers of one enrolment have the same {field_name}")
-
-    def _validate_rollback(self, record: Rollback) -> None:
-        earlier = [item for item in (0, *self.checkpoints) if item < self.committed_step_count]
-        if record.step_count not in earlier:
-            raise RecordError(
-                f"step {record.step_count} is not among the retained earlier steps, {earlier}"
-            )
-
-    def _validate_refusal(self, record: Refusal) -> None:
-        self._validate_attempt(record.attempt)
-        self._validate_stage_count("detectors", len(record.detectors))
-        for detector, previous in zip(record.detectors, self.detectors, strict=True):
-            if detector is not None and detector != previous:
-                self._validate_new_blob(detector)
-
-    def _validate_commit(self, record: Commit) -> None:
-        self._validate_attempt(record.attempt)
-        self._validate_stage_count("stages", len(record.stages))
-        self._validate_stage_count("placements", len(self.placements))
-        self._validate_new_blob(record.routes)
-        self._validate_samples(record)
-        self._validate_settings_hash(record.settings_hash)
-        for stage_index, stage in enumerate(record.stages):
-            try:
-                self._validate_settings_hash(stage.settings_hash)
-                self._validate_participants(stage_index, stage)
-                self._validate_stage_blobs(stage_index, stage)
-            except RecordError as error:
-                location = f"step {record.attempt.step}, stage {stage_index}"
-                raise RecordError(f"{location}: {error}") from None
-
-    def _validate_settings_hash(self, settings_hash: str) -> None:
-        if settings_hash != self.settings_hash:
-            raise RecordError(
-                f"settings_hash is {settings_hash!r}, and the ledger has {self.settings_hash!r}"
-            )
-
-    def _validate_samples(self, record: Commit) -> None:
-        if record.admitted_count < 1:
-            raise RecordError(f"step {record.attempt.step} admits no microbatch")
-        planned = self.list_planned_samples(record)
-        if len(planned) != record.planned_count or _has_duplicates(planned):
-            raise RecordError(f"sample_ranges are not {record.planned_count} distinct samples")
-        for sample_id in planned if min(planned) < self.next_sample_id else ():
-            if sample_id < self.next_sample_id and sample_id not in self.retry_counts:
-                raise RecordError(f"sample {sample_id} is already committed or dropped")
-        if not 0 <= record.staleness <= record.attempt.step:
-            raise RecordError(f"weight version {record.weight_version} does not exist")
-        excluded = [*record.requeued, *record.dropped]
-        if _has_duplicates(excluded):
-            raise RecordError(f"step {record.attempt.step} requeues or drops a sample twice")
-        if unplanned := set(excluded).difference(planned):
-            raise RecordError(f"sample {min(unplanned)} was not planned for {record.attempt}")
-
-    def _validate_participants(self, stage_index: int, stage: StageCommit) -> None:
-        owner, backup = self.placements[stage_index].owner, self.placements[stage_index].backup
-        if stage.holders not in ([(owner, backup), (backup, owner)] if backup else [(owner,)]):
-            raise RecordError(f"holders {stage.holders} are not {self.placements[stage_index]}")
-        eligible = self.eligible_worker_ids[stage_index]
-        if not eligible.issuperset(stage.auditors):
-            raise RecordError(f"one of the auditors {stage.auditors} is evicted or not enrolled")
-        if 0 < len(stage.contributors) == len(eligible.intersection(stage.contributors)):
-            return
-        for worker_id in stage.contributors:
-            if worker_id in self.evictions:
-                step = self.evictions[worker_id].step
-                raise RecordError(f"contributor {worker_id} was evicted at step {step}")
-            if worker_id not in eligible:
-                raise RecordError(f"contributor {worker_id} is not enrolled in this stage")
-        raise RecordError(f"contributors {stage.contributors} is empty or has duplicates")
-
-    def _validate_stage_blobs(self, stage_index: int, stage: StageCommit) -> None:
-        previous, version = self.stages[stage_index], self.committed_step_count + 1
-        if previous is None or stage.snapshot != previous.snapshot:
-            self._validate_new_blob(stage.snapshot)
-        elif stage.snapshot_version != previous.snapshot_version:
-            raise RecordError(f"snapshot {stage.snapshot} has version {previous.snapshot_version}")
-        if stage.detector != self.detectors[stage_index]:
-            self._validate_new_blob(stage.detector)
-        if stage.update is None:
-            oldest_version = version
-        else:
-            self._validate_new_blob(stage.update)
-            oldest_version = previous.snapshot_version if previous else 0
-        if not oldest_version <= stage.snapshot_version <= version:
-            raise RecordError(
-                f"no updates lead from snapshot_version {stage.snapshot_version} to {version}"
-            )
 
     def _apply_genesis(self, record: Genesis) -> None:
         self.run_id, self.model = record.run_id, record.model
@@ -472,10 +320,6 @@ def _add_counts(totals: dict[int, int], worker_ids: Iterable[int], counts: Itera
     """`counts` is empty in a record that predates them."""
     for worker_id, count in zip(worker_ids, counts, strict=False):
         totals[worker_id] = totals.get(worker_id, 0) + count
-
-
-def _has_duplicates(values: list) -> bool:
-    return len(set(values)) < len(values)
 
 
 def _remove_oldest_items(items: dict, max_count: int) -> None:

@@ -25,6 +25,7 @@ from stagewise.storage.errors import LeadershipLostError, RecordError, StorageEr
 from stagewise.storage.log import MAX_BATCH_BYTES, Log
 from stagewise.storage.mirror import STALE_EPOCH_CODE
 from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum
+from stagewise.storage.record_rules import validate_record
 from stagewise.transport.peers import Peers
 
 HEARTBEAT_FACTOR = 0.25
@@ -186,7 +187,7 @@ class Replicator:
         async with self._append_lock:
             # The `Epoch` record follows adopted entries that only its own majority confirms.
             if self._last_entry is not None:
-                self._chain.state.validate(record)
+                validate_record(self._chain.state, record)
             entry = create_entry(self._chain.length, self._epoch, self._chain.head_hash, record)
             if len(entry.data) > MAX_BATCH_BYTES:
                 raise RecordError(f"a record of {len(entry.data)} bytes exceeds {MAX_BATCH_BYTES}")

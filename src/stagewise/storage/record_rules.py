@@ -1,0 +1,194 @@
+"""The rules that each ledger record must satisfy.
+
+The leader checks a record before it appends it, every mirror checks it again, and the audit
+replays the same checks.
+"""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+from stagewise.protocol.records import (
+    Assignment,
+    AttemptId,
+    BlobId,
+    Commit,
+    Enrolment,
+    Epoch,
+    Eviction,
+    Genesis,
+    Record,
+    Refusal,
+    Rollback,
+    Settings,
+    StageCommit,
+)
+from stagewise.storage.blob_id import get_blob_expiry
+from stagewise.storage.errors import RecordError
+from stagewise.storage.settings import validate_settings
+
+if TYPE_CHECKING:
+    from stagewise.storage.ledger_state import LedgerState
+
+
+def validate_record(state: LedgerState, record: Record) -> None:
+    """Raise `RecordError` unless `record` may be the next record."""
+    if isinstance(record, Genesis) != (state.length == 0):
+        raise RecordError("Genesis must be the first record, and only the first")
+    match record:
+        case Commit():
+            _validate_commit(state, record)
+        case Refusal():
+            _validate_refusal(state, record)
+        case Epoch() if record.epoch <= state.epoch:
+            raise RecordError(f"epoch {record.epoch} is stale: the ledger is at {state.epoch}")
+        case Epoch() if len(record.verifiers) < len(state.verifiers):
+            raise RecordError(f"epoch {record.epoch} removes one of {state.verifiers}")
+        case Rollback():
+            _validate_rollback(state, record)
+        case Settings():
+            validate_settings(state.model, state.settings, record.values)
+        case Enrolment():
+            _validate_enrolment(state, record)
+        case Eviction():
+            for conviction in record.convictions:
+                if conviction.worker_id not in state.workers:
+                    raise RecordError(f"worker {conviction.worker_id} is not enrolled")
+        case Assignment():
+            _validate_stage_count(state, "placements", len(record.placements))
+            if any(placement.owner == placement.backup for placement in record.placements):
+                raise RecordError("the owner and the backup of a stage must differ")
+
+
+def _validate_stage_count(state: LedgerState, field_name: str, count: int) -> None:
+    if count != len(state.stages):
+        raise RecordError(f"{field_name} has {count} items for {len(state.stages)} stages")
+
+
+def _validate_attempt(state: LedgerState, attempt: AttemptId) -> None:
+    expected = AttemptId(state.epoch, state.attempt_count, state.committed_step_count)
+    if attempt != expected:
+        raise RecordError(f"{attempt} is stale or out of order: expected {expected}")
+
+
+def _validate_new_blob(state: LedgerState, blob_id: BlobId) -> None:
+    try:
+        expiry = get_blob_expiry(blob_id)
+    except ValueError:
+        raise RecordError(f"{blob_id!r} is not a blob ID") from None
+    if expiry < state.attempt_count:
+        raise RecordError(f"blob {blob_id} expired before attempt {state.attempt_count}")
+
+
+def _validate_enrolment(state: LedgerState, record: Enrolment) -> None:
+    for worker in record.workers:
+        if worker.worker_id in state.workers:
+            raise RecordError(f"worker ID {worker.worker_id} is already in use")
+        if worker.public_key in state.workers_by_key:
+            raise RecordError(f"the key of worker {worker.worker_id} is already enrolled")
+        if worker.invitation_id in state.used_invitation_ids:
+            raise RecordError(f"invitation {worker.invitation_id} is already used")
+        if not 0 <= worker.stage_index < len(state.stages):
+            raise RecordError(f"stage_index {worker.stage_index} does not exist")
+    for field_name in ("worker_id", "public_key", "invitation_id"):
+        if _has_duplicates([getattr(worker, field_name) for worker in record.workers]):
+            raise RecordError(f"two workers of one enrolment have the same {field_name}")
+
+
+def _validate_rollback(state: LedgerState, record: Rollback) -> None:
+    earlier = [item for item in (0, *state.checkpoints) if item < state.committed_step_count]
+    if record.step_count not in earlier:
+        raise RecordError(
+            f"step {record.step_count} is not among the retained earlier steps, {earlier}"
+        )
+
+
+def _validate_refusal(state: LedgerState, record: Refusal) -> None:
+    _validate_attempt(state, record.attempt)
+    _validate_stage_count(state, "detectors", len(record.detectors))
+    for detector, previous in zip(record.detectors, state.detectors, strict=True):
+        if detector is not None and detector != previous:
+            _validate_new_blob(state, detector)
+
+
+def _validate_commit(state: LedgerState, record: Commit) -> None:
+    _validate_attempt(state, record.attempt)
+    _validate_stage_count(state, "stages", len(record.stages))
+    _validate_stage_count(state, "placements", len(state.placements))
+    _validate_new_blob(state, record.routes)
+    _validate_samples(state, record)
+    _validate_settings_hash(state, record.settings_hash)
+    for stage_index, stage in enumerate(record.stages):
+        try:
+            _validate_settings_hash(state, stage.settings_hash)
+            _validate_participants(state, stage_index, stage)
+            _validate_stage_blobs(state, stage_index, stage)
+        except RecordError as error:
+            location = f"step {record.attempt.step}, stage {stage_index}"
+            raise RecordError(f"{location}: {error}") from None
+
+
+def _validate_settings_hash(state: LedgerState, settings_hash: str) -> None:
+    if settings_hash != state.settings_hash:
+        raise RecordError(
+            f"settings_hash is {settings_hash!r}, and the ledger has {state.settings_hash!r}"
+        )
+
+
+def _validate_samples(state: LedgerState, record: Commit) -> None:
+    if record.admitted_count < 1:
+        raise RecordError(f"step {record.attempt.step} admits no microbatch")
+    planned = state.list_planned_samples(record)
+    if len(planned) != record.planned_count or _has_duplicates(planned):
+        raise RecordError(f"sample_ranges are not {record.planned_count} distinct samples")
+    for sample_id in planned if min(planned) < state.next_sample_id else ():
+        if sample_id < state.next_sample_id and sample_id not in state.retry_counts:
+            raise RecordError(f"sample {sample_id} is already committed or dropped")
+    if not 0 <= record.staleness <= record.attempt.step:
+        raise RecordError(f"weight version {record.weight_version} does not exist")
+    excluded = [*record.requeued, *record.dropped]
+    if _has_duplicates(excluded):
+        raise RecordError(f"step {record.attempt.step} requeues or drops a sample twice")
+    if unplanned := set(excluded).difference(planned):
+        raise RecordError(f"sample {min(unplanned)} was not planned for {record.attempt}")
+
+
+def _validate_participants(state: LedgerState, stage_index: int, stage: StageCommit) -> None:
+    owner, backup = state.placements[stage_index].owner, state.placements[stage_index].backup
+    if stage.holders not in ([(owner, backup), (backup, owner)] if backup else [(owner,)]):
+        raise RecordError(f"holders {stage.holders} are not {state.placements[stage_index]}")
+    eligible = state.eligible_worker_ids[stage_index]
+    if not eligible.issuperset(stage.auditors):
+        raise RecordError(f"one of the auditors {stage.auditors} is evicted or not enrolled")
+    if 0 < len(stage.contributors) == len(eligible.intersection(stage.contributors)):
+        return
+    for worker_id in stage.contributors:
+        if worker_id in state.evictions:
+            step = state.evictions[worker_id].step
+            raise RecordError(f"contributor {worker_id} was evicted at step {step}")
+        if worker_id not in eligible:
+            raise RecordError(f"contributor {worker_id} is not enrolled in this stage")
+    raise RecordError(f"contributors {stage.contributors} is empty or has duplicates")
+
+
+def _validate_stage_blobs(state: LedgerState, stage_index: int, stage: StageCommit) -> None:
+    previous, version = state.stages[stage_index], state.committed_step_count + 1
+    if previous is None or stage.snapshot != previous.snapshot:
+        _validate_new_blob(state, stage.snapshot)
+    elif stage.snapshot_version != previous.snapshot_version:
+        raise RecordError(f"snapshot {stage.snapshot} has version {previous.snapshot_version}")
+    if stage.detector != state.detectors[stage_index]:
+        _validate_new_blob(state, stage.detector)
+    if stage.update is None:
+        oldest_version = version
+    else:
+        _validate_new_blob(state, stage.update)
+        oldest_version = previous.snapshot_version if previous else 0
+    if not oldest_version <= stage.snapshot_version <= version:
+        raise RecordError(
+            f"no updates lead from snapshot_version {stage.snapshot_version} to {version}"
+        )
+
+
+def _has_duplicates(values: list) -> bool:
+    return len(set(values)) < len(values)
