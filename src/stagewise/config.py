@@ -198,6 +198,8 @@ class LocalConfig(Section, frozen=True, kw_only=True):
     """If set, each worker's link is drawn anew at random times, with this mean interval."""
     verifier_mbit: PositiveFloat = 10_000.0
     """The rate of a verifier's link in each direction, in Mbit/s."""
+    worker_gflops: PositiveFloat | None = None
+    """If set, each worker computes no faster than a device of this many GFLOP/s."""
     rate_scale: PositiveFloat = 1.0
     """Multiplies every rate. For a scale model of a larger run."""
     delay_scale: NonNegativeFloat = 1.0

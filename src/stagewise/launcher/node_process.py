@@ -1,6 +1,7 @@
 """What a forked process does to become one node of a local cluster."""
 
 import functools
+import math
 import os
 import pkgutil
 import random
@@ -52,10 +53,14 @@ def _run_worker_process(run_directory: RunDirectory, spec: NodeSpec, worker: Wor
     create_executor = functools.partial(_create_executor, run_directory, spec.name, worker)
 
     async def run_with_link_changes() -> None:
+        local, compute_rate = run_directory.read_config().local, math.inf
+        if local.worker_gflops is not None:
+            compute_rate = 1e9 * local.worker_gflops
         if host.link is not None:
-            local = run_directory.read_config().local
             schedule_link_change(host.link, local, random.Random(worker.seed))
-        await run_worker(host, worker.invitation, key, create_executor, name=spec.name)
+        await run_worker(
+            host, worker.invitation, key, create_executor, name=spec.name, compute_rate=compute_rate
+        )
 
     try:
         run_event_loop(run_with_link_changes())

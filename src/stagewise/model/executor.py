@@ -98,6 +98,7 @@ class StageExecutor:
         self._saved, self._saved_count = StagePasses(self.layout, self._operations), 0
         self._forward_arguments = TensorStore("forward", torch.cat)
         self._backward_arguments = TensorStore("backward", torch.cat)
+        self._partial_sum: tuple[set[int], Tensor] | None = None
 
     def run_forward(self, keys: Sequence[int], inputs: Tensor, labels: Tensor | None) -> Tensor:
         """Return activations [batch, tokens, hidden], or losses [batch, tokens] at the last stage.
@@ -123,6 +124,7 @@ class StageExecutor:
         The last stage takes no `output_gradients`: it differentiates each microbatch's mean loss.
         """
         weights, arguments, results = self._get_weights(), [], []
+        self._outdate_partial_sum(keys)
         if not self.layout.is_last:
             arguments.append(self._check_shape("output_gradients", output_gradients, keys))
         for part in self._partition_keys(keys, len(keys)):
@@ -140,16 +142,36 @@ class StageExecutor:
 
     def compute_weight_gradient(self, keys: Sequence[int]) -> Tensor:
         """Return the flat gradient summed over `keys`, which must have had a backward pass."""
-        flat = allocate_on_device(self.layout.parameter_count, self.device).zero_()
+        if self._partial_sum is not None and not self._partial_sum[0].issubset(keys):
+            self._partial_sum = None
+        return self._extend_partial_sum(keys)[1]
+
+    def add_weight_gradient(self, keys: Sequence[int]) -> None:
+        """Do a part of the next `compute_weight_gradient`, in case it names all these keys."""
+        self._partial_sum = self._extend_partial_sum(keys)
+
+    def compute_group_gradients(self, groups: Sequence[Sequence[int]]) -> Iterator[Tensor]:
+        """Yield the part of an uploaded weight gradient that is due to each group of keys."""
+        for keys in groups:
+            yield self._sum_weight_gradients(keys, None)
+
+    def _extend_partial_sum(self, keys: Sequence[int]) -> tuple[set[int], Tensor]:
+        """Take the stored sum, so that an error cannot leave a part of a microbatch in it."""
+        (summed, flat), self._partial_sum = self._partial_sum or (set(), None), None
+        new_keys = [key for key in keys if key not in summed]
+        return summed.union(keys), self._sum_weight_gradients(new_keys, flat)
+
+    def _sum_weight_gradients(self, keys: Sequence[int], flat: Tensor | None) -> Tensor:
+        if flat is None:
+            flat = allocate_on_device(self.layout.parameter_count, self.device).zero_()
         totals = import_stage(self.layout, self._operations, flat)
         for part in self._partition_keys(keys, self._chunk_size):
             self._restore_passes(keys[part]).add_weight_gradient(keys[part], totals)
         return flat
 
-    def compute_group_gradients(self, groups: Sequence[Sequence[int]]) -> Iterator[Tensor]:
-        """Yield the part of an uploaded weight gradient that is due to each group of keys."""
-        for keys in groups:
-            yield StageExecutor.compute_weight_gradient(self, keys)
+    def _outdate_partial_sum(self, keys: Sequence[int]) -> None:
+        if self._partial_sum is not None and not self._partial_sum[0].isdisjoint(keys):
+            self._partial_sum = None
 
     def _partition_keys(self, keys: Sequence[int], max_size: int) -> Iterator[slice]:
         """Yield ranges of `keys` that are all saved, or that one repeated pass can hold."""

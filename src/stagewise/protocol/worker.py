@@ -2,7 +2,8 @@
 
 The worker dials and joins: `Hello`, `Join`, `Ready`. From then on the verifier sends requests,
 and the worker answers them strictly in order. A task can therefore follow the weight delta that
-it depends on without a round trip in between.
+it depends on without a round trip in between. The verifier splits every long transfer or
+computation into short requests, so that hand-offs pass between them.
 """
 
 from typing import Annotated
@@ -134,6 +135,16 @@ class WeightsChunk(Message, frozen=True):
     content: bytes
 
 
+class DeltaPart(Message, frozen=True):
+    """The bytes from `offset` of the next `WeightsDelta`."""
+
+    offset: int
+    content: memoryview
+
+    def get_payload_size(self) -> int:
+        return len(self.content)
+
+
 class WeightsDelta(Message, frozen=True):
     """Derive the replica `replica_hash` from the replica `base_hash`.
 
@@ -144,6 +155,8 @@ class WeightsDelta(Message, frozen=True):
     replica_hash: str
     delta: memoryview
     retained_count: int
+    offset: int = 0
+    """The bytes before this one came as `DeltaPart` requests, and `delta` holds the rest."""
 
     def get_payload_size(self) -> int:
         return len(self.delta)
@@ -224,6 +237,13 @@ class TakeOver(Message, frozen=True):
         return self.operands.get_payload_size()
 
 
+class AddGradient(Message, frozen=True):
+    """Compute the part of the next `Upload` that is due to `microbatches`."""
+
+    attempt: AttemptId
+    microbatches: list[int]
+
+
 class Upload(Message, frozen=True):
     """Compute the weight gradient of exactly `microbatches`."""
 
@@ -231,10 +251,23 @@ class Upload(Message, frozen=True):
     microbatches: list[int]
     codec: str
     seed: int
+    max_size: int | None = None
+    """If set, reply with at most this many bytes. `FetchUpload` requests the others."""
+    added_count: int = 0
+    """The number of `microbatches` that `AddGradient` requests have named."""
+
+
+class FetchUpload(Message, frozen=True):
+    """Send more bytes of the upload with this codec `seed`."""
+
+    attempt: AttemptId
+    seed: int
+    offset: int
+    size: int
 
 
 class WeightGradient(Message, frozen=True):
-    """The reply to `Upload`."""
+    """The reply to `Upload` and `FetchUpload`."""
 
     payload: memoryview
 
@@ -260,11 +293,12 @@ class ChallengeUpload(Message, frozen=True):
     """Declare exact values of an upload, and the part of them that is due to each of `groups`."""
 
     attempt: AttemptId
-    sample: GradientSample
+    sample: GradientSample | None
+    """None continues the previous challenge with more groups, and declares no values."""
     groups: list[list[int]]
 
     def get_payload_size(self) -> int:
-        return self.sample.get_payload_size()
+        return self.sample.get_payload_size() if self.sample else 0
 
 
 class Claims(Message, frozen=True):

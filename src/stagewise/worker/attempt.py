@@ -14,7 +14,9 @@ from stagewise.protocol.worker import (
     Backward,
     ChallengeUpload,
     Claims,
+    FetchUpload,
     Forward,
+    GradientSample,
     TakeOver,
     Tensors,
     Upload,
@@ -33,6 +35,9 @@ class WorkerAttempt:
         self._codecs = codecs
         self._unchallenged: dict[int, Tensor] = {}
         """The exact gradient of each upload, on the CPU, by codec seed."""
+        self._payloads: dict[int, memoryview] = {}
+        self._challenge: tuple[GradientSample, bytes] | None = None
+        """The sample and the projection key of the last challenge."""
 
     def run_forward(self, tasks: Sequence[Forward]) -> list[Tensors]:
         codecs = self._codecs
@@ -70,13 +75,22 @@ class WorkerAttempt:
         host_copy = start_host_copy(gradient)
         payload = self._codecs.get_gradient_codec(request.codec).encode(gradient, request.seed)
         self._unchallenged[request.seed] = host_copy.result()
-        return WeightGradient(memoryview(payload))
+        self._payloads[request.seed] = memoryview(payload)
+        return WeightGradient(self._payloads[request.seed][: request.max_size])
+
+    def fetch_upload(self, request: FetchUpload) -> WeightGradient:
+        return WeightGradient(self._payloads[request.seed][request.offset :][: request.size])
 
     def answer_challenge(self, request: ChallengeUpload) -> Claims:
-        sample = request.sample
-        exact = sample_gradient(self._codecs, self._unchallenged.pop(sample.codec_seed), sample)
-        values = exact.astype("<f4").tobytes()
-        key = derive_projection_key(sample, values)
+        values = b""
+        if (sample := request.sample) is not None:
+            del self._payloads[sample.codec_seed]
+            exact = sample_gradient(self._codecs, self._unchallenged.pop(sample.codec_seed), sample)
+            values = exact.astype("<f4").tobytes()
+            self._challenge = sample, derive_projection_key(sample, values)
+        if self._challenge is None:
+            raise RequestError("unknown_attempt", "there is no challenge to continue")
+        sample, key = self._challenge
         gradients = self.executor.compute_group_gradients(request.groups)
         # A loop variable would keep one gradient on the device while the next is computed.
         samples = (sample_gradient(self._codecs, next(gradients), sample) for _ in request.groups)

@@ -12,9 +12,12 @@ from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import (
     MAX_SHARE_SIZE,
+    AddGradient,
     Audit,
     Backward,
     ChallengeUpload,
+    DeltaPart,
+    FetchUpload,
     Forward,
     LinkSample,
     MeasureLink,
@@ -118,6 +121,14 @@ class Engine:
         match request:
             case TakeOver():
                 self._open_attempt(request).take_over(request)
+            case AddGradient():
+                self._get_attempt(request.attempt).executor.add_weight_gradient(
+                    request.microbatches
+                )
+            case FetchUpload():
+                return self._get_attempt(request.attempt, needs_weights=False).fetch_upload(request)
+            case DeltaPart():
+                self._replicas.append_delta_part(request)
             case Upload():
                 return self._get_attempt(request.attempt).compute_upload(request)
             case ChallengeUpload():
@@ -160,10 +171,10 @@ class Engine:
             )
         return self._get_attempt(request.attempt)
 
-    def _get_attempt(self, attempt_id: AttemptId) -> WorkerAttempt:
+    def _get_attempt(self, attempt_id: AttemptId, needs_weights: bool = True) -> WorkerAttempt:
         if (attempt := self._attempts.get(attempt_id)) is None:
             raise RequestError("unknown_attempt", f"no forward pass ran in {attempt_id}")
-        if self._replicas.is_large:
+        if needs_weights and self._replicas.is_large:
             if not self._replicas.has_replica(attempt.replica_hash):
                 raise RequestError("unknown_attempt", f"the weights of {attempt_id} are released")
             attempt.executor.load_weights(self._replicas.get_replica(attempt.replica_hash))

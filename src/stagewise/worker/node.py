@@ -31,6 +31,7 @@ async def run_worker(
     *,
     name: str = "",
     download_rate: float = math.inf,
+    compute_rate: float = math.inf,
     known_verifiers: Mapping[str, str] | None = None,
     progress: WorkerProgress | None = None,
     on_admission: Callable[[Admission], None] | None = None,
@@ -38,6 +39,7 @@ async def run_worker(
 ) -> None:
     """Work until `drain` is set and the current attempt ends. `download_rate` is in bytes/s.
 
+    `compute_rate` emulates a device of that many FLOP/s.
     `known_verifiers` are the addresses in the last `Admission` of an earlier process.
     Raises `EvictedError` after an eviction, and `WorkerError` on another permanent refusal.
     """
@@ -67,7 +69,7 @@ async def run_worker(
                 engine = await _create_engine(host, layout, admission.compression, create_executor)
                 token_count = layout.model.sequence_length
                 host = select_compute_host(host, layout.parameter_count * token_count)
-            session = Session(host, connection, engine, progress)
+            session = Session(host, connection, engine, progress, compute_rate)
             owner = await session.run(joiner, admission.owner, drain)
         except WorkerError:
             if engine is not None:

@@ -16,7 +16,7 @@ from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.numerics.devices import copy_to_host, start_host_copy
 from stagewise.numerics.parallel import run_in_background
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.worker import Ready, WeightsChunk, WeightsDelta
+from stagewise.protocol.worker import DeltaPart, Ready, WeightsChunk, WeightsDelta
 from stagewise.worker.memory import MAX_MATERIALIZED_COUNT
 
 MIN_LARGE_REPLICA_BYTES = 1 << 27
@@ -56,6 +56,7 @@ class ReplicaStore:
         self._use_counter = itertools.count(1)
         self._check: _HashCheck | None = None
         """Of the newest version."""
+        self._delta_parts = bytearray()
         self._download = bytearray()
         self._download_hash: str | None = None
 
@@ -86,9 +87,14 @@ class ReplicaStore:
         values = copy_to_host(self._materialize_version(self._versions[0]))
         return self._versions[0].replica_hash, self._codec.encode_full(values)
 
+    def append_delta_part(self, part: DeltaPart) -> None:
+        self._delta_parts[part.offset :] = part.content
+
     def apply_delta(self, request: WeightsDelta) -> None:
         self._finish_check()
-        delta = self._codec.import_delta(request.delta, self._device)
+        content, self._delta_parts = self._delta_parts, bytearray()
+        content[request.offset :] = request.delta
+        delta = self._codec.import_delta(content, self._device)
         newest = _Version(
             request.replica_hash, source=(self._find_version(request.base_hash), delta)
         )

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections import deque
 from collections.abc import Sequence
 
@@ -9,6 +10,7 @@ from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.worker import Drain, Progress, ShareLimit, WeightsChunk
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
+from stagewise.worker.costs import count_flops
 from stagewise.worker.engine import Engine, can_batch
 from stagewise.worker.errors import WorkerError
 from stagewise.worker.joining import Joiner
@@ -35,12 +37,19 @@ class Session:
     """Executes requests in arrival order, and watches for a replacement of the verifier."""
 
     def __init__(
-        self, host: Host, connection: Connection, engine: Engine, progress: WorkerProgress
+        self,
+        host: Host,
+        connection: Connection,
+        engine: Engine,
+        progress: WorkerProgress,
+        compute_rate: float = math.inf,
     ) -> None:
         self._host = host
         self._connection = connection
         self._engine = engine
         self._progress = progress
+        self._compute_rate = compute_rate
+        self._device_free_time = 0.0
         self._queue: deque[tuple[Message, asyncio.Future[Message]]] = deque()
         self._has_requests = asyncio.Event()
         self._leaderless_count = 0
@@ -91,6 +100,7 @@ class Session:
             if not self._queue:
                 self._has_requests.clear()
                 await self._has_requests.wait()
+                self._device_free_time = asyncio.get_running_loop().time()
                 continue
             batch, futures = self._take_batch()
             try:
@@ -115,11 +125,20 @@ class Session:
 
     async def _execute_batch(self, batch: list[Message]) -> Sequence[Message]:
         try:
-            return await self._host.run_blocking(self._engine.execute_batch, batch)
+            replies = await self._host.run_blocking(self._engine.execute_batch, batch)
+            if self._compute_rate < math.inf:
+                await self._emulate_device(batch)
+            return replies
         finally:
             if self._engine.max_share_size != self._declared_share_size:
                 self._declared_share_size = self._engine.max_share_size
                 self._connection.notify(ShareLimit(self._declared_share_size))
+
+    async def _emulate_device(self, batch: list[Message]) -> None:
+        """The device keeps its own timeline, so late timers do not lower its rate."""
+        flops = sum(count_flops(self._engine.codecs.layout, request) for request in batch)
+        self._device_free_time += flops / self._compute_rate
+        await asyncio.sleep(self._device_free_time - asyncio.get_running_loop().time())
 
     def _take_batch(self) -> tuple[list[Message], list[asyncio.Future[Message]]]:
         batch: list[Message] = []

@@ -5,6 +5,8 @@ quantize to the uploaded codes. The worker then splits the values' projections o
 the last group gets the remainder, so a forged upload leaves at least one claim false.
 """
 
+import asyncio
+
 import numpy as np
 
 from stagewise.detection.audits.claims import TOLERANCE
@@ -21,11 +23,11 @@ from stagewise.detection.audits.sampling import (
     compute_claim_log_norm,
     draw_upload_sample,
 )
-from stagewise.protocol.worker import ChallengeUpload, Claims
+from stagewise.protocol.worker import ChallengeUpload, Claims, GradientSample
 from stagewise.verifier.attempt.audit_cases import MAX_GROUP_SIZE, GradientClaim
 from stagewise.verifier.attempt.tasks import EncodedGradient, StageTasks
 from stagewise.verifier.attempt.work_items import WorkItem
-from stagewise.verifier.scheduling.link import RequestCost, RequestKind
+from stagewise.verifier.scheduling.link import RequestCost, RequestKind, Resource, WorkerLink
 
 
 class _InconsistentUploadError(Exception):
@@ -48,21 +50,33 @@ async def challenge_upload(
     try:
         if (sample := await run_blocking(draw_upload_sample, *operands)) is None:
             raise _InconsistentUploadError("the weight gradient is not finite")
-        microbatches = [[work.microbatch for work in group] for group in groups[:-1]]
-        request = ChallengeUpload(tasks.attempt, sample.coordinates, microbatches)
-        value_count = len(sample.coordinates.unit_exponents)
-        projection_count = -(-value_count // BUCKET_SIZE) * PROJECTION_COUNT
-        sizes = [4 * value_count, 4 * projection_count * len(microbatches)]
-        cost = RequestCost(
-            RequestKind.CHALLENGE, request.get_payload_size(), sum(sizes), sum(map(len, groups))
-        )
-        reply = await link.send_request(request, Claims, cost)
-        if not (reply and tasks.check_sizes(link, [reply.values, reply.projections], sizes)):
+        if (reply := await _request_claims(tasks, link, sample.coordinates, groups[:-1])) is None:
             return None
         return await run_blocking(_parse_claims, tasks, groups, encoded, sample, reply)
     except _InconsistentUploadError as error:
         tasks.pool.add_strike(link.worker_id, tasks.attempt, "audit", str(error))
         return None
+
+
+async def _request_claims(
+    tasks: StageTasks, link: WorkerLink, sample: GradientSample, groups: list[list[WorkItem]]
+) -> Claims | None:
+    """Send the challenge as short bulk requests, and return their replies as one."""
+    value_size = 4 * len(sample.unit_exponents)
+    claim_size = 4 * PROJECTION_COUNT * -(-len(sample.unit_exponents) // BUCKET_SIZE)
+    stride, calls, sizes = -(-link.count_slice_microbatches() // MAX_GROUP_SIZE), [], []
+    for start in range(0, max(1, len(groups)), stride):
+        part = [[work.microbatch for work in group] for group in groups[start : start + stride]]
+        request = ChallengeUpload(tasks.attempt, None if start else sample, part)
+        sizes += [0 if start else value_size, claim_size * len(part)]
+        count = max(1, sum(map(len, part)))
+        cost = RequestCost(RequestKind.GRADIENT, request.get_payload_size(), sum(sizes[-2:]), count)
+        calls.append(link.send_request(request, Claims, cost, Resource.DEVICE))
+    replies = [reply for reply in await asyncio.gather(*calls) if reply is not None]
+    payloads = [payload for reply in replies for payload in (reply.values, reply.projections)]
+    if len(replies) < len(calls) or not tasks.check_sizes(link, payloads, sizes):
+        return None
+    return Claims(replies[0].values, b"".join(reply.projections for reply in replies))
 
 
 @np.errstate(all="ignore")

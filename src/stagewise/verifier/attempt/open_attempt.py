@@ -72,7 +72,7 @@ class OpenAttempt:
         return ShadowSources(
             generator.sample(work_items, min(MAX_SOURCE_COUNT, len(work_items))),
             generator.sample(cases, min(1, len(cases))),
-            len(self._plan.sample_ids) / len(self.shares.active.planned_uplinks),
+            len(self._plan.sample_ids) / len(self.shares.active.initial_links),
         )
 
     def count_contributions(self) -> Counter[int]:

@@ -44,7 +44,7 @@ class Shares:
                 link.last_share_attempt = self.tasks.attempt.number
                 self._share_sizes[link] += microbatch_count
                 return link
-        if all(link.last_error_code == "non_finite" for link in self.active.planned_uplinks):
+        if all(link.last_error_code == "non_finite" for link in self.active.initial_links):
             raise RequestError("stalled", DIVERGENCE_PREFIX + "no weight gradient is finite")
         raise RequestError("stalled", NO_WORKER_CAUSE)
 

@@ -11,13 +11,16 @@ from stagewise.codecs.stage import StageCodecs
 from stagewise.config import VerificationConfig
 from stagewise.detection.hand_offs.observation import Flag, Observation
 from stagewise.detection.uploads.checksum import UploadChecksum
+from stagewise.numerics.buffers import concatenate_buffers
 from stagewise.protocol.base import Done
 from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.trusted import Direction
 from stagewise.protocol.worker import (
     MAX_TASK_SIZE,
+    AddGradient,
     Backward,
+    FetchUpload,
     Forward,
     TakeOver,
     Tensors,
@@ -33,7 +36,7 @@ from stagewise.verifier.attempt.work_items import (
     group_by_worker,
     list_observations,
 )
-from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
+from stagewise.verifier.scheduling.link import RequestCost, RequestKind, Resource, WorkerLink
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.replica_feed import Replica
 
@@ -153,12 +156,40 @@ class StageTasks:
     ) -> EncodedGradient | None:
         link, seed = work_items[0].link, self.host.random.getrandbits(31)
         size = self.codecs.get_gradient_codec(codec).payload_size
-        request = Upload(self.attempt, [work.microbatch for work in work_items], codec, seed)
-        cost = RequestCost(RequestKind.UPLOAD, 0, size, len(work_items))
-        reply = await link.send_request(request, WeightGradient, cost)
-        if reply is None or not self.check_sizes(link, [reply.payload], [size]):
+        microbatches, count = (
+            [work.microbatch for work in work_items],
+            link.count_slice_microbatches(),
+        )
+        *starts, added_count = range(0, len(microbatches), count)
+        for start in starts:
+            addition = AddGradient(self.attempt, microbatches[start : start + count])
+            cost = RequestCost(RequestKind.GRADIENT, microbatch_count=count)
+            link.send_request(addition, Done, cost, Resource.DEVICE)
+        stride = link.compute_slice_size(link.uplink)
+        sizes = [min(stride, size - offset) for offset in range(0, size, stride)]
+        request = Upload(self.attempt, microbatches, codec, seed, stride, added_count)
+        cost = RequestCost(RequestKind.ENCODING, reply_size=sizes[0])
+        if not (first := await link.send_request(request, WeightGradient, cost, Resource.DEVICE)):
             return None
-        return EncodedGradient(codec, seed, reply.payload)
+        fetches = [
+            link.send_request(
+                FetchUpload(self.attempt, seed, index * stride, stride),
+                WeightGradient,
+                RequestCost(RequestKind.TRANSFER, reply_size=sizes[index]),
+                Resource.UPLINK,
+            )
+            for index in range(1, len(sizes))
+        ]
+        parts = [first.payload]
+        # Each part is checked on arrival, so that oversized ones cannot accumulate.
+        while self.check_sizes(link, parts[-1:], [sizes[len(parts) - 1]]):
+            if len(parts) == len(sizes):
+                payload = await self.host.run_blocking(concatenate_buffers, parts)
+                return EncodedGradient(codec, seed, payload)
+            if (reply := await fetches[len(parts) - 1]) is None:
+                break
+            parts.append(reply.payload)
+        return None
 
     async def map_batches(
         self, function: Callable[[list[WorkItem]], list[Value]], work_items: list[WorkItem]

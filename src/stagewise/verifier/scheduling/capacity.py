@@ -11,7 +11,7 @@ from collections.abc import Collection, Mapping
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
-from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.link import RequestKind, WorkerLink
 from stagewise.verifier.scheduling.routing import (
     choose_gradient_codec,
     compute_capacity,
@@ -26,6 +26,8 @@ OVERHEAD_TOLERANCE = 3.0
 MIN_OVERHEAD_SECONDS = 0.002
 # Shorter transfers count as equal: the worker's computation takes as long.
 MIN_BUSY_SECONDS = 0.003
+# All work on a microbatch takes as long as three weight gradients, and it has two hand-offs.
+GRADIENTS_PER_HAND_OFF = 1.5
 # An upload may end one budget after the start of Reduce. At a stage with spare time it gets only
 # this fraction, so that the checks of all stages do not coincide.
 LATER_STAGE_BUDGET_RATIO = 0.75
@@ -47,6 +49,8 @@ class CapacityModel:
         self._upload_sizes = upload_sizes
         self._min_upload_size = min(upload_sizes.values())
         self._upload_budget_seconds = 0.0
+        self.depth = 1
+        """The number of open attempts, with the next one."""
         self.compression_ratio = 1.0
         """The size of the last flow's results, relative to their uncompressed size."""
         self.lead_times: deque[float] = deque(maxlen=TIME_SAMPLE_COUNT)
@@ -78,13 +82,16 @@ class CapacityModel:
 
     def compute_capacities(self, links: Mapping[int, WorkerLink]) -> dict[int, float]:
         """Return the relative share of each worker."""
-        overhead = statistics.median_low(link.overhead_seconds for link in links.values())
+        overheads = {
+            key: link.overheads.get(RequestKind.HAND_OFF, 0.0) for key, link in links.items()
+        }
+        overhead = statistics.median_low(overheads.values())
         max_overhead = OVERHEAD_TOLERANCE * max(overhead, MIN_OVERHEAD_SECONDS)
         delta_size = self._codecs.replica.delta_size
         min_delta_seconds = delta_size / max(link.downlink for link in links.values())
         busy_times = {
-            worker_id: self._compute_transfer_seconds(link)
-            + max(0.0, link.overhead_seconds - max_overhead)
+            worker_id: self._compute_busy_seconds(link)
+            + max(0.0, overheads[worker_id] - max_overhead)
             for worker_id, link in links.items()
         }
         capacities = {
@@ -93,10 +100,11 @@ class CapacityModel:
         }
         pass_seconds = self._estimate_pass_seconds(capacities, busy_times)
         lead_seconds = max(min(self.lead_times, default=math.inf), min_delta_seconds)
+        max_upload_delay = self.depth * self._upload_budget_seconds
         return {
             worker_id: capacities[worker_id]
             * compute_delay_factor(delta_size / link.downlink - lead_seconds, pass_seconds)
-            * compute_delay_factor(self.compute_upload_delay(link), self._upload_budget_seconds)
+            * compute_delay_factor(self.compute_upload_delay(link), max_upload_delay)
             for worker_id, link in links.items()
         }
 
@@ -108,13 +116,17 @@ class CapacityModel:
         seconds = statistics.median(shares[key] * busy_times[key] for key in shares)
         return self._microbatch_count * seconds / sum(shares.values())
 
-    def _compute_transfer_seconds(self, link: WorkerLink) -> float:
-        """Return how long one microbatch occupies the slower direction of the worker's link."""
+    def _compute_busy_seconds(self, link: WorkerLink) -> float:
+        """Return how long one hand-off occupies the worker's uplink, downlink or device."""
         size = self._codecs.hand_off_size
-        download_seconds = size / link.downlink
-        return max(self.compression_ratio * size / link.uplink, download_seconds, MIN_BUSY_SECONDS)
+        return max(
+            self.compression_ratio * size / link.uplink,
+            size / link.downlink,
+            GRADIENTS_PER_HAND_OFF * link.overheads.get(RequestKind.GRADIENT, 0.0),
+            MIN_BUSY_SECONDS,
+        )
 
     def _get_upload_target(self, is_early: bool) -> float:
         budget_seconds = self._upload_budget_seconds
-        spare_seconds = min(self.spare_times, default=0.0) if is_early else 0.0
+        spare_seconds = min(self.spare_times, default=0.0) / self.depth if is_early else 0.0
         return max(budget_seconds, spare_seconds + LATER_STAGE_BUDGET_RATIO * budget_seconds)

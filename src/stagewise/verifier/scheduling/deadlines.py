@@ -6,7 +6,8 @@ import statistics
 
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
-from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
+from stagewise.verifier.scheduling.delays import MIN_BUCKET_SECONDS, compute_max_delay
+from stagewise.verifier.scheduling.link import RequestCost, WorkerLink
 from stagewise.verifier.scheduling.pool import WorkerPool
 
 logger = logging.getLogger(__name__)
@@ -22,14 +23,8 @@ MIN_UNRESPONSIVE_SECONDS = 10.0
 MAX_MEASUREMENT_SECONDS = 120.0
 # The slowest device that must stay connected. A pass of a 7B stage takes it 83 s.
 MIN_FLOPS_PER_SECOND = 5e9
-# A worker is late if a task has queued this long, and for this fraction of the previous flow, while
-# three quarters of the workers are idle.
-MIN_BACKLOG_SECONDS = 0.75
-BACKLOG_FLOW_FRACTION = 0.5
 # A worker controls its own measurements, so they extend its deadlines by at most this ratio.
 MAX_SLOWNESS_RATIO = 2
-# An upload's rate predicts its end once it has been arriving for this fraction of its deadline.
-RATE_OBSERVATION_FRACTION = 0.25
 
 
 class Deadlines:
@@ -48,11 +43,8 @@ class Deadlines:
             for link in list(self._pool.links.values()):
                 if link.pending:
                     link.waited_seconds += TIMER_SECONDS
-                    if link.pending[0].cost.kind is RequestKind.HAND_OFF:
-                        link.hand_off_seconds += TIMER_SECONDS
-                        self._check_backlog(link)
-                    if link.is_uploading:
-                        link.upload_seconds += TIMER_SECONDS
+                    if link.delay_seconds > MIN_BUCKET_SECONDS:
+                        self._check_delay(link)
                     if link.waited_seconds > MIN_GRACE_SECONDS:
                         self._check_deadline(link)
 
@@ -73,7 +65,7 @@ class Deadlines:
         """Return the seconds that the oldest request may take, given its cost and the peers."""
         cost = link.pending[0].cost
         compute_seconds = self._estimate_compute_seconds(link, cost)
-        min_uplink = self._pool.get_planned_uplink(link) / MAX_SLOWNESS_RATIO
+        min_uplink = link.planned_uplink / MAX_SLOWNESS_RATIO
         transfer_seconds = cost.request_size / link.downlink
         transfer_seconds += cost.reply_size / max(link.uplink, min_uplink)
         expected_seconds = compute_seconds + transfer_seconds
@@ -92,19 +84,15 @@ class Deadlines:
         median = statistics.median_low(estimates.values())
         return min(max(estimates.get(link, median), median), MAX_SLOWNESS_RATIO * median)
 
-    def _check_backlog(self, link: WorkerLink) -> None:
-        """Each task can be on time while a large share queues up behind a link that slowed down."""
-        pool = self._pool
-        seconds = link.hand_off_seconds - link.pending[0].start_hand_off_seconds
+    def _check_delay(self, link: WorkerLink) -> None:
+        """Each reply can meet its deadline while their sum delays the steps."""
+        pool, seconds = self._pool, link.delay_seconds
         if (
-            pool.flow_seconds
-            and seconds > max(MIN_BACKLOG_SECONDS, BACKLOG_FLOW_FRACTION * pool.flow_seconds)
-            and len(link.pending) > 1
+            seconds > compute_max_delay(pool.selected.values(), pool.flow_seconds)
             and _is_awaited(link)
             and pool.can_replace(link)
-            and 4 * sum(bool(peer.pending) for peer in pool.selected.values()) <= len(pool.selected)
         ):
-            logger.info("worker %d is late: a task has queued for %.2f s", link.worker_id, seconds)
+            logger.info("worker %d is late: its delays add up to %.2f s", link.worker_id, seconds)
             pool.deactivate_link(link)
 
     def _check_deadline(self, link: WorkerLink) -> None:
@@ -118,7 +106,7 @@ class Deadlines:
         if waited_seconds > limit + microbatch_count * self._max_pass_seconds:
             link.connection.close(f"no reply to a task for {waited_seconds:.0f} s")
         elif (
-            waited_seconds + _predict_remaining_seconds(link, deadline) > deadline
+            waited_seconds > deadline
             and _is_awaited(link)
             and self._pool.can_replace(link, is_unresponsive=waited_seconds > limit)
         ):
@@ -130,14 +118,5 @@ class Deadlines:
 def _is_awaited(link: WorkerLink) -> bool:
     """Return whether an attempt waits for one of the worker's replies."""
     return not link.is_busy and any(
-        request.cost.kind is not RequestKind.WEIGHTS and not request.result.done()
-        for request in link.pending
+        request.is_task and not request.result.done() for request in link.pending
     )
-
-
-def _predict_remaining_seconds(link: WorkerLink, deadline: float) -> float:
-    """Return the time that the rest of an upload takes at its rate so far, or 0 if unknown."""
-    if link.upload_seconds <= RATE_OBSERVATION_FRACTION * deadline:
-        return 0.0
-    remaining_ratio = link.pending[0].cost.reply_size / link.reply_byte_count - 1
-    return link.upload_seconds * max(0.0, remaining_ratio)

@@ -3,6 +3,7 @@
 import asyncio
 import enum
 import logging
+import math
 import statistics
 from collections import deque
 from dataclasses import dataclass
@@ -10,7 +11,7 @@ from typing import Any, NamedTuple
 
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
-from stagewise.protocol.worker import Ready
+from stagewise.protocol.worker import MAX_SHARE_SIZE, Audit, Forward, Ready, TakeOver
 from stagewise.transport.connection import TICK_SECONDS, Connection, Reply
 
 logger = logging.getLogger(__name__)
@@ -20,7 +21,12 @@ MAX_BYTES_PER_SECOND = 125e6
 OVERHEAD_SMOOTHING = 0.1
 PEAK_DECAY = 0.8
 LATENCY_SAMPLE_COUNT = 32
-DOWNLINK_SAMPLE_COUNT = 3
+DOWNLINK_SAMPLE_COUNT = 9
+# Two bulk requests of one round trip each keep a resource busy, and a hand-off waits no longer.
+BULK_WINDOW = 2
+MIN_SLICE_SECONDS = 0.015
+# A transfer may take this multiple of the time that the measured rate explains.
+MAX_TRANSFER_RATIO = 1.5
 # Shorter latencies count as equal: they are scheduling noise.
 MIN_LATENCY_SECONDS = 0.005
 
@@ -30,9 +36,18 @@ class RequestKind(enum.IntEnum):
 
     WEIGHTS = 0
     HAND_OFF = 1
-    UPLOAD = 2
-    CHALLENGE = 3
-    AUDIT = 4
+    GRADIENT = 2
+    ENCODING = 3
+    TRANSFER = 4
+    AUDIT = 5
+
+
+class Resource(enum.Enum):
+    """What a sequence of bulk requests occupies, and hand-offs need too."""
+
+    DEVICE = enum.auto()
+    UPLINK = enum.auto()
+    DOWNLINK = enum.auto()
 
 
 class RequestCost(NamedTuple):
@@ -57,9 +72,14 @@ class PendingRequest:
 
     cost: RequestCost
     result: asyncio.Future[Any]
-    start_hand_off_seconds: float
-    """The link's `hand_off_seconds` when the request was sent."""
+    resource: Resource | None
+    was_link_idle: bool = False
     is_abandoned: bool = False
+
+    @property
+    def is_task(self) -> bool:
+        """Whether an attempt waits for this request itself, as none does for weights."""
+        return self.cost.kind is not RequestKind.WEIGHTS and self.resource is not Resource.DOWNLINK
 
 
 class WorkerLink:
@@ -82,19 +102,24 @@ class WorkerLink:
         """A shadow share occupies the worker."""
         self.last_share_attempt: int | None = None
         """The last attempt in which it got admitted work or a shadow share."""
+        self.last_admitted_attempt = -1
+        self.planned_uplink = 0.0
+        """The uplink for which its last share was sized."""
         self.last_error_code: str | None = None
         self.pending: deque[PendingRequest] = deque()
         self.waited_seconds = 0.0
         """How long the oldest pending request has been the oldest. The pool's timer advances it."""
-        self.hand_off_seconds = 0.0
-        """The total time for which a hand-off task was the oldest request, by the same timer."""
-        self.upload_seconds = 0.0
-        """The part of `waited_seconds` since the first bytes of an upload arrived."""
         self.compute_peaks: dict[RequestKind, ComputePeak] = {}
-        self.overhead_seconds = 0.0
-        """The smoothed time of a hand-off task that its transfer does not explain."""
+        self.overheads: dict[RequestKind, float] = {}
+        """By kind, the smoothed time for one microbatch that its transfer does not explain."""
+        self.allowed_overheads: dict[RequestKind, float] = {}
+        self.delay_seconds = 0.0
+        """The token bucket of `delays.py`."""
         self.downlink = MAX_BYTES_PER_SECOND
         """The rate at which the worker downloads and applies weights, in bytes per second."""
+        self._deferred: dict[Resource, deque[tuple[Message, type[Message], PendingRequest]]] = {
+            resource: deque() for resource in Resource
+        }
         self._sampled_kinds: set[RequestKind] = set()
         self._head_start_time = 0.0
         self._head_start_byte_count = 0
@@ -134,10 +159,23 @@ class WorkerLink:
         return self.connection.received_byte_count - self._head_start_byte_count
 
     @property
-    def is_uploading(self) -> bool:
-        """The oldest request is an upload, and more bytes have arrived than keepalives explain."""
-        is_upload = bool(self.pending) and self.pending[0].cost.kind is RequestKind.UPLOAD
-        return is_upload and self.reply_byte_count >= MIN_TIMED_FRAME_BYTES
+    def slice_seconds(self) -> float:
+        """How long one bulk request should take."""
+        return max(MIN_SLICE_SECONDS, self.latency_seconds)
+
+    @property
+    def queued_delta_count(self) -> int:
+        requests = (*self.pending, *(item[2] for item in self._deferred[Resource.DOWNLINK]))
+        return sum(request.cost.kind is RequestKind.WEIGHTS for request in requests)
+
+    def compute_slice_size(self, rate: float) -> int:
+        """Return the bytes of one bulk request on a link of `rate` bytes per second."""
+        return max(MIN_TIMED_FRAME_BYTES, int(rate * self.slice_seconds))
+
+    def count_slice_microbatches(self) -> int:
+        """Return how many microbatches' weight gradients one bulk request computes."""
+        seconds = self.overheads.get(RequestKind.HAND_OFF, 0.0)
+        return math.ceil(min(self.slice_seconds / seconds, MAX_SHARE_SIZE) if seconds else 1)
 
     def compute_transfer_seconds(self, cost: RequestCost) -> float:
         return cost.request_size / self.downlink + cost.reply_size / self.uplink
@@ -147,16 +185,36 @@ class WorkerLink:
         self._latencies.append((seconds - reply_size / self.uplink) / microbatch_count)
 
     def send_request(
-        self, message: Message, reply_type: type[Reply], cost: RequestCost
+        self,
+        message: Message,
+        reply_type: type[Reply],
+        cost: RequestCost,
+        resource: Resource | None = None,
     ) -> asyncio.Future[Reply | None]:
-        if not self.pending:
-            self._restart_timers()
-        result = asyncio.get_running_loop().create_future()
-        pending = PendingRequest(cost, result, self.hand_off_seconds)
-        self.pending.append(pending)
-        call = self.connection.call(message, reply_type)
-        call.add_done_callback(lambda call: self._finish_request(pending, call))
-        return result
+        """A bulk request names its `resource`, and waits here so that hand-offs overtake it."""
+        pending = PendingRequest(cost, asyncio.get_running_loop().create_future(), resource)
+        if resource is None:
+            if isinstance(message, Forward | TakeOver | Audit):
+                self._send_deltas_up_to(message.replica_hash)
+            self._start_request(message, reply_type, pending)
+        else:
+            self._deferred[resource].append((message, reply_type, pending))
+            self._send_deferred(resource)
+        return pending.result
+
+    def _send_deferred(self, resource: Resource) -> None:
+        deferred = self._deferred[resource]
+        count = sum(request.resource is resource for request in self.pending) if deferred else 0
+        while deferred and count < BULK_WINDOW:
+            self._start_request(*deferred.popleft())
+            count += 1
+
+    def _send_deltas_up_to(self, replica_hash: str) -> None:
+        """Send the rest of any delta that a task on `replica_hash` depends on."""
+        deferred = self._deferred[Resource.DOWNLINK]
+        hashes = [getattr(message, "replica_hash", None) for message, _, _ in deferred]
+        for _ in range(hashes.index(replica_hash) + 1 if replica_hash in hashes else 0):
+            self._start_request(*deferred.popleft())
 
     def decay_peaks(self) -> None:
         """Lower the peaks that had a new sample. A rare kind of request keeps its deadline."""
@@ -169,13 +227,28 @@ class WorkerLink:
         """Resolve every pending task to None. Their replies are ignored when they arrive."""
         for pending in self.pending:
             pending.is_abandoned = True
-            if pending.cost.kind is not RequestKind.WEIGHTS and not pending.result.done():
+        tasks = [pending for pending in self.pending if pending.is_task]
+        for resource in (Resource.DEVICE, Resource.UPLINK):
+            tasks += (pending for _, _, pending in self._deferred[resource])
+            self._deferred[resource].clear()
+        for pending in tasks:
+            if not pending.result.done():
                 pending.result.set_result(None)
+
+    def _start_request(
+        self, message: Message, reply_type: type[Message], pending: PendingRequest
+    ) -> None:
+        if not self.pending:
+            pending.was_link_idle = True
+            self._restart_timers()
+        self.pending.append(pending)
+        call = self.connection.call(message, reply_type)
+        call.add_done_callback(lambda call: self._finish_request(pending, call))
 
     def _restart_timers(self) -> None:
         self._head_start_time = asyncio.get_running_loop().time()
         self._head_start_byte_count = self.connection.received_byte_count
-        self.waited_seconds = self.upload_seconds = 0.0
+        self.waited_seconds = 0.0
 
     def _finish_request(self, pending: PendingRequest, call: asyncio.Future[Any]) -> None:
         if pending is not self.pending[0]:
@@ -194,18 +267,30 @@ class WorkerLink:
                 self.replica_hashes = []
         if not pending.result.done():
             pending.result.set_result(call.result() if error is None else None)
+        if pending.resource is not None:
+            self._send_deferred(pending.resource)
 
     def _record_duration(self, pending: PendingRequest, seconds: float) -> None:
         cost = pending.cost
-        if cost.kind is RequestKind.WEIGHTS and cost.request_size:
+        if cost.request_size and not pending.is_task:
             min_seconds = cost.request_size / MAX_BYTES_PER_SECOND
-            transfer_seconds = max(seconds - self.latency_seconds, min_seconds)
-            self._downlinks.append(cost.request_size / transfer_seconds)
+            transfer_seconds = seconds - pending.was_link_idle * self.latency_seconds
+            self._downlinks.append(cost.request_size / max(transfer_seconds, min_seconds))
             self.downlink = statistics.median_high(self._downlinks)
         overhead = max(0.0, seconds - self.compute_transfer_seconds(cost))
         peak = ComputePeak(overhead, cost.microbatch_count)
         self.compute_peaks[cost.kind] = max(self.compute_peaks.get(cost.kind, peak), peak)
         self._sampled_kinds.add(cost.kind)
         # An abandoned task already counts as a failure, and may have waited for any time.
-        if cost.kind is RequestKind.HAND_OFF and not pending.is_abandoned:
-            self.overhead_seconds += OVERHEAD_SMOOTHING * (overhead - self.overhead_seconds)
+        if not pending.is_abandoned:
+            sample = overhead / cost.microbatch_count
+            average = self.overheads.get(cost.kind, sample)
+            self.overheads[cost.kind] = average + OVERHEAD_SMOOTHING * (sample - average)
+            self.delay_seconds += self.compute_delay(cost, seconds)
+
+    def compute_delay(self, cost: RequestCost, seconds: float) -> float:
+        """Return the part of `seconds` that neither the transfer nor the peers' speed explains."""
+        upload_seconds = cost.reply_size / max(self.uplink, self.planned_uplink)
+        transfer_seconds = cost.request_size / self.downlink + upload_seconds
+        overhead = self.allowed_overheads.get(cost.kind, math.inf) * cost.microbatch_count
+        return max(0.0, seconds - MAX_TRANSFER_RATIO * transfer_seconds - overhead)

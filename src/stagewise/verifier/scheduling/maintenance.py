@@ -68,6 +68,10 @@ class WorkerMaintenance:
                 continue
             link.last_share_attempt = self._pool.detector.attempt_number
             await self._newest_attempt[1](link)
+            if not self._pool.detector.is_suspect(link.worker_id):
+                link.is_busy = True
+                await self._measure_uplink(link)
+                link.is_busy, link.delay_seconds = False, 0.0
 
     def _is_shadow_share_due(self, link: WorkerLink) -> bool:
         assert self._newest_attempt is not None
@@ -82,7 +86,7 @@ class WorkerMaintenance:
         interval = 1 if is_urgent else SHADOW_INTERVAL_ATTEMPTS
         return (
             detector.attempt_number >= link.last_share_attempt + interval
-            and link not in self._newest_attempt[0].planned_uplinks
+            and link not in self._newest_attempt[0].initial_links
             and not (self._pool.is_active(link) or link.is_draining or link.is_overdue)
         )
 

@@ -12,6 +12,7 @@ from stagewise.protocol.base import Done
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import SelfTest
 from stagewise.verifier.scheduling.capacity import CapacityModel
+from stagewise.verifier.scheduling.delays import drain_delays
 from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
 from stagewise.verifier.scheduling.routing import compute_transfer_budget
 
@@ -23,6 +24,8 @@ FREE_UPLOAD_FLOW_FRACTION = 0.1
 FREE_DELTA_FLOW_FRACTION = 0.5
 # Nor does a delta that takes at most this many times as long as on the fastest downlinks.
 MAX_DELTA_RATIO = 8
+# With overlapped steps, this fraction of the selected workers alternates with as many slower ones.
+ROTATION_FRACTION = 0.25
 # The self-test repeats a microbatch on the worker's CPU.
 SELF_TEST_COST = RequestCost(RequestKind.WEIGHTS, microbatch_count=8)
 
@@ -32,8 +35,7 @@ class ActiveWorkers:
     """The workers to which one attempt can still give admitted work."""
 
     links: dict[int, WorkerLink]
-    planned_uplinks: dict[WorkerLink, float]
-    """Of all its workers, when the attempt opened."""
+    initial_links: list[WorkerLink]
 
     def __contains__(self, link: WorkerLink) -> bool:
         return self.links.get(link.worker_id) is link
@@ -112,21 +114,25 @@ class WorkerPool:
         prompt = self.select_prompt_links(live)
         # An unreliable worker is better than none: its results are checked like any other.
         candidates = self.select_reliable_links(prompt) or prompt
-        self.selected = {}
+        self.selected, self.capacity.depth = {}, len(self._attempts) + 1
         if not candidates:
             return
         upload_size = min(self.upload_sizes.values())
         free_seconds = max(FREE_TRANSFER_SECONDS, FREE_UPLOAD_FLOW_FRACTION * self.flow_seconds)
         worker_count = len(prompt) + sum(link.is_busy or link.is_overdue for link in live)
-        budget_seconds = compute_transfer_budget(
-            [link.uplink for link in candidates],
-            upload_size,
-            math.ceil(self._config.scheduling.participation * worker_count),
-            free_seconds,
-        )
-        for link in candidates:
-            if upload_size <= link.uplink * budget_seconds:
-                self.selected[link.worker_id] = link
+        min_count = math.ceil(self._config.scheduling.participation * worker_count)
+        uplinks = [link.uplink for link in candidates]
+        budget_seconds = compute_transfer_budget(uplinks, upload_size, min_count, free_seconds)
+        count = sum(upload_size <= uplink * budget_seconds for uplink in uplinks)
+        candidates = sorted(candidates, key=lambda link: -link.uplink)
+        if self.capacity.depth > 1:
+            # A slow uplink cannot carry an upload in every step, so the slower workers take turns.
+            margin = round(ROTATION_FRACTION * count)
+            turns = slice(count - margin, count + margin)
+            candidates[turns] = sorted(
+                candidates[turns], key=lambda link: link.last_admitted_attempt
+            )
+        self.selected = {link.worker_id: link for link in candidates[:count]}
         self._cover_microbatches(candidates, prompt)
         self.capacity.set_upload_budget(self.selected.values(), free_seconds)
 
@@ -140,10 +146,15 @@ class WorkerPool:
                 missing_count -= link.max_share_size
 
     def begin_attempt(self) -> ActiveWorkers:
-        uplinks = {link: link.uplink for link in self.selected.values()}
-        self._attempts.append(ActiveWorkers(dict(self.selected), uplinks))
+        self._attempts.append(ActiveWorkers(dict(self.selected), list(self.selected.values())))
+        drain_delays(self.links.values(), self.selected.values(), self.flow_seconds)
         for link in self.links.values():
             link.decay_peaks()
+            if link.worker_id in self.selected:
+                link.planned_uplink = link.uplink
+                link.last_admitted_attempt = self.detector.attempt_number
+            elif not self.is_active(link):
+                link.planned_uplink = 0.0
         return self._attempts[-1]
 
     def end_attempt(self, active: ActiveWorkers) -> None:
@@ -153,10 +164,6 @@ class WorkerPool:
     def is_active(self, link: WorkerLink) -> bool:
         return any(link in active for active in self._attempts)
 
-    def get_planned_uplink(self, link: WorkerLink) -> float:
-        """Return the highest uplink for which an open attempt has sized the worker's share."""
-        return max((active.planned_uplinks.get(link, 0) for active in self._attempts), default=0)
-
     def can_replace(self, link: WorkerLink, is_unresponsive: bool = False) -> bool:
         """If most workers are late, the deadline is wrong, and reassigning would only add load."""
         spare_count = sum(peer is not link and not peer.is_overdue for peer in self.links.values())
@@ -165,7 +172,7 @@ class WorkerPool:
             return spare_count > 0
         min_count = max(len(self.links) / 2, self._config.verification.min_live_workers)
         return spare_count >= min_count and all(
-            2 * (len(active.links) - 1) >= len(active.planned_uplinks) for active in attempts
+            2 * (len(active.links) - 1) >= len(active.initial_links) for active in attempts
         )
 
     def deactivate_link(self, link: WorkerLink) -> None:
@@ -175,6 +182,7 @@ class WorkerPool:
                 del active.links[link.worker_id]
         self.detector.add_failure(link.worker_id)
         link.abandon_requests()
+        link.delay_seconds = 0.0
 
     def add_strike(self, worker_id: int, attempt: AttemptId, check: str, detail: str) -> None:
         """Record a wrong result, and tell the worker before it gets any new attempt's task."""

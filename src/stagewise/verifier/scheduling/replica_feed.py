@@ -9,9 +9,9 @@ from torch import Tensor
 
 from stagewise.codecs.replica import ReplicaCodec
 from stagewise.protocol.base import Done
-from stagewise.protocol.worker import WeightsChunk, WeightsDelta
+from stagewise.protocol.worker import DeltaPart, WeightsChunk, WeightsDelta
 from stagewise.training.state import StageState
-from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
+from stagewise.verifier.scheduling.link import RequestCost, RequestKind, Resource, WorkerLink
 
 CHUNK_SIZE = 256 * 1024
 CHUNK_WINDOW = 8
@@ -67,8 +67,7 @@ class ReplicaFeed:
     def push_last_delta(self, link: WorkerLink) -> None:
         """Send the delta without waiting, if it is all that the worker lacks and it keeps up."""
         delta = self._find_next_delta(link)
-        queued_count = sum(request.cost.kind is RequestKind.WEIGHTS for request in link.pending)
-        if delta and delta.replica_hash == self.replica_hash and queued_count < 2:
+        if delta and delta.replica_hash == self.replica_hash and link.queued_delta_count < 2:
             self._send_delta(link, delta)
 
     async def synchronize_replica(self, link: WorkerLink) -> bool:
@@ -88,7 +87,16 @@ class ReplicaFeed:
 
     def _send_delta(self, link: WorkerLink, delta: WeightsDelta) -> asyncio.Future[Done | None]:
         link.replica_hashes = [delta.replica_hash, *link.replica_hashes][: delta.retained_count]
-        return link.send_request(delta, Done, RequestCost(RequestKind.WEIGHTS, len(delta.delta)))
+        size = link.compute_slice_size(link.downlink)
+        *offsets, last_offset = range(0, len(delta.delta), size)
+        for offset in offsets:
+            part = DeltaPart(offset, delta.delta[offset : offset + size])
+            link.send_request(
+                part, Done, RequestCost(RequestKind.TRANSFER, size), Resource.DOWNLINK
+            )
+        last = msgspec.structs.replace(delta, delta=delta.delta[last_offset:], offset=last_offset)
+        cost = RequestCost(RequestKind.WEIGHTS, len(last.delta))
+        return link.send_request(last, Done, cost, Resource.DOWNLINK)
 
     async def _send_replica(self, link: WorkerLink) -> bool:
         """All downloads are of one replica for as long as possible, so that they can resume."""

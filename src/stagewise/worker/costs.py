@@ -1,0 +1,51 @@
+"""The arithmetic of each request, for a local run that emulates the speed of a volunteer's device.
+
+The counts are those of a stage that is too large to save its intermediate tensors, so that a scale
+model pays for the repeated passes of the real one.
+"""
+
+from stagewise.model.layout import StageLayout
+from stagewise.protocol.base import Message
+from stagewise.protocol.worker import (
+    PERTURBATION_SIGNS,
+    AddGradient,
+    Audit,
+    Backward,
+    ChallengeUpload,
+    Forward,
+    TakeOver,
+    Upload,
+    WeightsDelta,
+)
+
+BACKWARD_PASS_COUNT, WEIGHT_GRADIENT_PASS_COUNT = 2, 3
+ENCODING_PASS_COUNT = 5
+"""To encode an upload, or to apply a delta. Together they stand for 0.3 s at the `7b` preset."""
+
+
+def count_flops(layout: StageLayout, request: Message) -> int:
+    matrix_size = layout.parameter_count - layout.is_first * layout.sizes[0]
+    return 2 * matrix_size * layout.model.sequence_length * _count_passes(request)
+
+
+def _count_passes(request: Message) -> int:
+    """Return the work in units of one microbatch's forward pass."""
+    match request:
+        case Forward():
+            return len(request.microbatches)
+        case Backward():
+            return BACKWARD_PASS_COUNT * len(request.microbatches)
+        case AddGradient():
+            return WEIGHT_GRADIENT_PASS_COUNT * len(request.microbatches)
+        case Upload():
+            count = len(request.microbatches) - request.added_count
+            return WEIGHT_GRADIENT_PASS_COUNT * count + ENCODING_PASS_COUNT
+        case ChallengeUpload():
+            return WEIGHT_GRADIENT_PASS_COUNT * sum(map(len, request.groups))
+        case TakeOver() | Audit():
+            count = 1 + BACKWARD_PASS_COUNT * (request.operands.output_gradients is not None)
+            if isinstance(request, Audit):
+                count += WEIGHT_GRADIENT_PASS_COUNT * (request.gradient_sample is not None)
+                count *= 1 + len(PERTURBATION_SIGNS) * (request.perturbation_seed is not None)
+            return count * len(request.operands.inputs)
+    return ENCODING_PASS_COUNT * isinstance(request, WeightsDelta)
