@@ -64,3 +64,37 @@ next.
 A wrong guess: step 0 of SmolLM2 spent 37 s in `Prepare` against 6 s later, so steps with a snapshot
 were compared only with each other. Only step 0 writes its snapshot on the critical path, so that
 was removed. Step 0 has no history, and its causes are shown under "starting".
+
+## Figures that follow the run
+
+The goodput was a function of past commits alone, so it kept its value during a stall. The time
+remaining used the median of 200 steps, which needs 100 steps to follow a change.
+
+| Goodput option | Result |
+|---|---|
+| Extend the 20-step window to the present | Rejected by calculation: with 30 s steps, a pause of a minute lowers it by 9%. |
+| 0 unless the state is `training` | Rejected: one refusal would set it to 0. |
+| **At most the goodput of a step that commits now** | Chosen. A minute's pause took it from 96 to 0.54. |
+
+The time remaining uses the mean of 20 intervals, because a median omits recurring refusals. Intervals
+above 5 times the median were first excluded as outages. In a run of 19 s steps, two outages just below
+that limit raised the estimate from 11 to 27 days, so the limit is 3.
+
+Volunteers who leave stay enrolled, so "fewer than half of the enrolled workers" would mark a long run
+as degraded for ever. A stage is compared with the minimum for a commit and with the median stage
+instead. An equal loss in all stages therefore shows only in the goodput and the worker count.
+
+## The last status
+
+`stagewise local` stops the coordinator right after the last commit, between two polls of the page.
+Delaying the exit by one poll interval would not reach a background tab, whose timers the browser
+throttles. The page therefore long-polls, and the server answers the open requests as it exits.
+
+A restarted coordinator chose another free port if the configured one was taken, so open pages never
+reconnected. It now records that port. If the configured port has become free, it serves both once.
+
+## Contributions
+
+The terminal counted microbatches since the process started, and the page counted steps. Counters on
+the verifier would restart with it. Each commit instead has one integer for each contributor and
+auditor, and both displays show the ledger's totals.

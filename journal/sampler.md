@@ -27,6 +27,18 @@ needs the number of earlier IDs that drew the same source, which is not availabl
 Interleaving by `floor(n * share)` gives that count in closed form. It uses exact fractions, because
 a floating-point product would eventually give two IDs the same position.
 
+The first version passed every ID down a chain of all sources, and summed the remaining weights at each.
+Milliseconds for a step of 256 × 512 tokens, three runs each on a busy machine:
+
+| Sources | 1 | 32 | 300 | 2,419 |
+|---|---|---|---|---|
+| Chain | 5.3 to 5.9 | 12.4 to 12.7 | 155 to 169 | 7,372 to 7,682 |
+| **Tree, and one permutation call for all sources** | 2.5 to 2.8 | 4.3 to 4.4 | 4.8 to 5.4 | 5.8 to 6.9 |
+
+Caching the sums would have kept the order of samples, but the cost would still be linear. The tree
+ends in chains of up to 32 sources, so smaller mixtures give the same samples as before. With 33, 300
+and 2,419 sources, a source's position differed by at most 3, 11 and 16 samples, at 200 points of a run.
+
 ## Held-out split
 
 A random subset of windows is the most representative split, but each held-out window then has its
@@ -47,5 +59,8 @@ were checked against copies of a later version of that file. Three silent misrea
 - Byte tokens are within every vocabulary, so a pretrained model would train on them without error.
   `prepare-data` therefore records a fingerprint of the vocabulary.
 
-Not solved: the content of the files is not fingerprinted, so a file that is replaced during a run
-goes unnoticed.
+The first test for int32 compared the median of the lower halves with the upper halves, in the first
+4,096 values. It missed int64, where half of those "lower halves" are zeros too. A test for each type
+would miss the next one, so the check now compares the number of distinct bytes at offsets 0, 2, 4 and
+6 of each 8, in blocks across the file. A strictly periodic uint16 corpus can fail it, and must then
+be saved as `.npy`.
