@@ -14,12 +14,12 @@ import time
 from collections.abc import Iterator
 
 import torch
+from stagewise.verification.context import AttemptContext
+from stagewise.verification.detector import StageDetector
 
 from stagewise.config import ModelConfig, RunConfig
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout
-from stagewise.verification.context import AttemptContext
-from stagewise.verification.detector import StageDetector
 
 WORKER_COUNT, MICROBATCH_COUNT, ATTEMPT_COUNT = 30, 256, 5
 milliseconds = collections.defaultdict(list)

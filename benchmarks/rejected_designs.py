@@ -6,6 +6,7 @@ python benchmarks/multi_machine.py ... --hook rejected_designs:store_full_state
 from types import SimpleNamespace
 
 from stagewise.verifier.capacity import CapacityModel
+
 from stagewise.verifier.durability import StageStorage
 
 

@@ -18,14 +18,14 @@ import statistics
 from dataclasses import dataclass
 
 from mixed_links import draw_mixed_link
+from stagewise.verifier.pool import WorkerPool
+from stagewise.verifier.routing import Router
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.deployment.run_file import load_config
 from stagewise.launcher.topology import MEGABIT, draw_worker_link, format_worker_name
 from stagewise.model.layout import create_layout
-from stagewise.verifier.pool import WorkerPool
-from stagewise.verifier.routing import Router
 
 UPDATE_LOG_BYTES_PER_PARAMETER = 2
 STEP_COUNT = 20

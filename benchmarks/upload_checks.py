@@ -17,6 +17,11 @@ from pathlib import Path
 
 import numpy as np
 import torch
+from stagewise.verification.checksum import Checksum, list_checkable_codecs
+from stagewise.verification.checksum_gradients import create_grid, create_reader
+from stagewise.verification.checksum_hand_offs import Probes, sum_sketches
+from stagewise.verification.uploads import UploadJudge
+from stagewise.verification.uploads_observation import MAX_RESIDUAL_SCORE
 from torch import Tensor
 
 from stagewise.codecs.gradient import INTEGER_CODECS
@@ -31,11 +36,6 @@ from stagewise.testing.shares import (
     observe_share,
     transmit_gradient,
 )
-from stagewise.verification.checksum import Checksum, list_checkable_codecs
-from stagewise.verification.checksum_gradients import create_grid, create_reader
-from stagewise.verification.checksum_hand_offs import Probes, sum_sketches
-from stagewise.verification.uploads import UploadJudge
-from stagewise.verification.uploads_observation import MAX_RESIDUAL_SCORE
 
 CODECS = ("float32", *reversed(INTEGER_CODECS[:-2]))
 DEGENERATE_KINDS = ("padded", "constant", "duplicated")

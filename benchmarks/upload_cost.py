@@ -11,14 +11,14 @@ import functools
 
 import torch
 from codec_speed import SHAPES, print_duration
+from stagewise.verification.context import AttemptContext
+from stagewise.verification.uploads_inspector import UploadInspector
+from stagewise.verifier.gradient_sum import GradientSum, create_upload_reader
 
 from stagewise.codecs.gradient import GradientCodec
 from stagewise.config import RunConfig
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout
-from stagewise.verification.context import AttemptContext
-from stagewise.verification.uploads_inspector import UploadInspector
-from stagewise.verifier.gradient_sum import GradientSum, create_upload_reader
 
 CODEC_NAMES = ("float32", "int1")
 """The noise of the second requires the weighted regression."""

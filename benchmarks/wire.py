@@ -27,6 +27,11 @@ from pathlib import Path
 from unittest import mock
 
 import torch
+from stagewise.verification.context import AttemptContext
+from stagewise.verification.detector import StageDetector
+from stagewise.verifier.reduction import Reduction
+from stagewise.verifier.tasks import EncodedGradient, StageTasks
+from stagewise.verifier.work_items import WorkItem, describe_hops
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig, ModelConfig, RunConfig
@@ -38,11 +43,6 @@ from stagewise.storage.blobs import create_blob_id
 from stagewise.training.state import apply_gradient, create_initial_state
 from stagewise.transport.identity import Credentials
 from stagewise.transport.system import count_cores, create_host
-from stagewise.verification.context import AttemptContext
-from stagewise.verification.detector import StageDetector
-from stagewise.verifier.reduction import Reduction
-from stagewise.verifier.tasks import EncodedGradient, StageTasks
-from stagewise.verifier.work_items import WorkItem, describe_hops
 
 WORKER_COUNT = 30
 MICROBATCH_COUNT = 256

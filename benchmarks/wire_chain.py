@@ -23,6 +23,8 @@ from pathlib import Path
 
 import psutil
 import torch
+from stagewise.verification.detector import StageDetector
+from stagewise.verification.uploads import UploadVerdict
 from torch import Tensor
 from wire import read_peak_gigabytes
 
@@ -33,8 +35,6 @@ from stagewise.launcher.cluster import LocalCluster
 from stagewise.launcher.messages import NodeSpec
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout, create_layout
-from stagewise.verification.detector import StageDetector
-from stagewise.verification.uploads import UploadVerdict
 from stagewise.verifier import hosting
 
 SETTINGS = (

@@ -69,7 +69,7 @@ def test_summary_and_attackers_persist_across_a_resume(tmp_path, monkeypatch):
     output = run_command(*create_arguments(directory, 6, workers_per_stage=4), *attacks).stdout
     first = read_json(directory / "summary.json")
     assert "step 5 committed" in output and "evicted worker" in output
-    assert re.search(r" UTC: [A-Z][a-z ,]+\.\n  Statistics: check .* strike count", output)
+    assert re.search(r" UTC: [A-Z][a-z ,']+\.\n  Statistics: check .* strike count", output)
 
     run_command("local", "--run-dir", directory, "--steps", 16)
     summary = read_json(directory / "summary.json")

@@ -109,9 +109,7 @@ def _run_phases(
         victim = _choose_victim(cluster, scenario.role, leader, honest_workers, index)
         new_attackers = attackers[index :: len(scenario.phases)]
         _start_attackers(cluster, new_attackers)
-        sees_phase = scenario.role == "verifier" or (
-            scenario.role == "worker" and phase != "commit"
-        )
+        sees_phase = scenario.role in ("verifier", "worker")
         with contextlib.ExitStack() as outage:
             with cluster.hold_in_phase(victim if sees_phase else leader, phase):
                 start_time = time.time()

@@ -18,17 +18,18 @@ from stagewise.protocol.base import Message
 from stagewise.protocol.records import Commit
 from stagewise.protocol.storage import AppendEntries
 from stagewise.protocol.trusted import FlowReport, HandOff, Prepared, Reduce, ReduceReport
-from stagewise.protocol.worker import Backward, Upload, WeightsDelta
+from stagewise.protocol.worker import Audit, Backward, Upload, WeightsDelta
 from stagewise.storage.entry import parse_entries
-from stagewise.testing.history.recorder import WorkerRecorder, record_detector_loads
+from stagewise.testing.history.events import EventWriter
+from stagewise.testing.history.recorder import MessageRecorder, record_detector_loads
 from stagewise.testing.history.tap import TappedMessage, install_tap
 from stagewise.transport.tls import TlsNetwork
-from tests.promises.supplement import SupplementRecorder
 
 PHASES = ("flow", "reduce", "prepare", "commit")
 POLL_SECONDS = 0.002
 _PHASES_BY_MESSAGE_TYPE = {
-    "worker": {Backward: "flow", Upload: "reduce", WeightsDelta: "prepare"},
+    # A worker has no part in `Prepare`. Its last message before that phase is an audit.
+    "worker": {Backward: "flow", Upload: "reduce", Audit: "prepare", WeightsDelta: "commit"},
     "verifier": {HandOff: "flow", Reduce: "reduce", Prepared: "prepare"},
     "coordinator": {FlowReport: "flow", ReduceReport: "reduce", Prepared: "prepare"},
 }
@@ -48,20 +49,16 @@ def get_reached_file(run_directory: RunDirectory, name: str) -> Path:
 
 
 def instrument_node(run_directory: RunDirectory, spec: NodeSpec) -> None:
-    recorder = WorkerRecorder(run_directory.path, spec.name) if spec.role == "worker" else None
-    supplement = SupplementRecorder(run_directory.path, spec.name)
+    recorder = MessageRecorder(spec.name, EventWriter(run_directory.path, spec.name).write_event)
     breakpoints = _Breakpoints(run_directory, spec)
 
     def observe_message(tapped: TappedMessage) -> None:
-        if recorder is not None:
-            recorder.record_message(tapped)
-            supplement.record_message(tapped)
+        recorder.record_message(tapped)
         breakpoints.check_message(tapped.message)
 
     install_tap(observe_message)
     if spec.role == "verifier":
         record_detector_loads(run_directory.path, spec.name)
-        supplement.record_outliers()
     if (routes_file := get_routes_file(run_directory)).exists():
         _install_routes(json.loads(routes_file.read_text())[spec.name])
 

@@ -43,7 +43,6 @@ from tests.promises.instrumentation import (
     get_routes_file,
 )
 from tests.promises.proxy import ProxyNetwork
-from tests.promises.supplement import read_supplement
 
 TIMEOUT_SECONDS = 300.0
 UNLIMITED_STEP_COUNT = 10**6
@@ -163,7 +162,8 @@ def read_history(run_directory: RunDirectory) -> History:
     directory, _ = read_longest_ledger(run_directory)
     attacks = read_attack_plan(run_directory).attacks
     return History(
-        events=[*read_events(run_directory.path), *read_supplement(run_directory.path)],
+        config=run_directory.read_config(),
+        events=read_events(run_directory.path),
         records=list(read_records(directory)),
         attacks={name: parse_attack_spec(text) for name, text in attacks.items()},
         get_samples=Sampler(run_directory.read_config()).get_samples,

@@ -2,7 +2,6 @@
 
 import pytest
 
-from stagewise.testing.history.events import ResultSent
 from tests.promises.recorded_cluster import (
     RecordedCluster,
     check_history,
@@ -14,7 +13,8 @@ from tests.promises.recorded_cluster import (
 @pytest.mark.parametrize("worker_count", [1, 2, 30])
 def test_weights_match_a_single_process(tmp_path, worker_count):
     sizes = {"workers_per_stage": worker_count, "microbatch_count": max(16, 2 * worker_count)}
-    with RecordedCluster(tmp_path, steps=8, **sizes) as cluster:
+    overrides = [f"verification.min_live_workers={min(worker_count, 2)}"]
+    with RecordedCluster(tmp_path, overrides=overrides, steps=8, **sizes) as cluster:
         cluster.wait_until_finished()
     check_single_process_equivalence(cluster, check_history(cluster))
 
@@ -26,8 +26,7 @@ def test_flag_on_the_last_backward_hand_off_drops_the_microbatch_at_every_stage(
         cluster.wait_until_finished()
     history = check_history(cluster)
     steps = {step.commit.attempt: step for step in history.timeline.steps}
-    corrupt = [result for result in history.select_events(ResultSent) if history.is_corrupt(result)]
-    assert any(result.attempt in steps for result in corrupt)
+    assert any(result.attempt in steps for result in history.corrupt_microbatches)
     check_single_process_equivalence(cluster, history)
 
 

@@ -1,4 +1,4 @@
-"""A sample of the fault matrix. `benchmarks/fault_matrix.py` runs all of it."""
+"""A sample of the fault matrix. `benchmarks/faults/matrix.py` runs all of it."""
 
 import pytest
 

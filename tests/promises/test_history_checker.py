@@ -12,13 +12,14 @@ from stagewise.testing.history.checker import find_violations
 from stagewise.testing.history.events import (
     DetectorLoaded,
     Event,
+    EvictionRecorded,
     Joined,
     OutageEnded,
-    RepeatReceived,
+    ProcessStarted,
     ResultSent,
     StatusReceived,
+    StepPrepared,
     TaskReceived,
-    WorkerStarted,
 )
 from stagewise.testing.history.history import History
 from tests.promises.recorded_cluster import RecordedCluster, check_history
@@ -125,9 +126,17 @@ def send_task_after_eviction(history: History) -> History:
     return add_events(history, task)
 
 
-def ask_attacker_for_opinion(history: History, replica_hash: str) -> History:
-    (attacker,) = history.attacks
-    return add_events(history, RepeatReceived(replica_hash, node=attacker))
+def announce_eviction_early(history: History) -> History:
+    (worker_id,), (name,) = history.timeline.evictions, history.attacks
+    return add_events(
+        history, Joined(worker_id, True, node=name), EvictionRecorded(worker_id, node="ledger")
+    )
+
+
+def serve_old_weights(history: History) -> History:
+    replica_hash = get_commit(history, STEP - 6).stages[1].replica_hash
+    task = ("verifier-1", get_commit(history).attempt, replica_hash)
+    return add_events(history, TaskReceived(*task, node=history.names[get_contributor(history)]))
 
 
 def load_detector(history: History, attempt_count: int) -> History:
@@ -136,15 +145,6 @@ def load_detector(history: History, attempt_count: int) -> History:
     return add_events(
         history, DetectorLoaded(1, state_hash, restart.min_attempt_count, node="verifier-1")
     )
-
-
-def skew_worker_clocks(history: History) -> History:
-    """Put each worker on a machine of its own, whose clock is far ahead."""
-
-    def alter_task(task: TaskReceived) -> TaskReceived:
-        return replace(task, clock_id=task.node, monotonic_time=task.monotonic_time + 1e8)
-
-    return alter_events(history, TaskReceived, alter_task)
 
 
 def roll_back_ledger(history: History) -> History:
@@ -185,19 +185,21 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
         "forward pass at stage 1",
         lambda h: declare_attack(h, AttackSpec("constant", target="activation", start_step=STEP)),
     ),
-    ("P2", "operator heard of", roll_back_ledger),
-    ("P2", "second opinion on uncommitted", lambda h: ask_attacker_for_opinion(h, "0")),
+    ("P1", "no peer repeated", lambda h: alter_results(h, "audit", 1, inputs=corrupt_digests)),
+    ("P1", "no peer repeated", lambda h: alter_results(h, "audit", 1, replica_hash=str.upper)),
     (
-        "P3",
-        "second opinion after its eviction",
-        lambda h: ask_attacker_for_opinion(h, get_commit(h).stages[1].replica_hash),
+        "P1",
+        "no honest upload",
+        lambda h: declare_attack(h, AttackSpec("scale", target="weight_gradient")),
     ),
+    ("P2", "operator heard of", roll_back_ledger),
+    ("P2", "outdated weights", serve_old_weights),
     (
         "P2",
         "other hashes",
         lambda h: alter_events(h, StatusReceived, lambda item: replace(item, weights_hashes=())),
     ),
-    ("P2", "uncommitted weights", lambda h: alter_stage(h, replica_hash="other")),
+    ("P2", "got uncommitted", lambda h: alter_stage(h, replica_hash="other")),
     ("P3", "not in the ledger", remove_evictions),
     (
         "P3",
@@ -205,15 +207,21 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
         lambda h: insert_record(h, Eviction((Conviction(get_contributor(h), EVIDENCE),))),
     ),
     ("P3", "after its eviction", send_task_after_eviction),
+    ("P3", "before it was confirmed", announce_eviction_early),
     ("P3", "enrolled twice", reuse_invitation),
     (
         "P3",
         "was admitted as",
         lambda h: add_events(h, Joined(get_contributor(h), False, node="worker-0-0")),
     ),
+    (
+        "P4",
+        "sent corrupt results",
+        lambda h: declare_attack(h, AttackSpec("zeros", target="activation")),
+    ),
     ("P5", "only honest results", evict_at_end),
     ("P5", "only honest results", lambda h: evict_at_end(h, replace(EVIDENCE, check="operator"))),
-    ("P6", "committed in epoch", lambda h: insert_record(h, Epoch(1000, "coordinator-1"))),
+    ("P6", "ended in epoch", lambda h: insert_record(h, Epoch(1000, "coordinator-1"))),
     (
         "P6",
         "does not own",
@@ -222,16 +230,11 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
     ("P6", "was cut off", lambda h: add_events(h, OutageEnded(0.0, node="verifier-1"))),
     (
         "P6",
-        "was cut off",
-        lambda h: add_events(skew_worker_clocks(h), OutageEnded(0.0, node="verifier-1")),
+        "did not prepare",
+        lambda h: alter_events(h, StepPrepared, lambda item: replace(item, node="verifier-9")),
     ),
     ("P8", "detector state None", lambda h: load_detector(h, 0)),
     ("P8", "older than attempt", lambda h: load_detector(h, 5)),
-    (
-        "P8",
-        "sent corrupt hand-offs",
-        lambda h: declare_attack(h, AttackSpec("zeros", target="activation")),
-    ),
     ("P9", "only honest results", lambda h: evict_at_end(declare_attack(h, AttackSpec("slow")))),
 ]
 
@@ -246,17 +249,14 @@ def test_altered_history_is_rejected(history, guarantee, expected_text, alter_hi
     assert any(name == guarantee and expected_text in text for name, text in violations), violations
 
 
-def test_skewed_clock_does_not_move_a_step_into_an_outage(history):
-    last_status = history.select_events(StatusReceived)[-1]
-    outage = OutageEnded(last_status.monotonic_time - 1e-6, node="verifier-0")
-    assert not find_violations(add_events(skew_worker_clocks(history), outage))
-
-
-def test_only_the_first_output_of_each_constant_process_is_honest(history):
-    attempt, name = get_commit(history).attempt, "worker-1-9"
-    results = [ResultSent("forward", attempt, (index, 9), node=name) for index in range(3)]
-    events = [results[0], results[1], WorkerStarted(node=name), results[2]]
-    for attack_name, expected in (("constant", [1, 0, 1]), ("zeros", [0, 0, 0])):
+def test_repeating_attacker_is_honest_only_in_its_first_output_and_on_a_repeated_input(history):
+    name, attempts = "worker-1-9", [get_commit(history, step).attempt for step in range(4)]
+    results = [
+        ResultSent("forward", attempt, (0, 1), tuple(inputs), node=name)
+        for attempt, inputs in zip(attempts, ("ab", "cd", "ef", "ge"), strict=True)
+    ]
+    events = [*results[:2], ProcessStarted(node=name), *results[2:]]
+    for attack_name, expected in (("constant", [{1}, {0, 1}, {1}, {0}]), ("zeros", [{0, 1}] * 4)):
         attacks = {name: AttackSpec(attack_name, target="activation")}
         altered = dataclasses.replace(history, events=events, attacks=attacks)
-        assert list(map(altered.count_honest_rows, results)) == expected
+        assert list(altered.corrupt_microbatches.values()) == expected

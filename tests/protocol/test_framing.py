@@ -46,7 +46,7 @@ def test_large_payloads_are_framed_without_a_copy():
     for message in (
         Tensors([payload, b"", payload, b"short"]),
         HandOff(AttemptId(1, 2, 3), 4, Direction.BACKWARD, [5], [payload]),
-        WeightsDelta("base", "next", memoryview(payload)),
+        WeightsDelta("base", "next", memoryview(payload), 2),
     ):
         parts = encode_frame_parts(FrameKind.REQUEST, 7, message)
         assert any(memoryview(part).obj is payload for part in parts)

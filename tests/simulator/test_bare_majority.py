@@ -40,7 +40,7 @@ class BareMajoritySimulation(Simulation):
 
     async def _check_stall(self, restarted_name, stopped_name):
         await asyncio.sleep(STALL_REPORT_SECONDS)
-        commit_count = len(self.history.commits)
+        commit_count = len(self.timeline.steps)
         statuses = self.cluster.get_statuses()
         assert statuses
         for status in statuses:
@@ -48,7 +48,7 @@ class BareMajoritySimulation(Simulation):
             assert cause.startswith(f"{restarted_name} restarted")
             assert repair.startswith("start") and stopped_name in repair
         await asyncio.sleep(STALL_REPORT_SECONDS)
-        assert len(self.history.commits) == commit_count
+        assert len(self.timeline.steps) == commit_count
 
 
 @pytest.mark.parametrize("restarts_coordinators", [False, True])

@@ -3,12 +3,14 @@
 import asyncio
 import random
 import re
+from unittest import mock
 
 import pytest
 
 from stagewise.coordinator import health, leader
+from stagewise.detection.eviction_policy import DecayingScore, WorkerRecord
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.records import Commit
+from stagewise.protocol.records import Commit, Evidence
 from stagewise.protocol.storage import AppendEntries, AppendResult
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.ledger_state import LedgerState
@@ -18,12 +20,11 @@ from stagewise.testing.simulator.disk import FakeDisk
 from stagewise.testing.simulator.scenario import create_scenario
 from stagewise.testing.simulator.simulation import Simulation, run_seed
 from stagewise.testing.simulator.world import ViolationError
-from stagewise.verification.detector import StageDetector
-from stagewise.verification.disputes import Ruling
-from stagewise.verification.uploads import UploadVerdict
+from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.attempt.reduction import Reduction
+from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict
+from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.durability import StageStorage
-from stagewise.verifier.reduction import Reduction
-from stagewise.verifier.tasks import StageTasks
 
 pytestmark = pytest.mark.usefixtures("single_thread")
 
@@ -60,18 +61,19 @@ def forget_evictions(monkeypatch):
 
 
 def keep_uploads_of_dropped_microbatches(monkeypatch):
-    discard_outdated = Reduction._discard_outdated
+    compute_sums, apply_verdict, uploads = Reduction._compute_sums, Reduction._apply_verdict, {}
 
-    def discard_only_rejected(reduction, admitted):
-        uploaded = {
-            work.microbatch for item in reduction._contributions for work in item.work_items
-        }
-        kept = uploaded.difference(reduction._rejected, reduction.admitted)
-        return [
-            index for index in discard_outdated(reduction, [*admitted, *kept]) if index in admitted
-        ]
+    def apply_and_remember(reduction, audit):
+        uploads.setdefault((reduction, audit.link), audit.encoded)
+        return apply_verdict(reduction, audit)
 
-    monkeypatch.setattr(Reduction, "_discard_outdated", discard_only_rejected)
+    def sum_first_uploads(reduction):
+        for audit in reduction.accepted:
+            audit.encoded = uploads[reduction, audit.link]
+        return compute_sums(reduction)
+
+    monkeypatch.setattr(Reduction, "_apply_verdict", apply_and_remember)
+    monkeypatch.setattr(Reduction, "_compute_sums", sum_first_uploads)
 
 
 def acknowledge_stale_leaders(monkeypatch):
@@ -97,28 +99,37 @@ def count_empty_mirrors_in_elections(monkeypatch):
     monkeypatch.setattr(Quorum, "is_certain", has_majority)
 
 
-def accept_every_upload(monkeypatch):
-    def accept_uploads(detector, uploads):
-        return [UploadVerdict(is_accepted=True) for _ in uploads]
+def accept_refuted_uploads(monkeypatch):
+    decide_verdict = ShareAudit.decide_verdict
 
-    monkeypatch.setattr(StageDetector, "seal_uploads", accept_uploads)
+    async def accept_upload(audit):
+        verdict = await decide_verdict(audit)
+        return Verdict.ACCEPT if verdict is Verdict.REDO_UPLOAD and audit.list_cases() else verdict
+
+    monkeypatch.setattr(ShareAudit, "decide_verdict", accept_upload)
+
+
+def skip_audits(monkeypatch):
+    monkeypatch.setattr(Auditors, "find_unconfirmed", mock.AsyncMock(return_value=[]))
 
 
 def ignore_lost_disputes(monkeypatch):
-    monkeypatch.setattr(StageDetector, "settle_dispute", lambda detector, dispute: Ruling([]))
+    monkeypatch.setattr(StageTasks, "flag_results", lambda *arguments: None)
+    monkeypatch.setattr(StageTasks, "inspect_upload", lambda *arguments: None)
+    monkeypatch.setattr(Auditors, "_settle_dispute", mock.AsyncMock(return_value=[]))
 
 
 def restart_without_baselines(monkeypatch):
     monkeypatch.setattr(StageStorage, "load_detector", return_nothing)
 
 
-def convict_on_timeouts(monkeypatch):
+def evict_on_timeouts(monkeypatch):
     request_upload = StageTasks.request_upload
 
     async def request_or_strike(tasks, work_items, *arguments):
         if (upload := await request_upload(tasks, work_items, *arguments)) is None:
-            for _ in range(10):
-                tasks.detector.add_malformed_strike(work_items[0].link.worker_id, "timeout")
+            record = WorkerRecord(DecayingScore(10), Evidence("audit", 0, 0, 10, 4, "a timeout"))
+            tasks.pool.detector.state.records[work_items[0].link.worker_id] = record
         return upload
 
     monkeypatch.setattr(StageTasks, "request_upload", request_or_strike)
@@ -143,12 +154,13 @@ def ignore_failed_links(monkeypatch):
         (skip_file_fsync, "P2: blob .* is durable only on"),
         (skip_ledger_fsync, "P2: the last reported record is durable only on"),
         (skip_backup, "P2: blob .* is durable only on"),
-        (forget_evictions, "P3: evicted"),
+        (forget_evictions, "P3: the evicted worker"),
         (keep_uploads_of_dropped_microbatches, "P1: .* the change of first_moment"),
-        (accept_every_upload, "P1: .* the change of first_moment"),
-        (ignore_lost_disputes, "P1: .* has loss"),
+        (accept_refuted_uploads, "P1: .* no honest upload"),
+        (skip_audits, "P1: no peer repeated"),
+        (ignore_lost_disputes, "P1: .* has no honest forward pass"),
         (restart_without_baselines, "P8: .* without state"),
-        (convict_on_timeouts, "P5: honest"),
+        (evict_on_timeouts, "P[59]: .* only honest results"),
         (disable_failover, "progress: expected that .* steps are committed"),
         (ignore_failed_links, "progress: expected that .* steps are committed"),
     ],
@@ -173,7 +185,9 @@ class DeposedLeaderSimulation(Simulation):
     async def run_episodes(self):
         self.start_machines()
         await self.require_commits(1)
-        [machine] = [item for item in self.cluster.coordinators if item.name == self.history.leader]
+        [machine] = [
+            item for item in self.cluster.coordinators if item.name == self.timeline.leader
+        ]
         prepared_names, heals = [], []
 
         def pause_after_last_prepare(process, label):
@@ -197,7 +211,7 @@ def test_commit_of_a_stale_leader_is_caught(monkeypatch):
     seed = next(filter(has_standby_without_etcd, range(MAX_SEED_COUNT)))
     DeposedLeaderSimulation(seed).run()
     acknowledge_stale_leaders(monkeypatch)
-    with pytest.raises(ViolationError, match="P6: a stale leader reports a Commit"):
+    with pytest.raises(ViolationError, match=r"P2: Commit .* contradicts the reported ledger"):
         DeposedLeaderSimulation(seed).run()
 
 

@@ -27,8 +27,8 @@ class TakeoverSimulation(Simulation):
         self.cluster.verifiers[1].kill_process()
         await self.require_commits(2)
 
-    def _check_record(self, record):
-        super()._check_record(record)
+    def _check_record(self, index, record):
+        super()._check_record(index, record)
         self.has_moved |= isinstance(record, Assignment) and self.lost_owner is not None
 
     def _check_message(self, source, destination, message):

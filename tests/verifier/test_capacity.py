@@ -7,22 +7,28 @@ import pytest
 from stagewise.codecs.stage import StageCodecs
 from stagewise.deployment.run_file import load_config
 from stagewise.model.layout import create_layout
-from stagewise.verifier.capacity import CapacityModel
-from stagewise.verifier.pool import WorkerPool
-from stagewise.verifier.routing import limit_capacities
+from stagewise.verifier.scheduling.capacity import CapacityModel
+from stagewise.verifier.scheduling.pool import WorkerPool
+from stagewise.verifier.scheduling.routing import limit_capacities
+
+CONFIG = load_config(preset="home")
+CODECS = StageCodecs(create_layout(CONFIG.model, 1), CONFIG.compression)
+
+
+def create_link(uplink=4e5, delta_seconds=0.1):
+    downlink = CODECS.replica.delta_size / delta_seconds
+    return SimpleNamespace(
+        uplink=uplink, downlink=downlink, latency_seconds=0.02, overhead_seconds=0.0
+    )
 
 
 def create_links(**last_link: float) -> dict[int, SimpleNamespace]:
-    """Return 16 links that are equal, apart from the `last_link` attributes of link 15."""
-    usual = {"uplink": 4e5, "delta_seconds": 0.1, "latency_seconds": 0.02, "overhead_seconds": 0.0}
-    links = {worker_id: SimpleNamespace(**usual) for worker_id in range(15)}
-    return {**links, 15: SimpleNamespace(**{**usual, **last_link})}
+    """Return 16 links that are equal, apart from the `last_link` arguments of link 15."""
+    return dict(enumerate([*[create_link()] * 15, create_link(**last_link)]))
 
 
 def create_model(links: dict[int, SimpleNamespace]) -> CapacityModel:
-    config = load_config(preset="home")
-    codecs = StageCodecs(create_layout(config.model, 1), config.compression)
-    model = WorkerPool(config, codecs).capacity
+    model = WorkerPool(CONFIG, CODECS, detector=None).capacity
     model.set_upload_budget(links.values(), free_seconds=0.05)
     return model
 
@@ -65,11 +71,6 @@ def test_spare_time_buys_bits_and_a_slow_peer_does_not():
 
 
 def test_few_fibre_links_do_not_make_every_other_delta_late():
-    def create_link(uplink: float, delta_seconds: float) -> SimpleNamespace:
-        return SimpleNamespace(
-            uplink=uplink, delta_seconds=delta_seconds, latency_seconds=0.02, overhead_seconds=0.0
-        )
-
     fibre, dsl = [create_link(1.5e6, 0.14)] * 3, [create_link(1e5, 0.65)] * 11
     links = dict(enumerate([*fibre, *dsl, create_link(1e5, 0.3)]))
     model = create_model(links)

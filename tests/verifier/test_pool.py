@@ -1,16 +1,18 @@
-"""The deadlines of a stage's workers."""
+"""The selection and the deadlines of a stage's workers."""
 
 import asyncio
 from unittest import mock
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import ModelConfig, RunConfig
+from stagewise.detection.detector import StageDetector
 from stagewise.model.layout import create_layout
 from stagewise.protocol.base import Done
 from stagewise.protocol.worker import Ready
 from stagewise.testing.simulator.loop import run_in_virtual_time
-from stagewise.verifier.link import RequestKind, WorkerLink
-from stagewise.verifier.pool import WorkerPool
+from stagewise.verifier.scheduling.deadlines import Deadlines
+from stagewise.verifier.scheduling.link import ComputePeak, RequestCost, RequestKind, WorkerLink
+from stagewise.verifier.scheduling.pool import WorkerPool
 
 UPLINK_BYTES_PER_SECOND = 1e6
 LARGE_MODEL = ModelConfig(
@@ -18,30 +20,56 @@ LARGE_MODEL = ModelConfig(
 )
 
 
-def create_pool(worker_count: int, model: ModelConfig | None = None) -> WorkerPool:
-    config = RunConfig(model=model or ModelConfig())
-    pool = WorkerPool(config, StageCodecs(create_layout(config.model, 1), config.compression))
-    for worker_id in range(worker_count):
-        connection = mock.Mock(
-            receive_bytes_per_second=UPLINK_BYTES_PER_SECOND, received_byte_count=0
-        )
-        link = WorkerLink(worker_id, connection, Ready([], None, 0), pool.reliabilities[worker_id])
-        link.is_measured, link.replica_hash = True, "replica"
-        link.peak_seconds[RequestKind.UPLOAD] = 1.0
-        pool.add_link(link)
-    pool.select_workers(excluded=[])
-    pool.begin_attempt(0, "replica")
-    return pool
+class OpenPool(WorkerPool):
+    """A pool of equal workers with mock connections, and one open attempt."""
+
+    def __init__(self, worker_count: int, model: ModelConfig | None = None) -> None:
+        config = RunConfig(model=model or ModelConfig())
+        layout = create_layout(config.model, 1)
+        detector = StageDetector(layout, config, b"", None)
+        super().__init__(config, StageCodecs(layout, config.compression), detector)
+        for worker_id in range(worker_count):
+            connection = mock.Mock(
+                receive_bytes_per_second=UPLINK_BYTES_PER_SECOND, received_byte_count=0
+            )
+            link = WorkerLink(worker_id, connection, Ready([], None, 0))
+            link.is_measured, link.replica_hashes = True, ["replica"]
+            link.compute_peaks[RequestKind.UPLOAD] = ComputePeak(1.0, 1)
+            self.add_link(link)
+        self.select_workers("replica")
+        self.active = self.begin_attempt().links
+        self.deadlines = Deadlines(config, layout, self)
+
+
+def test_late_worker_leaves_every_open_attempt_with_one_failure():
+    pool = OpenPool(worker_count=4)
+    second = pool.begin_attempt()
+    for _ in range(2):
+        pool.deactivate_link(pool.links[0])
+    assert list(pool.active) == list(second.links) == [1, 2, 3]
+    record = pool.detector.get_record(0)
+    assert (record.failures.value, record.strikes.value) == (1, 0)
+
+
+def test_backoff_excludes_no_more_workers_than_can_be_hostile():
+    pool = OpenPool(worker_count=9)
+    for worker_id in range(6):
+        pool.detector.add_failure(worker_id)
+        pool.detector.pass_shadow_share(worker_id)
+    pool.select_workers("replica")
+    assert len(pool.selected) == 6 and pool.selected.keys() >= {6, 7, 8}
 
 
 def test_worker_cannot_extend_its_deadline_by_trickling_earlier_replies():
     async def wait_for_upload() -> None:
-        pool = create_pool(worker_count=4)
+        pool = OpenPool(worker_count=4)
         link = pool.active[0]
         link.connection.receive_bytes_per_second = UPLINK_BYTES_PER_SECOND / 1000
-        upload = link.send_request(Done(), Done, RequestKind.UPLOAD, int(UPLINK_BYTES_PER_SECOND))
+        upload = link.send_request(
+            Done(), Done, RequestCost(RequestKind.UPLOAD, 0, int(UPLINK_BYTES_PER_SECOND))
+        )
         link.waited_seconds = 5.0
-        timer = asyncio.create_task(pool.enforce_deadlines())
+        timer = asyncio.create_task(pool.deadlines.enforce_deadlines())
         assert await asyncio.wait_for(upload, timeout=60) is None
         assert not pool.is_active(link)
         timer.cancel()
@@ -54,8 +82,8 @@ def wait_for_replies(pool: WorkerPool, kind: RequestKind, seconds: float) -> Non
 
     async def run_timer() -> None:
         for link in pool.active.values():
-            link.send_request(Done(), Done, kind, transfer_size=0)
-        timer = asyncio.create_task(pool.enforce_deadlines())
+            link.send_request(Done(), Done, RequestCost(kind))
+        timer = asyncio.create_task(pool.deadlines.enforce_deadlines())
         await asyncio.sleep(seconds)
         timer.cancel()
 
@@ -67,31 +95,31 @@ def count_disconnections(pool: WorkerPool) -> int:
 
 
 def test_first_task_of_a_large_stage_may_take_minutes():
-    pool = create_pool(worker_count=4, model=LARGE_MODEL)
+    pool = OpenPool(worker_count=4, model=LARGE_MODEL)
     wait_for_replies(pool, RequestKind.HAND_OFF, seconds=120)
     assert (len(pool.active), count_disconnections(pool)) == (4, 0)
 
 
 def test_workers_far_slower_than_their_peers_are_replaced_but_stay_connected():
-    pool = create_pool(worker_count=4, model=LARGE_MODEL)
+    pool = OpenPool(worker_count=4, model=LARGE_MODEL)
     wait_for_replies(pool, RequestKind.UPLOAD, seconds=90)
     assert (len(pool.active), count_disconnections(pool)) == (1, 0)
 
 
 def test_unresponsive_workers_are_disconnected():
     for model, seconds in ((None, 21), (LARGE_MODEL, 110)):
-        pool = create_pool(worker_count=4, model=model)
+        pool = OpenPool(worker_count=4, model=model)
         wait_for_replies(pool, RequestKind.UPLOAD, seconds)
         assert count_disconnections(pool) == 4
 
 
 def test_a_rare_kind_of_request_keeps_its_deadline():
-    pool = create_pool(worker_count=4)
+    pool = OpenPool(worker_count=4)
     for link in pool.links.values():
-        link.peak_seconds[RequestKind.SECOND_OPINION] = 5.0
-    for attempt_number in range(1, 50):
-        pool.begin_attempt(attempt_number, "replica")
-    wait_for_replies(pool, RequestKind.SECOND_OPINION, seconds=5)
+        link.compute_peaks[RequestKind.AUDIT] = ComputePeak(5.0, 1)
+    for _ in range(49):
+        pool.end_attempt(pool.begin_attempt())
+    wait_for_replies(pool, RequestKind.AUDIT, seconds=5)
     assert len(pool.active) == 4
 
 
@@ -99,14 +127,14 @@ def count_active_after_backlog(busy_count: int) -> int:
     """Give `busy_count` of 8 workers 20 tasks each, which they answer at intervals of 0.2 s."""
 
     async def answer_tasks() -> int:
-        pool, loop = create_pool(worker_count=8), asyncio.get_running_loop()
+        pool, loop = OpenPool(worker_count=8), asyncio.get_running_loop()
         pool.flow_seconds = 2.0
         for link in list(pool.active.values())[:busy_count]:
             for index in range(1, 21):
                 reply = link.connection.call.return_value = loop.create_future()
                 loop.call_later(0.2 * index, reply.set_result, Done())
-                link.send_request(Done(), Done, RequestKind.HAND_OFF, transfer_size=0)
-        timer = asyncio.create_task(pool.enforce_deadlines())
+                link.send_request(Done(), Done, RequestCost(RequestKind.HAND_OFF))
+        timer = asyncio.create_task(pool.deadlines.enforce_deadlines())
         await asyncio.sleep(5)
         timer.cancel()
         return len(pool.active)
@@ -123,10 +151,12 @@ def measure_upload_wait(bytes_per_second: float, compute_seconds: float = 0.0) -
     """Return when an upload of 1 MB with a deadline of 2.5 s is abandoned, or None if never."""
 
     async def receive_upload() -> float | None:
-        pool, loop = create_pool(worker_count=4), asyncio.get_running_loop()
+        pool, loop = OpenPool(worker_count=4), asyncio.get_running_loop()
+        for link in pool.links.values():
+            link.compute_peaks[RequestKind.UPLOAD] = ComputePeak(0.0, 1)
         link, start_time, size = pool.active[0], loop.time(), int(UPLINK_BYTES_PER_SECOND)
-        upload = link.send_request(Done(), Done, RequestKind.UPLOAD, size)
-        timer = asyncio.create_task(pool.enforce_deadlines())
+        upload = link.send_request(Done(), Done, RequestCost(RequestKind.UPLOAD, 0, size))
+        timer = asyncio.create_task(pool.deadlines.enforce_deadlines())
         await asyncio.sleep(compute_seconds)
         while link.connection.received_byte_count < size and not upload.done():
             await asyncio.sleep(0.01)
@@ -147,9 +177,9 @@ def test_upload_that_can_meet_its_deadline_is_not_abandoned():
 
 
 def test_first_link_sample_of_a_slow_worker_may_take_a_minute():
-    pool = create_pool(worker_count=4)
+    pool = OpenPool(worker_count=4)
     for link in pool.links.values():
-        link.peak_seconds[RequestKind.WEIGHTS] = 0.1
+        link.compute_peaks[RequestKind.WEIGHTS] = ComputePeak(0.1, 1)
     pool.links[0].is_measured = False
     wait_for_replies(pool, RequestKind.WEIGHTS, seconds=60)
     assert [link.connection.close.called for link in pool.links.values()] == [False, *[True] * 3]

@@ -3,12 +3,11 @@ from collections import Counter
 
 import pytest
 
-from stagewise.verifier.reliability import FAILURE_DECAY_ATTEMPTS, MAX_BACKOFF_ATTEMPTS, Reliability
-from stagewise.verifier.routing import (
+from stagewise.verifier.scheduling.routing import (
     MAX_SHARE_RATIO,
     Router,
     choose_gradient_codec,
-    compute_upload_budget,
+    compute_transfer_budget,
 )
 
 
@@ -48,7 +47,7 @@ def test_removed_worker_is_never_drawn():
 @pytest.mark.parametrize(("worker_count", "expected_count"), [(0, 1), (6, 6), (12, 10)])
 def test_budget_admits_the_fastest_workers(worker_count, expected_count):
     uplinks = [100.0 * 2**index for index in range(10)]
-    budget = compute_upload_budget(uplinks, 1000, worker_count, free_seconds=0.0)
+    budget = compute_transfer_budget(uplinks, 1000, worker_count, free_seconds=0.0)
     assert sum(rate * budget >= 1000 for rate in uplinks) == expected_count
 
 
@@ -56,30 +55,6 @@ def test_codec_is_the_most_precise_that_fits():
     sizes = {"int1": 100, "int2": 200, "int4": 400}
     chosen = [choose_gradient_codec(sizes, uplink, 1.0) for uplink in (10, 250, 9999)]
     assert chosen == ["int1", "int2", "int4"]
-
-
-def test_failed_shadow_shares_end_in_admitted_work_but_undelivered_ones_do_not():
-    reliability = Reliability()
-    reliability.record_suspicion()
-    for has_passed in (None, None, None, False, None):
-        reliability.record_shadow(0, has_passed)
-        assert not reliability.is_selectable
-    reliability.record_shadow(0, has_passed=False)
-    assert reliability.is_selectable
-
-
-def test_repeated_failures_back_off_but_never_starve():
-    reliability, delays = Reliability(), []
-    for _ in range(12):
-        reliability.record_failure(attempt_number=0)
-        delays.append(reliability.next_shadow_attempt)
-        reliability.record_shadow(0, has_passed=True)
-        assert not reliability.needs_shadow
-    assert delays[:4] == [1, 2, 4, 8]
-    assert max(delays) == MAX_BACKOFF_ATTEMPTS
-    for _ in range(12 * FAILURE_DECAY_ATTEMPTS):
-        reliability.record_delivery()
-    assert reliability.failure_count == 0
 
 
 def test_complete_share_gets_no_further_task():

@@ -1,13 +1,11 @@
 """A verifier's tasks, answered by a real engine."""
 
 import asyncio
+import random
 from collections.abc import Callable
 from unittest import mock
 
 import torch
-from stagewise.verifier.flow import Flow
-from stagewise.verifier.tasks import StageTasks
-from stagewise.verifier.work_items import WorkItem
 
 from stagewise.codecs.replica import hash_weights
 from stagewise.codecs.stage import StageCodecs
@@ -19,6 +17,10 @@ from stagewise.protocol.base import Message
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.trusted import Direction
 from stagewise.protocol.worker import Tensors, WeightsChunk
+from stagewise.verifier.attempt.flow import Flow
+from stagewise.verifier.attempt.tasks import StageTasks
+from stagewise.verifier.attempt.work_items import WorkItem
+from stagewise.verifier.scheduling.replica_feed import Replica
 from stagewise.worker.engine import Engine
 
 CONFIG = RunConfig()
@@ -31,7 +33,7 @@ def run_both_passes(
 ) -> tuple[StageTasks, list[WorkItem]]:
     weights = create_initial_weights(LAYOUT, seed=0)
     replica_hash = hash_weights(weights)
-    engine = Engine(LAYOUT, CONFIG.compression, StageExecutor(LAYOUT, "cpu"))
+    engine = Engine(LAYOUT, CONFIG.compression, StageExecutor(LAYOUT))
     content = bytes(CODECS.replica.encode_full(weights))
     engine.execute_batch([WeightsChunk(replica_hash, 0, content)])
 
@@ -39,8 +41,9 @@ def run_both_passes(
         return alter_reply(engine.execute_batch([request])[0])
 
     link = mock.Mock(uplink=uplink, send_request=send_request)
+    host, replica = mock.Mock(random=random.Random(0)), Replica(0, replica_hash, weights)
     tasks = StageTasks(
-        mock.Mock(), AttemptId(0, 0, 0), replica_hash, CODECS, mock.Mock(), mock.Mock()
+        host, AttemptId(0, 0, 0), 0, replica, CODECS, mock.Mock(), CONFIG.verification
     )
     shape = (4, CONFIG.model.sequence_length, CONFIG.model.hidden_size)
     payloads = CODECS.encode_outputs(torch.randn(shape, generator=torch.Generator().manual_seed(0)))
@@ -67,28 +70,25 @@ def test_slow_uplink_sends_fewer_bytes_for_identical_results():
 
 def test_invalid_compressed_result_is_a_malformed_reply():
     tasks, work_items = run_both_passes(1e6, lambda _: Tensors([b"\xff", b"\xff"]))
-    assert work_items[0].output == b""
-    tasks.detector.add_malformed_strike.assert_called_once()
+    assert not work_items[0].results
+    tasks.pool.add_strike.assert_called_once()
     work_items[0].link.connection.close.assert_called_once()
 
 
 def test_backward_result_waits_for_a_running_forward_inspection():
     calls = []
 
-    async def map_batches(name: str, work_items: list[WorkItem]) -> list[str]:
-        calls.append((name, work_items[0].forward))
+    async def inspect_results(direction: Direction, work_items: list[WorkItem]) -> None:
+        calls.append(f"start {direction.name}")
         await asyncio.sleep(0)
-        work_items[0].forward = "observation"
-        return [name]
+        calls.append(f"end {direction.name}")
 
-    tasks = mock.Mock(
-        map_batches=map_batches, inspect_forward="forward", inspect_backward="backward"
-    )
-    flow = Flow(LAYOUT, mock.Mock(), mock.Mock(tasks=tasks), *(mock.Mock() for _ in range(3)))
+    shares = mock.Mock(tasks=mock.Mock(inspect_results=inspect_results))
+    flow = Flow(mock.Mock(), shares, *(mock.Mock() for _ in range(3)))
     work_items = [WorkItem(0, b"", b"", mock.Mock())]
 
     async def inspect_both_results() -> None:
         await asyncio.gather(*(flow._inspect_results(item, work_items) for item in Direction))
 
     asyncio.run(inspect_both_results())
-    assert calls == [("forward", None), ("backward", "observation")]
+    assert calls == ["start FORWARD", "end FORWARD", "start BACKWARD", "end BACKWARD"]

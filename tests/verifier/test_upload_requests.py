@@ -3,8 +3,9 @@
 import asyncio
 from unittest import mock
 
-from stagewise.verifier.upload_requests import UploadRequests, refine_codec
-from stagewise.verifier.work_items import WorkItem
+from stagewise.verifier.attempt.upload_requests import UploadRequests
+from stagewise.verifier.attempt.work_items import WorkItem
+from stagewise.verifier.scheduling.pool import ActiveWorkers
 
 
 def create_requests(
@@ -13,19 +14,16 @@ def create_requests(
     """Also return the microbatches of each request. An upload's value is its microbatches."""
     requested = []
 
-    async def request_upload(work_items: list[WorkItem], codec: str, seed: int) -> list[int]:
+    async def request_upload(work_items: list[WorkItem], codec: str) -> list[int]:
         requested.append([work.microbatch for work in work_items])
         return requested[-1]
 
     shares = mock.Mock()
     shares.pool.capacity.compute_upload_delay.return_value = upload_delay_seconds
     shares.tasks.request_upload = request_upload
-    shares.pool.upload_sizes = {"int1": 1}
-    shares.pool.capacity.choose_gradient_codec.return_value = "int1"
-    shares.tasks.detector.get_rejection_count.return_value = 0
     link = mock.Mock()
     share = [WorkItem(microbatch, b"", b"", link) for microbatch in range(3)]
-    shares.pool.active = {0: link}
+    shares.active = ActiveWorkers({link.worker_id: link}, {})
     shares.find_complete_share.return_value = share if is_share_complete else []
     requests = UploadRequests(shares)
     requests.begin_flow(len(share))
@@ -72,8 +70,3 @@ def test_complete_share_is_uploaded_once_before_the_forward_seal():
         assert requested == [[0, 1, 2]]
 
     asyncio.run(run_attempt())
-
-
-def test_each_rejection_selects_a_more_precise_codec():
-    names = ("int1", "int2", "int4", "int8")
-    assert [refine_codec(names, "int2", count) for count in range(4)] == [*names[1:], "int8"]

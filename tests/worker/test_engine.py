@@ -1,5 +1,6 @@
 import pytest
 import torch
+from msgspec.structs import replace
 
 from stagewise.codecs.replica import hash_weights
 from stagewise.config import CompressionConfig, ModelConfig
@@ -56,14 +57,40 @@ def test_weights_with_another_hash_are_not_used():
     assert error.value.code == "old_weights"
 
 
-def test_delta_leaves_the_previous_replica_usable():
+def apply_delta(engine, old_weights, new_weights):
+    delta = engine.codecs.replica.encode_delta(new_weights, old_weights)
+    hashes = hash_weights(old_weights), hash_weights(new_weights)
+    engine.execute_batch([WeightsDelta(*hashes, delta, retained_count=2)])
+
+
+def test_earlier_replica_is_usable_while_it_is_retained():
     engine = create_loaded_engine()
     task = create_forward(engine, [0], torch.ones(1, 8, 64))
     expected = engine.execute_batch([task])
-    delta = engine.codecs.replica.encode_delta(2 * WEIGHTS, WEIGHTS)
-    engine.execute_batch([WeightsDelta(REPLICA_HASH, hash_weights(2 * WEIGHTS), delta, 2)])
+    apply_delta(engine, WEIGHTS, 2 * WEIGHTS)
     assert engine.declare_weights().replica_hashes == [hash_weights(2 * WEIGHTS), REPLICA_HASH]
-    assert engine.execute_batch([task]) == expected
+    assert engine.execute_batch([replace(task, attempt=AttemptId(1, 1, 1))]) == expected
+    apply_delta(engine, 2 * WEIGHTS, 4 * WEIGHTS)
+    with pytest.raises(RequestError) as error:
+        engine.execute_batch([replace(task, attempt=AttemptId(1, 2, 2))])
+    assert error.value.code == "old_weights"
+
+
+def test_open_attempts_keep_their_own_weights_and_activations():
+    engine, reference = create_loaded_engine(), create_loaded_engine()
+    inputs = torch.randn(2, 8, 64, generator=torch.Generator().manual_seed(0))
+    forward, other = (create_forward(engine, [0], rows) for rows in inputs.split(1))
+    other = replace(other, attempt=AttemptId(1, 1, 1), replica_hash=hash_weights(2 * WEIGHTS))
+    backward = Backward(ATTEMPT, [0], other.inputs)
+    for item in (engine, reference):
+        item.execute_batch([forward])
+    apply_delta(engine, WEIGHTS, 2 * WEIGHTS)
+    engine.execute_batch([other])
+    assert engine.execute_batch([backward]) == reference.execute_batch([backward])
+    engine.execute_batch([replace(other, attempt=AttemptId(1, 2, 2), oldest_attempt_number=1)])
+    with pytest.raises(RequestError) as error:
+        engine.execute_batch([backward])
+    assert error.value.code == "unknown_attempt"
 
 
 def test_batched_requests_get_the_results_of_separate_ones():

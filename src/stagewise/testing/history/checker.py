@@ -1,22 +1,22 @@
-"""Judges a history against the guarantees. Each check yields one text for each violation."""
+"""Checks a history against the guarantees. Each check yields one text for each violation."""
 
-from collections import Counter, defaultdict
+from bisect import bisect_left
+from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from stagewise.protocol.records import OPERATOR_CHECK, Commit
+from stagewise.protocol.records import OPERATOR_CHECK, Commit, Epoch, Refusal
 from stagewise.testing.history.composition import check_composition
 from stagewise.testing.history.events import (
     DetectorLoaded,
-    Event,
     EvictionConfirmed,
+    EvictionRecorded,
     EvictionRequested,
     Joined,
     OutageEnded,
     ProgressReceived,
-    RepeatReceived,
-    ResultSent,
     StatusReceived,
+    StepPrepared,
     TaskReceived,
 )
 from stagewise.testing.history.history import DELIVERY_ATTACKS, History
@@ -61,20 +61,24 @@ def _find_commits(history: History, attempt_count: int, step: int) -> list[Commi
 
 
 def check_served_weights(history: History) -> Iterator[str]:
-    """A worker computes only on the weights of the previous commit, also after any restart."""
-    stage_indices = {item.invitation_id: item.stage_index for item in history.timeline.identities}
-    for task in history.select_events(TaskReceived):
-        if task.attempt.step == 0:
-            continue
-        if not (commits := _find_commits(history, task.attempt.number, task.attempt.step - 1)):
-            yield f"{task.node} got a task of {task.attempt}, whose previous step is lost"
-        elif task.replica_hash and task.node in stage_indices:
-            stages = [commit.stages[stage_indices[task.node]] for commit in commits]
-            if all(task.replica_hash != stage.replica_hash for stage in stages):
-                yield f"{task.node} got uncommitted weights in {task.attempt}"
-    for repeat in history.select_events(RepeatReceived):
-        if repeat.replica_hash not in history.replica_attempt_numbers:
-            yield f"{repeat.node} was asked for a second opinion on uncommitted weights"
+    """A task has the weights that were the last committed ones when its attempt opened."""
+    timeline = history.timeline
+    stage_indices = {item.invitation_id: item.stage_index for item in timeline.identities}
+    for attempt, tasks in history.tasks.items():
+        min_count = history.get_min_attempt_count(attempt)
+        if min_count > timeline.attempt_count:
+            yield f"{attempt} has tasks, and the record of an earlier attempt is lost"
+        commits: list[Commit | None] = []
+        for steps in timeline.select_branches(attempt.number):
+            numbers = [step.commit.attempt.number for step in steps]
+            versions = range(
+                bisect_left(numbers, min_count), bisect_left(numbers, attempt.number) + 1
+            )
+            commits += [steps[version - 1].commit if version else None for version in versions]
+        for task in tasks if None not in commits else ():
+            stages = [commit.stages[stage_indices[task.node]] for commit in filter(None, commits)]
+            if task.replica_hash not in (None, *(stage.replica_hash for stage in stages)):
+                yield f"{task.node} got uncommitted or outdated weights in {attempt}"
 
 
 def check_eviction_permanence(history: History) -> Iterator[str]:
@@ -86,18 +90,20 @@ def check_eviction_permanence(history: History) -> Iterator[str]:
         announced.update(status.evicted_worker_ids)
     for worker_id in sorted(announced - evictions.keys()):
         yield f"the eviction of worker {worker_id} was announced and is not in the ledger"
+    joined_as_evicted = set()
+    for event in history.events:
+        if isinstance(event, Joined) and event.is_evicted:
+            joined_as_evicted.add(event.worker_id)
+        elif isinstance(event, EvictionRecorded) and event.worker_id in joined_as_evicted:
+            yield f"worker {event.worker_id} heard of its eviction before it was confirmed"
     for step in history.timeline.all_steps:
         for stage in step.commit.stages:
-            for worker_id in step.evicted_worker_ids.intersection(stage.contributors):
+            for worker_id in step.evicted_worker_ids & {*stage.contributors, *stage.auditors}:
                 yield f"the evicted worker {worker_id} contributed to {step.commit.attempt}"
-    last_attempts = {history.names.get(key): number for key, (number, _) in evictions.items()}
+    counts = {history.names.get(key): count for key, (count, _) in evictions.items()}
     for task in history.select_events(TaskReceived):
-        if task.attempt.number > last_attempts.get(task.node, task.attempt.number):
+        if history.get_min_attempt_count(task.attempt) > counts.get(task.node, task.attempt.number):
             yield f"{task.node} got a task of {task.attempt} after its eviction"
-    for repeat in history.select_events(RepeatReceived):
-        attempt_number = history.replica_attempt_numbers.get(repeat.replica_hash, 0)
-        if attempt_number > last_attempts.get(repeat.node, attempt_number):
-            yield f"{repeat.node} was asked for a second opinion after its eviction"
 
 
 def check_identities(history: History) -> Iterator[str]:
@@ -138,12 +144,28 @@ def check_slow_workers(history: History) -> Iterator[str]:
     return (detail for is_slow, detail in _find_wrongful_evictions(history) if is_slow)
 
 
-def check_fencing(history: History) -> Iterator[str]:
-    """Only the current leader commits, and only each stage's owner gave the committed tasks."""
+def check_record_order(history: History) -> Iterator[str]:
+    """Only the current leader ends attempts, and each attempt ends once and in order."""
+    epoch = attempt_count = 0
+    for record in history.records:
+        if isinstance(record, Epoch):
+            if record.epoch <= epoch:
+                yield f"epoch {record.epoch} follows epoch {epoch}"
+            epoch = record.epoch
+        elif isinstance(record, Commit | Refusal):
+            if (record.attempt.epoch, record.attempt.number) != (epoch, attempt_count):
+                yield f"{record.attempt} ended in epoch {epoch}, after {attempt_count} attempts"
+            attempt_count += 1
+
+
+def check_ownership(history: History) -> Iterator[str]:
+    """Each stage's owner gave the committed tasks, and prepared the committed state."""
+    prepared = {(event.node, event.stage) for event in history.select_events(StepPrepared)}
     for step in history.timeline.all_steps:
         attempt = step.commit.attempt
-        if attempt.epoch != step.epoch:
-            yield f"{attempt} was committed in epoch {step.epoch}"
+        for stage, placement in zip(step.commit.stages, step.placements, strict=True):
+            if (placement.owner, stage) not in prepared:
+                yield f"{placement.owner} did not prepare its stage of {attempt}"
         owners = {
             history.names.get(worker_id): placement.owner
             for stage, placement in zip(step.commit.stages, step.placements, strict=True)
@@ -169,23 +191,15 @@ def check_outages(history: History) -> Iterator[str]:
 def _select_steps_within(
     history: History, statuses: list[StatusReceived], outage: OutageEnded
 ) -> Iterator[CommittedStep]:
-    """Use only times from the outage's clock. Attempt numbers order the other machines' events."""
-
-    def is_after_start(event: Event) -> bool:
-        return event.clock_id == outage.clock_id and event.monotonic_time > outage.start_time
-
-    reported_count, open_attempt_number, has_started = 0, 0, False
-    for status in statuses:
-        if status.clock_id == outage.clock_id and status.monotonic_time < outage.monotonic_time:
-            reported_count = max(reported_count, status.attempt_count)
-            if not has_started:  # The first status in the outage bounds the attempt at its start.
-                open_attempt_number = max(open_attempt_number, status.attempt_count)
-            has_started = is_after_start(status)
+    reported_count = max(
+        (item.attempt_count for item in statuses if item.monotonic_time < outage.monotonic_time),
+        default=0,
+    )
     for step in history.timeline.all_steps:
-        attempt, tasks = step.commit.attempt, history.tasks.get(step.commit.attempt)
-        if attempt.number >= reported_count:
-            return
-        if attempt.number > open_attempt_number or (tasks and all(map(is_after_start, tasks))):
+        if step.commit.attempt.number < reported_count and all(
+            task.monotonic_time > outage.start_time
+            for task in history.tasks.get(step.commit.attempt, ())
+        ):
             yield step
 
 
@@ -201,25 +215,27 @@ def check_detector_state(history: History) -> Iterator[str]:
             )
 
 
-def check_evidence_retention(history: History) -> Iterator[str]:
-    """Strikes survive restarts, so a gross attacker takes part in few committed attempts."""
-    committed = {step.commit.attempt for step in history.timeline.steps}
-    attempts = defaultdict(set)
-    for result in history.select_events(ResultSent):
-        if result.attempt in committed and history.is_corrupt(result):
-            attempts[result.node].add(result.attempt)
-    for name, attacked in attempts.items():
-        if len(attacked) > MAX_ATTEMPTS_TO_EVICT:
-            yield f"{name} sent corrupt hand-offs in {len(attacked)} attempts"
+def count_attacked_attempts(history: History) -> Counter[str]:
+    """Return, by gross attacker, the attempts in which it sent a corrupt result."""
+    attacked = {(result.node, result.attempt.number) for result in history.corrupt_microbatches}
+    return Counter(name for name, _ in sorted(attacked))
+
+
+def check_eviction_deadline(history: History) -> Iterator[str]:
+    """Attempts without a result of the attacker do not count, since faults stop attackers too."""
+    for name, count in count_attacked_attempts(history).items():
+        if count > MAX_ATTEMPTS_TO_EVICT:
+            yield f"{name} sent corrupt results in {count} attempts"
 
 
 CHECKS: dict[str, tuple[Callable[[History], Iterator[str]], ...]] = {
     "P1": (check_composition,),
     "P2": (check_reported_steps, check_served_weights),
     "P3": (check_eviction_permanence, check_identities),
+    "P4": (check_eviction_deadline,),
     "P5": (check_honest_workers,),
-    "P6": (check_fencing, check_outages),
-    "P8": (check_detector_state, check_evidence_retention),
+    "P6": (check_record_order, check_ownership, check_outages),
+    "P8": (check_detector_state,),
     "P9": (check_slow_workers,),
 }
 

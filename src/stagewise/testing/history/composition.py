@@ -18,7 +18,6 @@ _EMPTY_DIGEST = compute_digest(b"")
 class _Row(NamedTuple):
     """One microbatch of a forward or backward result."""
 
-    worker: str
     input: Digest
     labels: Digest
     output: Digest
@@ -47,7 +46,38 @@ def check_composition(history: History) -> Iterator[str]:
             for stage in step.commit.stages
         ]
         yield from _check_paths(history, step, results)
-        yield from _check_uploads(step, results)
+        yield from _check_uploads(history, step, results)
+        yield from _check_audits(history, step)
+
+
+def find_auditors(history: History, step: CommittedStep, stage_index: int) -> dict[int, set[str]]:
+    """Return, by committed microbatch, the peers that repeated it and its weight gradient."""
+    results = [
+        result
+        for worker in history.timeline.identities
+        if worker.stage_index == stage_index
+        for result in history.results.get((step.commit.attempt, worker.invitation_id), [])
+    ]
+    names_by_task = defaultdict(set)
+    for result in results:
+        for digest in result.inputs if result.kind == "audit" else ():
+            names_by_task[result.replica_hash, digest].add(result.node)
+    contributors = set(map(history.names.get, step.commit.stages[stage_index].contributors))
+    auditors = defaultdict[int, set[str]](set)
+    for result in results:
+        if result.kind == "forward" and result.node in contributors:
+            for index, digest in zip(result.microbatches, result.inputs, strict=True):
+                auditors[index] |= names_by_task[result.replica_hash, digest] - {result.node}
+    return {index: auditors[index] for index in step.samples}
+
+
+def _check_audits(history: History, step: CommittedStep) -> Iterator[str]:
+    verification, attempt = history.config.verification, step.commit.attempt
+    if verification.audit_fraction == 1 and verification.min_live_workers > 1:
+        for stage_index in range(len(step.commit.stages)):
+            for index, names in find_auditors(history, step, stage_index).items():
+                if not names:
+                    yield f"no peer repeated microbatch {index} of {attempt} at stage {stage_index}"
 
 
 def _check_paths(
@@ -64,12 +94,11 @@ def _check_paths(
 def _index_honest_rows(history: History, results: Sequence[ResultSent]) -> _StageRows:
     rows: _StageRows = defaultdict(list)
     for result in results:
-        if result.kind != "upload":
-            labels = result.labels or (_EMPTY_DIGEST,) * len(result.microbatches)
-            microbatches = result.microbatches[: history.count_honest_rows(result)]
-            columns = (microbatches, result.inputs, labels, result.outputs)
-            for index, *digests in zip(*columns, strict=False):
-                rows[result.kind, index].append(_Row(result.node, *digests))
+        labels = result.labels or (_EMPTY_DIGEST,) * len(result.microbatches)
+        columns = (result.microbatches, result.inputs, labels, result.outputs)
+        for index, *digests in zip(*columns, strict=False):
+            if index not in history.corrupt_microbatches.get(result, ()):
+                rows[result.kind, index].append(_Row(*digests))
     return rows
 
 
@@ -77,7 +106,7 @@ def _find_gap(
     stages: Sequence[_StageRows], index: int, tokens: Digest, labels: Digest
 ) -> str | None:
     """Follow the digests forward and back. A redone task gives a stage several rows."""
-    digests, forward_workers = {tokens}, []
+    digests = {tokens}
     for stage_index, stage in enumerate(stages):
         operands = labels if stage_index == len(stages) - 1 else _EMPTY_DIGEST
         rows = [
@@ -88,28 +117,31 @@ def _find_gap(
         if not rows:
             return f"forward pass at stage {stage_index}"
         digests = {row.output for row in rows}
-        forward_workers.append({row.worker for row in rows})
     digests = {_EMPTY_DIGEST}
     for stage_index in reversed(range(len(stages))):
         digests = {
-            row.output
-            for row in stages[stage_index]["backward", index]
-            if row.input in digests and row.worker in forward_workers[stage_index]
+            row.output for row in stages[stage_index]["backward", index] if row.input in digests
         }
         if not digests:
             return f"backward pass at stage {stage_index}"
     return None
 
 
-def _check_uploads(step: CommittedStep, results: Sequence[Sequence[ResultSent]]) -> Iterator[str]:
-    """An upload that holds a dropped microbatch cannot have been used."""
+def _check_uploads(
+    history: History, step: CommittedStep, results: Sequence[Sequence[ResultSent]]
+) -> Iterator[str]:
+    """An upload that is corrupt, or holds a dropped microbatch, cannot have been used."""
     for stage_index, stage_results in enumerate(results):
         missing = set(step.samples)
         for result in stage_results:
-            if result.kind == "upload" and step.samples.keys() >= set(result.microbatches):
+            if (
+                result.kind == "upload"
+                and result not in history.corrupt_microbatches
+                and step.samples.keys() >= set(result.microbatches)
+            ):
                 missing.difference_update(result.microbatches)
         if missing:
             yield (
-                f"stage {stage_index} got no upload for microbatches {sorted(missing)} of "
+                f"stage {stage_index} got no honest upload for microbatches {sorted(missing)} of "
                 f"{step.commit.attempt} that is free of dropped microbatches"
             )

@@ -1,13 +1,9 @@
 """The events of a history, and the JSON Lines files that hold them.
 
 Each process appends to the file of its node with one system call for each event, so a SIGKILL loses
-nothing that the process has sent or acted on. A durable writer also survives a power loss. Times
-are monotonic, and comparable only between events with the same `clock_id`.
+nothing that the process has sent or acted on. All nodes share one monotonic clock.
 """
 
-import functools
-import os
-import platform
 import time
 from pathlib import Path
 from typing import Literal
@@ -15,22 +11,11 @@ from typing import Literal
 import msgspec
 from blake3 import blake3
 
-from stagewise.files import create_directory, sync_directory
-from stagewise.protocol.records import AttemptId
+from stagewise.protocol.records import AttemptId, StageCommit
 
-FORMAT_VERSION = 2
 OPERATOR_NODE = "operator"
-"""The name, or the prefix of the name, under which statuses are recorded."""
-BOOT_ID_FILE = Path("/proc/sys/kernel/random/boot_id")
 Digest = str
-TaskKind = Literal["forward", "backward", "upload"]
-
-
-@functools.cache
-def get_clock_id() -> str:
-    """Identify this machine's monotonic clock, which restarts at each boot."""
-    boot_id = BOOT_ID_FILE.read_text() if BOOT_ID_FILE.exists() else ""
-    return compute_digest(f"{platform.node()} {boot_id}".encode())
+TaskKind = Literal["forward", "backward", "upload", "audit"]
 
 
 class Event(msgspec.Struct, tag=True, frozen=True, kw_only=True):
@@ -38,11 +23,10 @@ class Event(msgspec.Struct, tag=True, frozen=True, kw_only=True):
 
     node: str
     monotonic_time: float = msgspec.field(default_factory=time.monotonic)
-    clock_id: str = msgspec.field(default_factory=get_clock_id)
 
 
-class WorkerStarted(Event, frozen=True):
-    """A process of a worker started."""
+class ProcessStarted(Event, frozen=True):
+    """A process of the node started."""
 
 
 class Joined(Event, frozen=True):
@@ -58,17 +42,11 @@ class TaskReceived(Event, frozen=True):
     verifier: str
     attempt: AttemptId
     replica_hash: str | None
-    """None except in a forward task."""
-
-
-class RepeatReceived(Event, frozen=True):
-    """A worker was asked for a second opinion. The request names no attempt."""
-
-    replica_hash: str
+    """None in a task that continues an earlier one."""
 
 
 class ResultSent(Event, frozen=True):
-    """A worker answered a task with a result. An upload has no inputs and no outputs."""
+    """A worker answered a task. An upload has no digests, and an audit only those of `inputs`."""
 
     kind: TaskKind
     attempt: AttemptId
@@ -78,6 +56,13 @@ class ResultSent(Event, frozen=True):
     outputs: tuple[Digest, ...] = ()
     is_compressed: bool = False
     """If so, `outputs` are the digests after decompression."""
+    replica_hash: str | None = None
+
+
+class StepPrepared(Event, frozen=True):
+    """A verifier told the leader that it has stored a stage's next state."""
+
+    stage: StageCommit
 
 
 class ProgressReceived(Event, frozen=True):
@@ -92,7 +77,7 @@ class DetectorLoaded(Event, frozen=True):
     stage_index: int
     state_hash: str | None
     min_attempt_count: int
-    """The highest count that an operator on this machine saw before the process started."""
+    """The highest count that the operator saw before the process started."""
 
 
 class StatusReceived(Event, frozen=True):
@@ -118,6 +103,12 @@ class EvictionConfirmed(Event, frozen=True):
     worker_id: int
 
 
+class EvictionRecorded(Event, frozen=True):
+    """A coordinator reported the confirmed record. Only the simulator can observe this moment."""
+
+    worker_id: int
+
+
 class OutageEnded(Event, frozen=True):
     """The node was dead, paused or cut off from the monotonic `start_time` until this event."""
 
@@ -125,16 +116,17 @@ class OutageEnded(Event, frozen=True):
 
 
 AnyEvent = (
-    WorkerStarted
+    ProcessStarted
     | Joined
     | TaskReceived
-    | RepeatReceived
     | ResultSent
+    | StepPrepared
     | ProgressReceived
     | DetectorLoaded
     | StatusReceived
     | EvictionRequested
     | EvictionConfirmed
+    | EvictionRecorded
     | OutageEnded
 )
 
@@ -144,32 +136,27 @@ def compute_digest(payload: bytes) -> Digest:
 
 
 def get_history_directory(run_path: Path) -> Path:
-    return run_path / f"history-v{FORMAT_VERSION}"
+    return run_path / "history"
 
 
 class EventWriter:
     """Appends to the file of one node."""
 
-    def __init__(self, run_path: Path, node: str, is_durable: bool = False) -> None:
+    def __init__(self, run_path: Path, node: str) -> None:
         directory = get_history_directory(run_path)
-        create_directory(directory)
+        directory.mkdir(exist_ok=True)
         self._file = (directory / f"{node}.jsonl").open("ab", buffering=0)
-        self._is_durable = is_durable
-        if is_durable:
-            sync_directory(directory)
 
     def write_event(self, event: Event) -> None:
         # The leading newline terminates an event that a SIGKILL truncated.
         self._file.write(b"\n" + msgspec.json.encode(event))
-        if self._is_durable:
-            os.fsync(self._file.fileno())
 
     def close(self) -> None:
         self._file.close()
 
 
 def read_events(run_path: Path, node_prefix: str = "") -> list[Event]:
-    """Return the events of the nodes, in time order for each clock."""
+    """Return the events of the nodes, in time order."""
     decoder = msgspec.json.Decoder(AnyEvent)
     events: list[Event] = []
     for path in sorted(get_history_directory(run_path).glob(f"{node_prefix}*.jsonl")):
@@ -180,4 +167,4 @@ def read_events(run_path: Path, node_prefix: str = "") -> list[Event]:
                 raise
             except msgspec.DecodeError:
                 continue  # The process died before it acted on this event.
-    return sorted(events, key=lambda event: (event.clock_id, event.monotonic_time))
+    return sorted(events, key=lambda event: event.monotonic_time)

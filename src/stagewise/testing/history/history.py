@@ -8,24 +8,32 @@ from typing import TypeVar
 
 import numpy as np
 
+from stagewise.config import RunConfig
 from stagewise.protocol.records import AttemptId, Record
 from stagewise.testing.attack import AttackSpec
-from stagewise.testing.history.events import Event, ResultSent, TaskReceived, WorkerStarted
-from stagewise.testing.history.timeline import Timeline, create_timeline
+from stagewise.testing.history.events import Event, ProcessStarted, ResultSent, TaskReceived
+from stagewise.testing.history.timeline import Timeline
 
 EventType = TypeVar("EventType", bound=Event)
 
 DELIVERY_ATTACKS = ("withhold", "slow")
 """These workers send only honest results, so they must not be evicted."""
-GROSS_ATTACKS = ("zeros", "constant", "noise", "non_finite")
-"""With default options, no hand-off of these may be committed."""
-_TASK_KINDS = {"activation": "forward", "input_gradient": "backward"}
+REPEATING_ATTACKS = ("constant", "stale")
+GROSS_ATTACKS = ("zeros", "noise", "non_finite", "scale", *REPEATING_ATTACKS)
+"""With default options, no corrupt result of these may be committed."""
+_TASK_KINDS = {
+    "activation": "forward",
+    "loss": "forward",
+    "input_gradient": "backward",
+    "weight_gradient": "upload",
+}
 
 
 @dataclass(frozen=True)
 class History:
     """A worker's name is its invitation ID, and the `node` of its events."""
 
+    config: RunConfig
     events: Sequence[Event]
     records: Sequence[Record]
     attacks: Mapping[str, AttackSpec]
@@ -33,7 +41,7 @@ class History:
 
     @functools.cached_property
     def timeline(self) -> Timeline:
-        return create_timeline(self.records)
+        return Timeline(self.records)
 
     @functools.cached_property
     def names(self) -> dict[int, str]:
@@ -56,49 +64,47 @@ class History:
         return results
 
     @functools.cached_property
-    def replica_attempt_numbers(self) -> dict[str, int]:
-        """By replica hash, the number of the first attempt that may use it."""
-        numbers = {
-            stage.replica_hash: step.commit.attempt.number + 1
-            for step in reversed(self.timeline.all_steps)
-            for stage in step.commit.stages
-        }
-        tasks = (task for task in self.select_events(TaskReceived) if task.attempt.step == 0)
-        return numbers | {task.replica_hash: 0 for task in tasks if task.replica_hash}
+    def corrupt_microbatches(self) -> dict[ResultSent, set[int]]:
+        """The microbatches for which a result is certainly a gross corruption.
+
+        A repeating attacker's first result in each process is honest. It can also be right when
+        it gets the same input on the same weights again, as it does after a refusal.
+        """
+        corrupt, attacking_names, repeated = {}, set[str](), set()
+        first_attempts: dict[tuple[str, str | None, str], AttemptId] = {}
+        for event in self.events:
+            if isinstance(event, ProcessStarted):
+                attacking_names.discard(event.node)
+            if not isinstance(event, ResultSent) or event.node not in self.attacks:
+                continue
+            name, attempt = event.node, event.attempt
+            if event.kind == "forward":
+                for index, digest in zip(event.microbatches, event.inputs, strict=True):
+                    task = (name, event.replica_hash, digest)
+                    if first_attempts.setdefault(task, attempt) != attempt:
+                        repeated.add((name, attempt, index))
+            if self._is_attacked(event):
+                indices = list(event.microbatches)
+                if self.attacks[name].name in REPEATING_ATTACKS:
+                    if name not in attacking_names:
+                        indices = [] if event.kind == "upload" else indices[1:]
+                    indices = [index for index in indices if (name, attempt, index) not in repeated]
+                attacking_names.add(name)
+                if indices:
+                    corrupt[event] = set(indices)
+        return corrupt
 
     def select_events(self, event_type: type[EventType]) -> list[EventType]:
         return [event for event in self.events if isinstance(event, event_type)]
 
-    def count_honest_rows(self, result: ResultSent) -> int:
-        """Return the number of leading outputs. Each later one is certainly a gross corruption."""
-        if not self._is_attacked(result):
-            return len(result.microbatches)
-        return int(result in self._first_constant_results)
-
-    def is_corrupt(self, result: ResultSent) -> bool:
-        return self.count_honest_rows(result) < len(result.microbatches)
-
-    @functools.cached_property
-    def _first_constant_results(self) -> set[ResultSent]:
-        """In each of its processes, `constant` repeats its first output, which is honest."""
-        first_results, attacking_names = set(), set[str]()
-        for event in self.events:
-            if isinstance(event, WorkerStarted):
-                attacking_names.discard(event.node)
-            elif isinstance(event, ResultSent) and self._is_attacked(event):
-                if (
-                    self.attacks[event.node].name == "constant"
-                    and event.node not in attacking_names
-                ):
-                    first_results.add(event)
-                attacking_names.add(event.node)
-        return first_results
+    def get_min_attempt_count(self, attempt: AttemptId) -> int:
+        """Return the number of attempts that had certainly ended when `attempt` opened."""
+        return attempt.number
 
     def _is_attacked(self, result: ResultSent) -> bool:
-        attack = self.attacks.get(result.node)
+        attack = self.attacks[result.node]
         return (
-            attack is not None
-            and attack.name in GROSS_ATTACKS
+            attack.name in GROSS_ATTACKS
             and not attack.options
             and result.attempt.step >= attack.start_step
             and result.kind == _TASK_KINDS.get(attack.target or "")

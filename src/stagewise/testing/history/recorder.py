@@ -1,5 +1,6 @@
-"""Turns the messages of a worker, and the statuses that an operator reads, into events."""
+"""Turns the messages of a node, and the statuses that an operator reads, into events."""
 
+from collections.abc import Callable
 from pathlib import Path
 from unittest import mock
 
@@ -12,12 +13,16 @@ from stagewise.detection.detector import StageDetector
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol.base import Message
 from stagewise.protocol.status import RunStatus
+from stagewise.protocol.trusted import Prepared
 from stagewise.protocol.worker import (
     Admission,
     Audit,
     Backward,
+    ChallengeUpload,
     Forward,
+    Measurements,
     Progress,
+    TakeOver,
     Tensors,
     Upload,
     WeightGradient,
@@ -25,35 +30,35 @@ from stagewise.protocol.worker import (
 from stagewise.testing.history.events import (
     OPERATOR_NODE,
     DetectorLoaded,
+    Digest,
     Event,
     EventWriter,
     Joined,
+    ProcessStarted,
     ProgressReceived,
-    RepeatReceived,
     ResultSent,
     StatusReceived,
-    TaskKind,
+    StepPrepared,
     TaskReceived,
-    WorkerStarted,
     compute_digest,
     read_events,
 )
 from stagewise.testing.history.tap import TappedMessage
 from stagewise.verifier import hosting
 
-Task = Forward | Backward | Upload
+Task = Forward | Backward | TakeOver | Upload | ChallengeUpload | Audit
 
 
-class WorkerRecorder:
-    """Pass `record_message` to `install_tap` in the process of a worker."""
+class MessageRecorder:
+    """Call `record_message` with each message to and from one process of the node `name`."""
 
-    def __init__(self, run_path: Path, name: str, is_durable: bool = False) -> None:
+    def __init__(self, name: str, write_event: Callable[[Event], None]) -> None:
         self._name = name
-        self._writer = EventWriter(run_path, name, is_durable)
+        self._write_event = write_event
         self._tasks: dict[tuple[int, int], Task] = {}
         self._committed_step_count = 0
-        self._writer.write_event(WorkerStarted(node=name))
         self._residual_codec: ResidualCodec | None = None
+        write_event(ProcessStarted(node=name))
 
     def record_message(self, tapped: TappedMessage) -> None:
         key, event = (tapped.connection_id, tapped.call_id), None
@@ -61,10 +66,12 @@ class WorkerRecorder:
             if isinstance(tapped.message, Task):
                 self._tasks[key] = tapped.message
             event = self._describe_incoming(tapped.peer_name, tapped.message)
+        elif isinstance(tapped.message, Prepared):
+            event = StepPrepared(tapped.message.stage, node=self._name)
         elif tapped.is_reply and (task := self._tasks.pop(key, None)) is not None:
             event = self._describe_result(task, tapped.message)
         if event is not None:
-            self._writer.write_event(event)
+            self._write_event(event)
 
     def _describe_incoming(self, verifier: str, message: Message) -> Event | None:
         if isinstance(message, Admission):
@@ -72,40 +79,46 @@ class WorkerRecorder:
             self._residual_codec = StageCodecs(layout, message.compression).residual
             return Joined(message.worker_id, message.eviction is not None, node=self._name)
         if isinstance(message, Task):
-            replica_hash = message.replica_hash if isinstance(message, Forward) else None
+            replica_hash = getattr(message, "replica_hash", None)
             return TaskReceived(verifier, message.attempt, replica_hash, node=self._name)
-        if isinstance(message, Audit):
-            return RepeatReceived(message.replica_hash, node=self._name)
         if isinstance(message, Progress) and message.step != self._committed_step_count:
             self._committed_step_count = message.step
             return ProgressReceived(message.step, node=self._name)
         return None
 
     def _describe_result(self, task: Task, reply: Message) -> Event | None:
-        address = (task.attempt, tuple(task.microbatches))
-        if isinstance(reply, WeightGradient):
-            return ResultSent("upload", *address, node=self._name)
-        if isinstance(task, Upload) or not isinstance(reply, Tensors):
+        if isinstance(task, Upload) and isinstance(reply, WeightGradient):
+            return ResultSent("upload", task.attempt, tuple(task.microbatches), node=self._name)
+        if isinstance(task, Audit) and task.gradient_sample and isinstance(reply, Measurements):
+            inputs = _compute_digests(task.operands.inputs)
+            return ResultSent(
+                "audit", task.attempt, (), inputs, replica_hash=task.replica_hash, node=self._name
+            )
+        if not (isinstance(task, Forward | Backward) and isinstance(reply, Tensors)):
             return None
-        is_forward = isinstance(task, Forward)
-        operands = (
-            (task.inputs, task.labels) if isinstance(task, Forward) else (task.output_gradients, [])
-        )
         results = reply.payloads
         if task.compress_results and self._residual_codec is not None:
             results = self._residual_codec.decompress(results, task.get_hand_offs())
-        inputs, labels, outputs = (
-            tuple(map(compute_digest, items)) for items in (*operands, results)
-        )
-        kind: TaskKind = "forward" if is_forward else "backward"
         return ResultSent(
-            kind, *address, inputs, labels, outputs, task.compress_results, node=self._name
+            kind="forward" if isinstance(task, Forward) else "backward",
+            attempt=task.attempt,
+            microbatches=tuple(task.microbatches),
+            inputs=_compute_digests(task.get_hand_offs()),
+            labels=_compute_digests(getattr(task, "labels", [])),
+            outputs=_compute_digests(results),
+            is_compressed=task.compress_results,
+            replica_hash=getattr(task, "replica_hash", None),
+            node=self._name,
         )
 
 
-def record_detector_loads(run_path: Path, name: str, is_durable: bool = False) -> None:
+def _compute_digests(payloads: list[bytes]) -> tuple[Digest, ...]:
+    return tuple(map(compute_digest, payloads))
+
+
+def record_detector_loads(run_path: Path, name: str) -> None:
     """In the process of a verifier, record the state from which each detector starts."""
-    writer, events = EventWriter(run_path, name, is_durable), read_events(run_path, OPERATOR_NODE)
+    writer, events = EventWriter(run_path, name), read_events(run_path, OPERATOR_NODE)
     attempt_count = max(
         (event.attempt_count for event in events if isinstance(event, StatusReceived)), default=0
     )

@@ -17,8 +17,11 @@ from stagewise.storage.entry import create_entry, decode_checked, parse_entries
 from stagewise.storage.errors import LogDamagedError
 from stagewise.testing.attack import AttackSpec
 from stagewise.testing.attack_executor import AttackingExecutor
+from stagewise.testing.history.events import Event, EvictionRequested
+from stagewise.testing.history.recorder import MessageRecorder
 from stagewise.testing.simulator.disk import DiskImage, LogImage
 from stagewise.testing.simulator.etcd import FakeEtcd, FakeSharedLog
+from stagewise.testing.simulator.loop import Process
 from stagewise.testing.simulator.machine import FakeHost, Machine
 from stagewise.testing.simulator.network import FakeNetwork
 from stagewise.testing.simulator.scenario import Scenario
@@ -38,10 +41,11 @@ class Cluster:
     def __init__(self, network: FakeNetwork, scenario: Scenario, sampler: Sampler) -> None:
         self.network = network
         self.config = config = scenario.config
-        self.on_record: Callable[[Record], None] = lambda record: None
+        self.on_record: Callable[[int, Record], None] = lambda index, record: None
         """Called whenever a live coordinator reports or stores a record as confirmed."""
         self.etcd = FakeEtcd(network) if config.cluster.etcd_endpoints else None
-        self.attacker_names: set[str] = set()
+        self.attacks: dict[str, AttackSpec] = {}
+        self.events: list[Event] = []
         self._sampler = sampler
         self._credentials = Credentials("operator", network.world.random.randbytes(SECRET_BYTES))
         self._stored_entries: set[bytes] = set()
@@ -82,7 +86,7 @@ class Cluster:
     async def _run_coordinator(self, host: FakeHost) -> None:
         def report_record(record: Record) -> None:
             if host.process.is_alive:
-                self.on_record(record)
+                self.on_record(node.ledger_length - 1, record)
 
         def report_stored_records(label: str, image: LogImage) -> None:
             """A stored confirmation is visible to `status`, even if the node never reports it."""
@@ -92,7 +96,7 @@ class Cluster:
                     if data not in self._stored_entries:
                         self._stored_entries.add(data)
                         with contextlib.suppress(LogDamagedError):
-                            self.on_record(parse_entries(index, [data])[0].decode_record())
+                            self.on_record(index, parse_entries(index, [data])[0].decode_record())
 
         host.local_log.on_write = report_stored_records
         name = host.process.name
@@ -102,8 +106,13 @@ class Cluster:
         await node.run(on_record=report_record)
 
     async def _run_verifier(self, host: FakeHost) -> None:
+        self._record_messages(host.process)
         run_secret = self._credentials.run_secret
         await run_verifier(host, self.config, host.process.name, run_secret, host.local_log)
+
+    def _record_messages(self, process: Process) -> None:
+        recorder = MessageRecorder(process.name, self.events.append)
+        self.network.observers[process] = recorder.record_message
 
     async def _run_operator(self, scenario: Scenario, host: FakeHost) -> None:
         """Ask every coordinator to evict the banned worker."""
@@ -118,6 +127,7 @@ class Cluster:
         )
         workers = [worker for status in self.get_statuses() for worker in status.workers]
         if (worker := next((item for item in workers if item.name == name), None)) is not None:
+            self.events.append(EvictionRequested(worker.worker_id, node=host.process.name))
             await asyncio.gather(
                 *(request_eviction(item, worker.worker_id) for item in self.coordinators)
             )
@@ -129,11 +139,14 @@ class Cluster:
         )
         invitation = create_invitation(self._credentials, self.config.cluster, stage_index, name)
         key = WorkerKey(self.network.world.random.randbytes(SECRET_BYTES))
-        if attack is not None and attack.name != "withhold":  # Withholding gives no strike.
-            self.attacker_names.add(name)
-        return Machine(
-            self.network, name, False, functools.partial(_run_worker, attack, invitation, key)
-        )
+        if attack is not None:
+            self.attacks[name] = attack
+
+        async def run_node(host: FakeHost) -> None:
+            self._record_messages(host.process)
+            await _run_worker(attack, invitation, key, host)
+
+        return Machine(self.network, name, False, run_node)
 
 
 def _format_worker_name(stage_index: int, slot: int) -> str:

@@ -16,8 +16,9 @@ from stagewise.detection.detector import StageDetector
 from stagewise.detection.hand_offs.inspector import Inspector
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import Message
-from stagewise.protocol.records import AttemptId, BlobId
-from stagewise.protocol.trusted import Abort, Reduce, Seal
+from stagewise.protocol.records import AttemptId, Commit, Refusal
+from stagewise.protocol.trusted import Abort, Plan, Reduce, Seal
+from stagewise.testing.history.timeline import Timeline
 from stagewise.testing.simulator.loop import VirtualTimeLoop
 from stagewise.testing.simulator.world import ViolationError
 from stagewise.verifier import hosting
@@ -26,15 +27,20 @@ from stagewise.verifier import hosting
 class DetectorChecker:
     """Knows the detector state that each attempt must start from, and what each seal passed."""
 
-    def __init__(self, loop: VirtualTimeLoop) -> None:
-        self.recorded_ids: dict[int, list[BlobId | None]] = {}
-        """By attempt number, the state of each stage that the preceding records name."""
+    def __init__(self, loop: VirtualTimeLoop, timeline: Timeline) -> None:
         self._loop = loop
+        self._timeline = timeline
+        self._min_attempt_counts: dict[int, int] = {}
+        """By attempt number, the attempts that had ended when it first opened."""
         self._seals: defaultdict[AttemptId, list[set[int]]] = defaultdict(list)
 
     def add_message(self, message: Message) -> None:
         """Check that a tainted microbatch stays tainted."""
         match message:
+            case Plan():
+                records = self._timeline.records[: message.ledger_length]
+                count = sum(isinstance(record, Commit | Refusal) for record in records)
+                self._min_attempt_counts.setdefault(message.attempt.number, count)
             case (
                 Seal(passed=microbatches)
                 | Reduce(admitted=microbatches)
@@ -73,7 +79,8 @@ class DetectorChecker:
         return mock.patch.object(hosting, "StageDetector", ObservedDetector)
 
     def _check_lineage(self, attempt_number: int, stage_index: int, state_hashes: set[str]) -> None:
-        blob_id = self.recorded_ids[attempt_number][stage_index] if attempt_number else None
-        if blob_id is not None and blob_id.partition("-")[2] not in state_hashes:
-            detail = f"stage {stage_index} begins attempt {attempt_number} without state {blob_id}"
+        recorded = self._timeline.detector_hashes[self._min_attempt_counts[attempt_number] :]
+        expected = [hashes.get(stage_index) for hashes in recorded]
+        if expected[0] is not None and state_hashes.isdisjoint(expected):
+            detail = f"stage {stage_index} begins attempt {attempt_number} without state {expected}"
             self._loop.fail(ViolationError("P8", detail))

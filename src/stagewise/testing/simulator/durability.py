@@ -6,7 +6,7 @@ import msgspec
 from blake3 import blake3
 
 from stagewise.model.layout import create_layout
-from stagewise.protocol.records import BlobId, Commit, Record, Refusal, StepRoutes
+from stagewise.protocol.records import BlobId, Commit, Record, Refusal
 from stagewise.storage.blob_id import get_blob_path
 from stagewise.testing.simulator.cluster import Cluster
 from stagewise.testing.simulator.machine import Machine
@@ -61,7 +61,7 @@ class DurabilityChecker:
         """Return the state of each stage after the last commit, from durable files."""
         states = []
         for stage_index, stage in enumerate(self._commits[-1].stages):
-            snapshot, *logs = map(self._read_blob, self._list_state_blobs(stage_index))
+            snapshot, *logs = map(self.read_blob, self._list_state_blobs(stage_index))
             layout = create_layout(self._cluster.config.model, stage_index)
             state = rebuild_state(layout, snapshot, logs)
             weights_hash = blake3(state.weights.numpy().tobytes()).hexdigest()
@@ -71,9 +71,6 @@ class DurabilityChecker:
                 )
             states.append(state)
         return states
-
-    def read_routes(self) -> StepRoutes:
-        return msgspec.msgpack.decode(self._read_blob(self._commits[-1].routes), type=StepRoutes)
 
     def _list_state_blobs(self, stage_index: int) -> list[BlobId]:
         if not self._commits:
@@ -98,7 +95,7 @@ class DurabilityChecker:
                     return f"blob {blob_id} of stage {stage_index} is durable only on {holders}"
         return None
 
-    def _read_blob(self, blob_id: BlobId) -> bytes:
+    def read_blob(self, blob_id: BlobId) -> bytes:
         holders = _find_holders(self._cluster.verifiers, blob_id)
         if not holders:
             raise ViolationError("P2", f"no verifier has a durable copy of blob {blob_id}")

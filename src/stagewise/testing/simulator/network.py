@@ -12,6 +12,7 @@ from dataclasses import dataclass
 
 from stagewise.protocol.base import Message
 from stagewise.protocol.framing import HEADER, FrameKind, decode_message
+from stagewise.testing.history.tap import Observer, TappedMessage
 from stagewise.testing.simulator.loop import Process
 from stagewise.testing.simulator.world import World
 from stagewise.transport.connection import Connection
@@ -44,7 +45,7 @@ class Socket:
     def write(self, data: bytes | bytearray | memoryview) -> None:
         if not self.is_open or not self.process.is_alive:
             return
-        _, kind, _ = HEADER.unpack_from(data)
+        _, kind, call_id = HEADER.unpack_from(data)
         frame = bytes(data)
         if kind in (FrameKind.KEEPALIVE, FrameKind.CLOSE):
             self._send_segment(frame)
@@ -52,6 +53,10 @@ class Socket:
         message = decode_message(frame[HEADER.size :])
         if self._world.allow_effect(self.process, type(message).__name__):
             self._network.tap(self.process.name, self.peer.process.name, message)
+            for socket in (self, self.peer):
+                if observe := self._network.observers.get(socket.process):
+                    source = (id(socket), socket.peer.process.name, socket is not self)
+                    observe(TappedMessage(*source, kind == FrameKind.REPLY, call_id, message))
             segments = [frame]
             if self._network.hostile_machines.get(self.process.name):
                 garbage = HEADER.pack(1, kind, 0) + b"\xc1"
@@ -132,6 +137,8 @@ class FakeNetwork:
     def __init__(self, world: World, tap: Tap) -> None:
         self.world = world
         self.tap = tap
+        self.observers: dict[Process, Observer] = {}
+        """Each receives the messages to and from its process, when they are sent."""
         self.sockets: dict[Socket, None] = {}
         self.listeners: dict[str, _Listener] = {}
         self.latency_seconds: dict[str, float] = {}

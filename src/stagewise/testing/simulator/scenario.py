@@ -7,7 +7,7 @@ from stagewise import config as sections
 from stagewise.testing.attack import AttackSpec, parse_attack_spec, place_attacks
 
 # No attack here is below the published detection limits, so none may reach a commit.
-_ATTACKS = ("zeros", "constant", "noise", "non_finite", "scale,factor=10", "withhold")
+_ATTACKS = ("zeros", "constant", "noise", "non_finite", "scale", "withhold")
 # With these values, a short run of a small model takes the code paths of a long run of a large one.
 _SMALL_CONSTANTS = {
     "transport.inline.MAX_INLINE_MULTIPLICATIONS": 0,

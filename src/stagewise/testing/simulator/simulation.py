@@ -14,19 +14,14 @@ from blake3 import blake3
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Message
 from stagewise.protocol.framing import FrameKind, encode_frame
-from stagewise.protocol.records import Commit, Record
+from stagewise.protocol.records import Record
 from stagewise.protocol.storage import AppendResult
-from stagewise.protocol.trusted import VerifierReport
-from stagewise.testing.simulator.capacity import check_memory
+from stagewise.testing.simulator.checker import RunChecker
 from stagewise.testing.simulator.cluster import Cluster
-from stagewise.testing.simulator.detectors import DetectorChecker
-from stagewise.testing.simulator.durability import DurabilityChecker
 from stagewise.testing.simulator.faults import Fault, FaultInjector, Heal
-from stagewise.testing.simulator.history import HistoryChecker
 from stagewise.testing.simulator.loop import Process, get_current_process
 from stagewise.testing.simulator.machine import Machine
 from stagewise.testing.simulator.network import FakeNetwork
-from stagewise.testing.simulator.reference import ReferenceChecker
 from stagewise.testing.simulator.scenario import create_scenario
 from stagewise.testing.simulator.world import ViolationError, World
 
@@ -72,15 +67,12 @@ class Simulation:
     def __init__(self, seed: int) -> None:
         self.world = world = World(seed)
         self.scenario = create_scenario(world.random)
-        config = self.scenario.config
-        sampler = Sampler(config)
+        sampler = Sampler(self.scenario.config)
         self.cluster = Cluster(FakeNetwork(world, self._check_message), self.scenario, sampler)
         self.cluster.on_record = self._check_record
-        self.history = HistoryChecker(self.cluster.attacker_names)
-        self.durability = DurabilityChecker(self.cluster)
+        self.checker = RunChecker(self.cluster, sampler)
+        self.timeline, self.durability = self.checker.timeline, self.checker.durability
         self.injector = FaultInjector(self.cluster, self.durability)
-        self._reference = ReferenceChecker(config, sampler)
-        self._detectors = DetectorChecker(world.loop)
         self._accepted_mirrors: set[Process | None] = set()
         self._trace = blake3()
         self._counts: Counter[str] = Counter()
@@ -88,7 +80,7 @@ class Simulation:
     def run(self) -> SimulationResult:
         logger.info("%s", self.scenario.describe())
         try:
-            with self._detectors.observe_detectors(), contextlib.ExitStack() as patches:
+            with self.checker.check_run(), contextlib.ExitStack() as patches:
                 for name, value in self.scenario.constants.items():
                     patches.enter_context(mock.patch(name, value))
                 self.world.loop.run_simulation(self.run_episodes())
@@ -127,9 +119,9 @@ class Simulation:
 
     async def require_commits(self, count: int) -> None:
         """Wait for `count` more commits, or raise `ViolationError`."""
-        target_count = len(self.history.commits) + count
+        target_count = len(self.timeline.steps) + count
         await self._wait_for_progress(
-            lambda: len(self.history.commits) >= target_count, f"{target_count} steps are committed"
+            lambda: len(self.timeline.steps) >= target_count, f"{target_count} steps are committed"
         )
 
     async def _overlap_faults(self) -> None:
@@ -157,12 +149,26 @@ class Simulation:
             candidates += generator.choices(cluster.verifiers, k=3)
         if len(cluster.coordinators) > 1 and self.durability.is_repaired:
             candidates += 2 * [
-                item for item in cluster.coordinators if item.name == self.history.leader
+                item for item in cluster.coordinators if item.name == self.timeline.leader
             ]
         fault = generator.choice(self.injector.outages)
-        heal = await self._inject_fault(fault, TRIGGER_LABELS, generator.choice(candidates))
-        await self.require_commits(2)
+        victim = generator.choice(candidates)
+        heal = await self._inject_fault(fault, TRIGGER_LABELS, victim)
+        await (self.require_commits(2) if self.is_redundant(victim) else self._hold_faults(12.0))
         heal()
+
+    def is_redundant(self, machine: Machine) -> bool:
+        """Return whether each stage keeps enough honest workers to audit each other."""
+        timeline, cluster = self.timeline, self.cluster
+        evicted = [
+            item.name for item in timeline.identities if item.worker_id in timeline.evictions
+        ]
+        excluded = {machine.name, *evicted, *cluster.attacks}
+        return all(
+            sum(worker.name not in excluded for worker in workers)
+            >= cluster.config.verification.min_live_workers
+            for workers in cluster.stage_workers
+        )
 
     async def fail_one_link(self) -> None:
         """Steps must commit while a link of one of three or more verifiers is out."""
@@ -184,7 +190,7 @@ class Simulation:
         await self._wait_for_progress(self._have_machines_rejoined, "all machines have rejoined")
         victim, *others = generator.sample(cluster.verifiers, len(cluster.verifiers))
         minority, holders = others[: len(others) // 2], others[len(others) // 2 :]
-        leaders = [item for item in cluster.coordinators if item.name == self.history.leader]
+        leaders = [item for item in cluster.coordinators if item.name == self.timeline.leader]
         standbys = [item for item in cluster.coordinators if item not in leaders]
         logger.info("fault: %s will be the only reachable holder", victim.name)
         self._counts["swap_quorum"] += 1
@@ -207,7 +213,7 @@ class Simulation:
         self._counts["empty_stage"] += 1
         heals = [self.injector.cut_power(item) for item in self.cluster.stage_workers[stage_index]]
         # The attempt in progress may already have all the results of this stage.
-        max_commit_count = len(self.history.commits) + 1
+        max_commit_count = len(self.timeline.steps) + 1
 
         def is_stall_reported() -> bool:
             stalls = [stall for status in self.cluster.get_statuses() for stall in status.stalls]
@@ -218,7 +224,7 @@ class Simulation:
                 "P6", f"no stall names stage {stage_index}: {self._describe_stalls()}"
             )
         await asyncio.sleep(1.0)
-        if len(self.history.commits) > max_commit_count:
+        if len(self.timeline.steps) > max_commit_count:
             raise ViolationError("P6", f"a step commits while stage {stage_index} has no worker")
         for heal in heals:
             heal()
@@ -239,7 +245,7 @@ class Simulation:
         def inject_fault(actor_name: str) -> None:
             self.world.on_effect = lambda process, label: None
             actors = [machine for machine in machines if machine.name == actor_name]
-            leaders = [machine for machine in machines if machine.name == self.history.leader]
+            leaders = [machine for machine in machines if machine.name == self.timeline.leader]
             groups = [actors, actors, leaders, cluster.verifiers, machines]
             machine = victim or generator.choice(generator.choice(groups) or machines)
             description = f"{fault.__name__} on {machine.name}"
@@ -266,8 +272,8 @@ class Simulation:
 
     async def _hold_faults(self, seconds: float) -> None:
         """Wait, but not while steps commit: those cost CPU time and explore little."""
-        target_count = len(self.history.commits) + 1
-        await self._wait_until(lambda: len(self.history.commits) >= target_count, seconds)
+        target_count = len(self.timeline.steps) + 1
+        await self._wait_until(lambda: len(self.timeline.steps) >= target_count, seconds)
 
     def _have_machines_rejoined(self) -> bool:
         """A restarted verifier is still out until a leader has accepted its mirror."""
@@ -284,9 +290,9 @@ class Simulation:
         return True
 
     async def _wait_for_progress(self, condition: Callable[[], bool], description: str) -> None:
-        max_attempt_count = len(self.history.attempts) + MAX_ATTEMPTS_WITHOUT_PROGRESS
+        max_attempt_count = self.timeline.attempt_count + MAX_ATTEMPTS_WITHOUT_PROGRESS
         await self._wait_until(
-            lambda: condition() or len(self.history.attempts) > max_attempt_count,
+            lambda: condition() or self.timeline.attempt_count > max_attempt_count,
             PROGRESS_TIMEOUT_SECONDS,
         )
         if not condition():
@@ -305,29 +311,15 @@ class Simulation:
             self._accepted_mirrors.add(get_current_process())
         logger.debug("to %s: %.200s", destination, message)
         try:
-            self.history.add_message(source, destination, message)
-            if isinstance(message, VerifierReport):
-                check_memory(self.cluster, source, message)
-            self._detectors.add_message(message)
+            self.checker.add_message(source, message)
         except Exception as error:  # The node that sends the message must not catch it.
             self.world.loop.fail(error)
 
-    def _check_record(self, record: Record) -> None:
+    def _check_record(self, index: int, record: Record) -> None:
+        if index == len(self.timeline.records):
+            logger.info("record: %.300s", record)
+            self._counts[type(record).__name__] += 1
         try:
-            if self.history.add_record(record):
-                logger.info("record: %.300s", record)
-                self._counts[type(record).__name__] += 1
-                self.durability.add_record(record)
-                self._detectors.recorded_ids[len(self.history.attempts)] = (
-                    self.durability.detector_ids
-                )
-                if isinstance(record, Commit):
-                    self._check_commit(record)
+            self.checker.add_record(index, record)
         except Exception as error:
             self.world.loop.fail(error)
-
-    def _check_commit(self, commit: Commit) -> None:
-        sample_ids = self.history.take_samples(commit)
-        self.history.check_routes(commit, self.durability.read_routes(), sample_ids)
-        states = self.durability.rebuild_states()
-        self._reference.check_step(commit, sample_ids, states)

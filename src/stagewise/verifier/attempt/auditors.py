@@ -6,6 +6,7 @@ end no confirmation. A contradiction goes to a quorum, and then to every worker 
 
 import asyncio
 import statistics
+from collections.abc import Iterable
 
 import msgspec
 import numpy as np
@@ -62,7 +63,7 @@ class Auditors:
             return []
         if not case.asked_ids and self._tasks.verification.min_live_workers == 1:
             return []
-        if not case.declined_ids:
+        if self._are_all_suspects(case.declined_ids):
             self.problem = "no other worker answered the audits"
         return case.claims
 
@@ -122,10 +123,14 @@ class Auditors:
             if not (panel := self._draw_auditors(case, quorum, is_last_resort=True)):
                 break
         for claim, ruling in rulings.items():
-            self._apply_ruling(claim, ruling)
+            self._apply_ruling(case, claim, ruling)
         return [claim for claim, ruling in rulings.items() if not ruling.is_confirmed]
 
-    def _apply_ruling(self, claim: Claim, ruling: Ruling) -> None:
+    def _are_all_suspects(self, worker_ids: Iterable[int]) -> bool:
+        """Suspects alone neither end the search for an auditor nor establish a divergence."""
+        return all(map(self._pool.detector.is_suspect, worker_ids))
+
+    def _apply_ruling(self, case: AuditCase, claim: Claim, ruling: Ruling) -> None:
         for worker_id, error in ruling.outvoted.items():
             is_claimant = worker_id == claim.worker_id
             subject = "its" if is_claimant else "its repetition of a peer's"
@@ -138,7 +143,9 @@ class Auditors:
         if claim.worker_id in ruling.outvoted:
             self._refuted.add((claim.worker_id, claim.result_name))
             self.problem = f"worker {claim.worker_id} sent a wrong {claim.result_name}"
-        elif not ruling.is_confirmed and ruling.is_reproducible:
+        elif not ruling.is_confirmed and (
+            ruling.is_reproducible or self._are_all_suspects(case.reviews)
+        ):
             self._pool.detector.add_failure(claim.worker_id)
             self.problem = f"workers disagree on a {claim.result_name}, and no quorum decides it"
 
@@ -152,7 +159,7 @@ class Auditors:
         live = pool.list_live_links(case.request.replica_hash)
         prompt = pool.select_prompt_links(live)
         tiers = [pool.select_reliable_links(prompt)]
-        if is_last_resort or not case.reviews:
+        if is_last_resort or self._are_all_suspects(case.reviews):
             tiers += (prompt, live)
         tiers = [[link for link in tier if link.worker_id not in excluded] for tier in tiers]
         candidates = next(filter(None, tiers), [])

@@ -1,6 +1,6 @@
 """Measures memory, open files and disk use over a long run with churn and timeouts.
 
-python -m benchmarks.fault_soak --steps 10000 --seconds 3600
+python -m benchmarks.faults.soak --steps 10000 --seconds 3600
 """
 
 import argparse

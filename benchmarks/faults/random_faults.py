@@ -1,7 +1,7 @@
 """Overlaps random faults on a recorded cluster with 10% attackers, and checks its history.
 
-python -m benchmarks.fault_random --seed 0 --episodes 20
-python -m benchmarks.fault_random --stages 16 --workers-per-stage 30 --no-partitions
+python -m benchmarks.faults.random_faults --seed 0 --episodes 20
+python -m benchmarks.faults.random_faults --stages 16 --workers-per-stage 30 --no-partitions
 
 An episode is up to four faults at once, of which at most one erases a disk. All of them heal, and
 then steps must commit. The directory of a failed run is kept.
@@ -24,7 +24,6 @@ from stagewise.storage.blob_id import get_blob_path
 from tests.cluster import run_command
 from tests.etcd import EtcdCluster
 from tests.promises.recorded_cluster import RecordedCluster, check_history
-from tests.promises.supplement import check_supplement
 
 ATTACKER_FRACTION = 0.1
 MICROBATCHES_PER_WORKER = 8.5
@@ -132,7 +131,6 @@ def main() -> None:
             crashes = [item for item in cluster.take_exits() if item.exit_code != -signal.SIGKILL]
         assert not crashes, crashes
         history = check_history(cluster)
-        print(check_supplement(history))
         run_command("audit", cluster.run_directory.path)
     attackers = [item for item in create_summary(cluster.run_directory).workers if item.attack]
     attempt_counts = [item.attempts_to_evict for item in attackers if item.attempts_to_evict]

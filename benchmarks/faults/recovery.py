@@ -1,6 +1,6 @@
 """Measures what failures cost on the `tiny` preset, from the commit times in the ledger.
 
-python -m benchmarks.fault_recovery --stages 16 --workers-per-stage 30 --churn-steps 1000
+python -m benchmarks.faults.recovery --stages 16 --workers-per-stage 30 --churn-steps 1000
 """
 
 import argparse

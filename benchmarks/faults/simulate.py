@@ -1,7 +1,7 @@
 """Run a range of simulator seeds on several processes, or replay one with its log.
 
-python benchmarks/simulate.py --start 0 --count 10000 --processes 32
-python benchmarks/simulate.py --replay 17 [--messages]
+python -m benchmarks.faults.simulate --start 0 --count 10000 --processes 32
+python -m benchmarks.faults.simulate --replay 17 [--messages]
 """
 
 import argparse

@@ -1,7 +1,7 @@
 """Runs every fault against every role in every phase of a step, and checks each history.
 
-python -m benchmarks.fault_matrix --processes 4
-python -m benchmarks.fault_matrix 'etcd-leader-*'
+python -m benchmarks.faults.matrix --processes 4
+python -m benchmarks.faults.matrix 'etcd-leader-*'
 
 Each row gives, by phase, the longest interval between two commits in seconds. The directory of a
 failed scenario is kept.
@@ -18,9 +18,9 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.testing.history.checker import count_attacked_attempts
 from tests.promises.faults import Scenario, list_scenarios, run_scenario
 from tests.promises.recorded_cluster import read_history
-from tests.promises.supplement import check_supplement
 
 
 def report_scenario(scenario: Scenario) -> bool:
@@ -28,15 +28,14 @@ def report_scenario(scenario: Scenario) -> bool:
     directory = Path(tempfile.mkdtemp(prefix=f"{scenario}-"))
     try:
         intervals = run_scenario(directory, scenario)
-        counts = check_supplement(read_history(RunDirectory(directory / "run")))
+        counts = count_attacked_attempts(read_history(RunDirectory(directory / "run")))
     except Exception:
         print(f"{scenario} FAILED in {directory}\n{traceback.format_exc()}", flush=True)
         return False
     shutil.rmtree(directory)
     columns = "  ".join(f"{phase} {seconds:4.1f}" for phase, seconds in intervals.items())
-    print(
-        f"{scenario!s:32} passed  {columns}  load {os.getloadavg()[0]:.0f}\n  {counts}", flush=True
-    )
+    columns += f"  most attacked attempts {max(counts.values(), default=0):2}"
+    print(f"{scenario!s:32} passed  {columns}  load {os.getloadavg()[0]:.0f}", flush=True)
     return True
 
 

@@ -1,0 +1,77 @@
+"""Passes the messages and the reported records of a simulation to all checks."""
+
+import contextlib
+from collections.abc import Iterator
+
+from stagewise.audit.ledger import Replay
+from stagewise.audit.routes import find_route_violation
+from stagewise.data.sampler import Sampler
+from stagewise.protocol.base import Message
+from stagewise.protocol.records import Commit, Eviction, Record
+from stagewise.protocol.trusted import VerifierReport
+from stagewise.storage.entry import create_entry
+from stagewise.testing.history.checker import find_violations
+from stagewise.testing.history.events import EvictionRecorded
+from stagewise.testing.history.history import History
+from stagewise.testing.history.timeline import Timeline
+from stagewise.testing.simulator.capacity import check_memory
+from stagewise.testing.simulator.cluster import Cluster
+from stagewise.testing.simulator.detectors import DetectorChecker
+from stagewise.testing.simulator.durability import DurabilityChecker
+from stagewise.testing.simulator.reference import ReferenceChecker
+from stagewise.testing.simulator.world import ViolationError
+
+
+class RunChecker:
+    """Checks the disks and the arithmetic at each record, and the history at the end."""
+
+    def __init__(self, cluster: Cluster, sampler: Sampler) -> None:
+        self.timeline = Timeline()
+        self.durability = DurabilityChecker(cluster)
+        self._cluster = cluster
+        self._sampler = sampler
+        self._reference = ReferenceChecker(cluster.config, sampler)
+        self._detectors = DetectorChecker(cluster.network.world.loop, self.timeline)
+        self._replay = Replay()
+
+    @contextlib.contextmanager
+    def check_run(self) -> Iterator[None]:
+        """A violation in the history is raised first, because it can cause any later error."""
+        try:
+            with self._detectors.observe_detectors():
+                yield
+        finally:
+            if violations := find_violations(self.get_history()):
+                raise ViolationError(*violations[0])
+
+    def get_history(self) -> History:
+        cluster, records = self._cluster, self.timeline.records
+        return History(
+            cluster.config, cluster.events, records, cluster.attacks, self._sampler.get_samples
+        )
+
+    def add_message(self, source: str, message: Message) -> None:
+        if isinstance(message, VerifierReport):
+            check_memory(self._cluster, source, message)
+        self._detectors.add_message(message)
+
+    def add_record(self, index: int, record: Record) -> None:
+        """Check a record that a coordinator reports, perhaps not for the first time."""
+        timeline, replay = self.timeline, self._replay
+        if index != len(timeline.records):
+            if timeline.records[index : index + 1] != [record]:
+                detail = f"{type(record).__name__} at index {index} contradicts the reported ledger"
+                raise ViolationError("P2", detail)
+            return
+        for item in record.convictions if isinstance(record, Eviction) else ():
+            if item.worker_id not in timeline.evictions:
+                self._cluster.events.append(EvictionRecorded(item.worker_id, node="ledger"))
+        timeline.add_record(record)
+        self.durability.add_record(record)
+        replay.apply_entry(create_entry(index, timeline.epoch, replay.state.head_hash, record))
+        if isinstance(record, Commit):
+            routes = self.durability.read_blob(record.routes)
+            if violation := find_route_violation(replay.steps[-1], routes, replay.state.evictions):
+                raise ViolationError("P1", f"in {record.attempt}, {violation}")
+            sample_ids = list(timeline.steps[-1].samples.values())
+            self._reference.check_step(record, sample_ids, self.durability.rebuild_states())

@@ -1,0 +1,113 @@
+"""Slow, silent and failing workers beside the production verifier. All times are virtual."""
+
+import asyncio
+from itertools import pairwise
+
+import pytest
+
+from stagewise.detection.eviction_policy import (
+    BACKOFF_ATTEMPTS,
+    WorkerRecord,
+    add_failure,
+    pass_shadow_share,
+)
+from stagewise.protocol.worker import ChallengeUpload
+from stagewise.testing.harness.options import create_settings
+from stagewise.testing.harness.run import Harness
+from stagewise.testing.harness.scenario import Scenario
+from stagewise.testing.simulator.loop import get_current_process
+from stagewise.transport.link import LinkProfile
+from stagewise.verifier.attempt.shadow_shares import ShadowShares
+from stagewise.verifier.stage import Stage
+from stagewise.worker.engine import Engine
+
+SMALL_RUN = [
+    *("model.stage_count=2", "model.layer_count=2", "training.microbatch_count=16"),
+    "local.emulate_links=false",
+]
+
+
+def create_harness(worker_count, *overrides):
+    overrides = [*SMALL_RUN, f"local.workers_per_stage={worker_count}", *overrides]
+    harness = Harness(*create_settings("micro", 0, overrides, Scenario()))
+    for worker in harness.cluster.workers:
+        worker.link.profile = LinkProfile(1e9, 1e9, 0.02)
+    return harness
+
+
+def measure_commit_intervals(harness, is_done):
+    times = [harness.virtual_seconds]
+    while not is_done(len(times) - 1):
+        assert harness.run_attempt(), harness.totals.refusal_causes
+        times.append(harness.virtual_seconds)
+    return [later - earlier for earlier, later in pairwise(times)]
+
+
+@pytest.mark.parametrize("download_mbit", [1, 2])
+def test_newcomers_on_slow_downlinks_delay_no_step(download_mbit):
+    with create_harness(2, "model.hidden_size=64", "model.intermediate_size=176") as harness:
+        harness.run_steps(5)
+        usual = measure_commit_intervals(harness, lambda step_count: step_count == 20)
+        for _ in range(5):
+            harness.cluster.add_worker(1)
+            harness.cluster.workers[-1].link.profile = LinkProfile(1e9, 1e6 * download_mbit, 0.02)
+        end_time = harness.virtual_seconds + 4 + 5 / download_mbit
+        intervals = measure_commit_intervals(harness, lambda _: harness.virtual_seconds > end_time)
+        assert len(harness.totals.state.workers) == 9
+    assert max(intervals) < 2 * max(usual)
+    assert sum(intervals[-20:]) < 1.25 * sum(usual)
+
+
+def test_worker_that_is_silent_after_its_upload_costs_one_deadline(monkeypatch):
+    execute_batch = Engine.execute_batch
+
+    def pause_at_challenge(engine, batch):
+        if isinstance(batch[0], ChallengeUpload) and get_current_process() is process:
+            process.is_paused = True
+        return execute_batch(engine, batch)
+
+    with create_harness(4) as harness:
+        harness.run_steps(5)
+        process = harness.cluster.workers[0].machine.process
+        monkeypatch.setattr(Engine, "execute_batch", pause_at_challenge)
+        intervals = measure_commit_intervals(harness, lambda step_count: step_count == 8)
+        assert process.is_paused
+    assert sum(intervals) < 3
+    assert harness.totals.committed_by_kind.total() == harness.totals.planned_count
+
+
+def test_shadow_share_ends_with_its_stage(monkeypatch):
+    tasks = []
+
+    async def wait_forever(shadow_shares, link):
+        tasks.append(asyncio.current_task())
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(ShadowShares, "run_share", wait_forever)
+    with create_harness(4) as harness:
+        harness.add_attacks(["withhold,stage=0"])
+        harness.run_until(lambda: tasks)
+        monkeypatch.setattr(Stage, "follow_ledger", lambda stage, ledger: False)
+        harness.run_until(tasks[0].cancelled)
+
+
+def test_reloading_a_stage_gives_its_workers_no_failure(monkeypatch):
+    stages, follow_ledger = {}, Stage.follow_ledger
+
+    def reload_first_stages(stage, ledger):
+        index = stages.setdefault(stage, len(stages))
+        return (index >= 2 or ledger.attempt_count < 3) and follow_ledger(stage, ledger)
+
+    monkeypatch.setattr(Stage, "follow_ledger", reload_first_stages)
+    with create_harness(3) as harness:
+        harness.run_steps(8)
+        assert [stage.workers.pool.detector.state.records for stage in list(stages)[2:]] == [{}, {}]
+
+
+def test_repeated_failures_lengthen_the_backoff_up_to_its_limit():
+    record, backoffs = WorkerRecord(), []
+    for _ in range(12):
+        record = pass_shadow_share(add_failure(record, attempt_number=0))
+        backoffs.append(record.backoff_end)
+    assert backoffs == [*BACKOFF_ATTEMPTS, *[BACKOFF_ATTEMPTS[-1]] * 8]
+    assert add_failure(record, 10**4).backoff_end == 10**4 + BACKOFF_ATTEMPTS[0]
