@@ -42,7 +42,9 @@ def start_nodes(stack: contextlib.ExitStack, directory: Path, options: argparse.
     settings = (*SETTINGS, f"training.step_count={options.steps}", *options.set)
     command = [sys.executable, "-m", "stagewise", "init", directory, "--preset=7b"]
     command += [f"--coordinator={coordinator}", f"--verifier={','.join(verifiers)}"]
-    subprocess.run([*command, *(f"--set={item}" for item in settings)], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run(
+        [*command, *(f"--set={item}" for item in settings)], check=True, stdout=subprocess.DEVNULL
+    )
     cores, processes = sorted(os.sched_getaffinity(0)), {}
     for role in ("coordinator", "verifier", "neighbour", "workers-0", "workers-1", "workers-2"):
         arguments = (role, directory, int(options.stage == "last"), options.step_seconds)

@@ -26,7 +26,9 @@ def test_flag_on_the_last_backward_hand_off_drops_the_microbatch_at_every_stage(
         cluster.wait_until_finished()
     history = check_history(cluster)
     steps = {step.commit.attempt: step for step in history.timeline.steps}
-    assert any(result.attempt in steps for result in history.corrupt_microbatches)
+    assert any(
+        history.get_recorded_id(result.attempt) in steps for result in history.corrupt_microbatches
+    )
     check_single_process_equivalence(cluster, history)
 
 

@@ -67,7 +67,7 @@ def alter_results(history: History, kind: str, stage_index: int, **changes) -> H
     """Replace fields of the results of `STEP`. Each change maps the old value to the new one."""
 
     def alter_result(result: ResultSent) -> ResultSent:
-        is_selected = (result.kind, result.attempt.step) == (kind, STEP)
+        is_selected = (result.kind, history.get_recorded_id(result.attempt).step) == (kind, STEP)
         if not is_selected or not result.node.startswith(f"worker-{stage_index}"):
             return result
         values = {name: change(getattr(result, name)) for name, change in changes.items()}
@@ -107,7 +107,7 @@ def commit_flagged_microbatches(history: History) -> History:
 
 
 def commit_sample_twice(history: History) -> History:
-    return alter_commit(history, requeued={min(history.timeline.steps[0].samples.values()): 0})
+    return alter_commit(history, sample_ranges=get_commit(history, STEP - 1).sample_ranges)
 
 
 def remove_evictions(history: History) -> History:
@@ -154,6 +154,11 @@ def roll_back_ledger(history: History) -> History:
 
 ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
     ("P1", "has no honest", commit_flagged_microbatches),
+    (
+        "P1",
+        "skips samples",
+        lambda h: alter_commit(h, STEP - 8, sample_ranges=((10**4, 10**4 + 1),)),
+    ),
     ("P1", "again", commit_sample_twice),
     (
         "P1",

@@ -5,8 +5,8 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from stagewise.protocol.records import OPERATOR_CHECK, Commit, Epoch, Refusal
-from stagewise.testing.history.composition import check_composition
+from stagewise.protocol.records import OPERATOR_CHECK, AttemptId, Commit, Epoch, Refusal
+from stagewise.testing.history.composition import check_composition, check_samples
 from stagewise.testing.history.events import (
     DetectorLoaded,
     EvictionConfirmed,
@@ -65,20 +65,28 @@ def check_served_weights(history: History) -> Iterator[str]:
     timeline = history.timeline
     stage_indices = {item.invitation_id: item.stage_index for item in timeline.identities}
     for attempt, tasks in history.tasks.items():
-        min_count = history.get_min_attempt_count(attempt)
-        if min_count > timeline.attempt_count:
+        if history.get_min_attempt_count(attempt) > timeline.attempt_count:
             yield f"{attempt} has tasks, and the record of an earlier attempt is lost"
-        commits: list[Commit | None] = []
-        for steps in timeline.select_branches(attempt.number):
-            numbers = [step.commit.attempt.number for step in steps]
-            versions = range(
-                bisect_left(numbers, min_count), bisect_left(numbers, attempt.number) + 1
-            )
-            commits += [steps[version - 1].commit if version else None for version in versions]
+        commits = _find_base_commits(history, attempt)
         for task in tasks if None not in commits else ():
             stages = [commit.stages[stage_indices[task.node]] for commit in filter(None, commits)]
             if task.replica_hash not in (None, *(stage.replica_hash for stage in stages)):
                 yield f"{task.node} got uncommitted or outdated weights in {attempt}"
+
+
+def _find_base_commits(history: History, attempt: AttemptId) -> list[Commit | None]:
+    """Return the commits whose weights `attempt` may use. None stands for the initial weights."""
+    commits: list[Commit | None] = []
+    for steps in history.timeline.select_branches(attempt.number):
+        oldest, newest = (
+            bisect_left(steps, count, key=lambda step: step.commit.attempt.number)
+            for count in (history.get_min_attempt_count(attempt), attempt.number)
+        )
+        versions = set(range(oldest, newest + 1))
+        if newest < len(steps) and steps[newest].commit.attempt == attempt:
+            versions &= {steps[newest].commit.weight_version}
+        commits += [steps[version - 1].commit if version else None for version in versions]
+    return commits
 
 
 def check_eviction_permanence(history: History) -> Iterator[str]:
@@ -229,7 +237,7 @@ def check_eviction_deadline(history: History) -> Iterator[str]:
 
 
 CHECKS: dict[str, tuple[Callable[[History], Iterator[str]], ...]] = {
-    "P1": (check_composition,),
+    "P1": (check_samples, check_composition),
     "P2": (check_reported_steps, check_served_weights),
     "P3": (check_eviction_permanence, check_identities),
     "P4": (check_eviction_deadline,),

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from stagewise.codecs.tokens import encode_tokens
+from stagewise.protocol.records import Refusal
 from stagewise.testing.history.events import Digest, ResultSent, compute_digest
 from stagewise.testing.history.history import History
 from stagewise.testing.history.timeline import CommittedStep
@@ -27,14 +28,29 @@ _StageRows = dict[tuple[str, int], list[_Row]]
 """By task kind and microbatch index."""
 
 
+def check_samples(history: History) -> Iterator[str]:
+    """No sample is committed twice, and none is skipped: a retry goes before any new sample."""
+    refused_numbers = {item.attempt.number for item in history.records if isinstance(item, Refusal)}
+    for steps in history.timeline.select_branches():
+        next_sample_id = 0
+        pending_versions: dict[int, int] = {}  # By sample ID, the version since which it is due.
+        for version, commit in enumerate((step.commit for step in steps), start=1):
+            attempt = commit.attempt
+            planned = [sample_id for bounds in commit.sample_ranges for sample_id in range(*bounds)]
+            fresh = range(next_sample_id, max(next_sample_id, max(planned) + 1))
+            next_sample_id = fresh.stop
+            pending_versions.update(dict.fromkeys(fresh, version))
+            if duplicates := [key for key in planned if pending_versions.pop(key, None) is None]:
+                yield f"{attempt} commits samples {duplicates} again"
+            pending_versions.update(dict.fromkeys(commit.requeued.keys() & planned, version))
+            concurrent_numbers = range(history.get_min_attempt_count(attempt), attempt.number)
+            skipped = [key for key, due in pending_versions.items() if due <= commit.weight_version]
+            if fresh and skipped and refused_numbers.isdisjoint(concurrent_numbers):
+                yield f"{attempt} skips samples {skipped}"
+
+
 def check_composition(history: History) -> Iterator[str]:
     """A commit holds only whole microbatches that honest results carried through every stage."""
-    for steps in history.timeline.select_branches():
-        committed_sample_ids: set[int] = set()
-        for step in steps:
-            if duplicates := committed_sample_ids.intersection(step.samples.values()):
-                yield f"{step.commit.attempt} commits samples {sorted(duplicates)} again"
-            committed_sample_ids.update(step.samples.values())
     for step in history.timeline.all_steps:
         attempt = step.commit.attempt
         results = [

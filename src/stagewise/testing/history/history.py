@@ -9,7 +9,7 @@ from typing import TypeVar
 import numpy as np
 
 from stagewise.config import RunConfig
-from stagewise.protocol.records import AttemptId, Record
+from stagewise.protocol.records import AttemptId, Commit, Record, Refusal
 from stagewise.testing.attack import AttackSpec
 from stagewise.testing.history.events import Event, ProcessStarted, ResultSent, TaskReceived
 from stagewise.testing.history.timeline import Timeline
@@ -52,7 +52,7 @@ class History:
     def tasks(self) -> Mapping[AttemptId, list[TaskReceived]]:
         tasks = defaultdict(list)
         for event in self.select_events(TaskReceived):
-            tasks[event.attempt].append(event)
+            tasks[self.get_recorded_id(event.attempt)].append(event)
         return tasks
 
     @functools.cached_property
@@ -60,7 +60,7 @@ class History:
         """By attempt and worker name."""
         results = defaultdict(list)
         for event in self.select_events(ResultSent):
-            results[event.attempt, event.node].append(event)
+            results[self.get_recorded_id(event.attempt), event.node].append(event)
         return results
 
     @functools.cached_property
@@ -99,7 +99,16 @@ class History:
 
     def get_min_attempt_count(self, attempt: AttemptId) -> int:
         """Return the number of attempts that had certainly ended when `attempt` opened."""
-        return attempt.number
+        return attempt.number - self.config.training.max_steps_in_flight + 1
+
+    def get_recorded_id(self, attempt: AttemptId) -> AttemptId:
+        """A task has the expected step number, and a record the assigned one."""
+        return self._recorded_ids.get((attempt.epoch, attempt.number), attempt)
+
+    @functools.cached_property
+    def _recorded_ids(self) -> dict[tuple[int, int], AttemptId]:
+        attempts = [item.attempt for item in self.records if isinstance(item, Commit | Refusal)]
+        return {(attempt.epoch, attempt.number): attempt for attempt in attempts}
 
     def _is_attacked(self, result: ResultSent) -> bool:
         attack = self.attacks[result.node]

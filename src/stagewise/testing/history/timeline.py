@@ -50,7 +50,6 @@ class Timeline:
         self._discarded_branches: list[tuple[int, list[CommittedStep]]] = []
         """For each rollback, the count of ended attempts and `steps` before it."""
         self._placements: tuple[Placement, ...] = ()
-        self._cursors: dict[int, tuple[int, list[int]]] = {0: (0, [])}
         for record in records:
             self.add_record(record)
 
@@ -84,14 +83,10 @@ class Timeline:
         return branches
 
     def _add_commit(self, commit: Commit) -> None:
-        next_sample_id, retry_queue = self._cursors[len(self.steps)]
-        planned = retry_queue[: commit.planned_count]
-        fresh = range(next_sample_id, next_sample_id + commit.planned_count - len(planned))
-        retry_queue = retry_queue[len(planned) :] + sorted(commit.requeued)
-        self._cursors[len(self.steps) + 1] = (fresh.stop, retry_queue)
+        planned = [sample_id for bounds in commit.sample_ranges for sample_id in range(*bounds)]
         samples = {
             index: sample_id
-            for index, sample_id in enumerate([*planned, *fresh])
+            for index, sample_id in enumerate(planned)
             if sample_id not in commit.requeued and sample_id not in commit.dropped
         }
         step = CommittedStep(commit, samples, self._placements, frozenset(self.evictions))

@@ -35,6 +35,8 @@ class ReferenceChecker:
             create_initial_state(create_layout(config.model, stage_index), config)
             for stage_index in range(config.model.stage_count)
         ]
+        self._replicas: list[list[Tensor]] = []
+        """By version and stage index."""
 
     def check_step(
         self,
@@ -43,7 +45,8 @@ class ReferenceChecker:
         states: Sequence[StageState],
     ) -> None:
         """Check that `states` result from one step over exactly `sample_ids`."""
-        replicas = [state.replica.clone().requires_grad_() for state in self._states]
+        self._replicas.append([state.replica for state in self._states])
+        replicas = [item.clone().requires_grad_() for item in self._replicas[commit.weight_version]]
         loss = self._compute_loss_sum(replicas, sample_ids) / len(sample_ids)
         loss.backward()
         if not math.isclose(commit.loss, loss.item(), rel_tol=_TOLERANCE):

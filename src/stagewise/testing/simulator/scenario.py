@@ -42,6 +42,7 @@ class Scenario:
             f"{self.config.model.stage_count} stages of {self.workers_per_stage} workers, "
             f"{len(cluster.verifiers)} verifiers, {len(cluster.coordinators)} coordinators, "
             f"{'etcd' if cluster.etcd_endpoints else 'SQLite'}, "
+            f"{self.config.training.max_steps_in_flight} steps in flight, "
             f"attacks { {slot: str(spec) for slot, spec in self.attacks.items()} }, "
             f"constants {self.constants}"
         )
@@ -64,7 +65,12 @@ def create_scenario(generator: random.Random) -> Scenario:
             sequence_length=16,
         ),
         training=sections.TrainingConfig(
-            step_count=10**6, microbatch_count=8, min_admitted_fraction=0.25, max_sample_retries=1
+            step_count=10**6,
+            microbatch_count=8,
+            min_admitted_fraction=0.25,
+            max_sample_retries=1,
+            max_steps_in_flight=generator.choice([1, 2, 3, 4, 4]),
+            overlap_ramp_steps=generator.choice([0, 0, 6]),
         ),
         optimizer=sections.OptimizerConfig(warmup_steps=4),
         compression=sections.CompressionConfig(

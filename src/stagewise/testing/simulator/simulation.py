@@ -14,7 +14,7 @@ from blake3 import blake3
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Message
 from stagewise.protocol.framing import FrameKind, encode_frame
-from stagewise.protocol.records import Record
+from stagewise.protocol.records import Commit, Record
 from stagewise.protocol.storage import AppendResult
 from stagewise.testing.simulator.checker import RunChecker
 from stagewise.testing.simulator.cluster import Cluster
@@ -118,10 +118,15 @@ class Simulation:
             self.world.schedule(self.world.random.uniform(0, 0.5), machine.start_process)
 
     async def require_commits(self, count: int) -> None:
-        """Wait for `count` more commits, or raise `ViolationError`."""
-        target_count = len(self.timeline.steps) + count
+        """Wait for `count` more commits, or raise `ViolationError`.
+
+        If `count` exceeds 1, the last of them must be of an attempt that is not open yet.
+        """
+        steps, target_count = self.timeline.steps, len(self.timeline.steps) + count
+        min_version = len(steps) + 1 if count > 1 else 0
         await self._wait_for_progress(
-            lambda: len(self.timeline.steps) >= target_count, f"{target_count} steps are committed"
+            lambda: len(steps) >= target_count and steps[-1].commit.weight_version >= min_version,
+            f"{target_count} steps are committed",
         )
 
     async def _overlap_faults(self) -> None:
@@ -212,8 +217,9 @@ class Simulation:
         logger.info("fault: stage %d loses its workers", stage_index)
         self._counts["empty_stage"] += 1
         heals = [self.injector.cut_power(item) for item in self.cluster.stage_workers[stage_index]]
-        # The attempt in progress may already have all the results of this stage.
-        max_commit_count = len(self.timeline.steps) + 1
+        # The open attempts may already have all the results of this stage.
+        depth = self.scenario.config.training.max_steps_in_flight
+        max_commit_count = len(self.timeline.steps) + depth
 
         def is_stall_reported() -> bool:
             stalls = [stall for status in self.cluster.get_statuses() for stall in status.stalls]
@@ -319,6 +325,8 @@ class Simulation:
         if index == len(self.timeline.records):
             logger.info("record: %.300s", record)
             self._counts[type(record).__name__] += 1
+            if isinstance(record, Commit):
+                self._counts[f"staleness_{record.staleness}"] += 1
         try:
             self.checker.add_record(index, record)
         except Exception as error:
