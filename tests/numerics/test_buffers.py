@@ -36,3 +36,9 @@ def test_a_new_size_releases_the_spare_buffers():
     array = allocate_bytes(2 * REUSE_MIN_BYTES)
     assert len(array) == 2 * REUSE_MIN_BYTES
     assert not buffers._spare_buffers
+
+
+def test_a_small_array_keeps_the_large_spare_buffers():
+    allocate_bytes(16 * REUSE_MIN_BYTES)
+    array = allocate_bytes(REUSE_MIN_BYTES)
+    assert list(buffers._spare_buffers) == [16 * len(array)]

@@ -2,6 +2,7 @@
 
 import random
 
+import psutil
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -79,7 +80,6 @@ def test_chunks_may_be_written_to_the_receive_buffer(size, first_chunk_size):
     parser, bodies, offset = FrameParser(2 * size), [], 0
     while offset < len(stream):
         buffer = parser.get_receive_buffer() or memoryview(bytearray(30_000))
-        assert len(buffer) <= MAX_PREALLOCATED_BYTES
         count = min(len(buffer), 30_000 if offset else first_chunk_size, len(stream) - offset)
         buffer[:count] = stream[offset : offset + count]
         bodies += [body for *_, body in parser.parse_chunk(buffer[:count], 0.0)]
@@ -110,3 +110,9 @@ def test_frames_within_one_tls_record_do_not_raise_the_rate_estimate():
             now += len(record) / bytes_per_second
             list(parser.parse_chunk(record, now))
         assert parser.estimate_bytes_per_second() == pytest.approx(bytes_per_second, rel=0.01)
+
+
+def test_header_of_a_large_frame_takes_no_memory():
+    parser, resident_bytes = FrameParser(2**30), psutil.Process().memory_info().rss
+    assert not list(parser.parse_chunk(HEADER.pack(2**30, FrameKind.REPLY, 1), 0.0))
+    assert psutil.Process().memory_info().rss - resident_bytes <= MAX_PREALLOCATED_BYTES

@@ -110,6 +110,12 @@ def decode_values(
         sums[index] += output[index]
 
 
+@compile_kernel(types.void(OPERANDS_TYPE, types.int64, types.int64, types.float32[:, ::1]))
+def _decode_strided(operands: DecoderOperands, start: int, stride: int, output: np.ndarray) -> None:
+    for row in range(len(output)):
+        decode_values(operands, start + row * stride, output[row], output[row][:0])
+
+
 class GradientDecoder:
     """One payload, which any number of threads can decode in parts that stay in their caches."""
 
@@ -128,6 +134,17 @@ class GradientDecoder:
             raise ValueError(f"[{start}, {stop}) is not a range of blocks of {size} values")
         sums = output[:0] if total is None else total[start:stop].reshape(output.shape)
         decode_values(self.operands, start, output, sums)
+
+    def decode_columns(self, start: int, shape: tuple[int, ...], columns: slice) -> np.ndarray:
+        """Return `columns` of the matrix at index `start`, whose rows consist of whole blocks."""
+        size, (row_count, row_size) = self._block_size, shape
+        if start % size or row_size % size or start + row_count * row_size > self.value_count:
+            raise ValueError(f"{shape} at {start} is not a matrix of blocks of {size} values")
+        first, stop, _ = columns.indices(row_size)
+        offset = first % size
+        output = np.empty((row_count, offset + stop - first + -stop % size), np.float32)
+        _decode_strided(self.operands, start + first - offset, row_size, output)
+        return output[:, offset : offset + stop - first]
 
 
 def create_float_decoder(payload: Buffer, item_size: int) -> GradientDecoder:

@@ -17,6 +17,7 @@ from stagewise.protocol.parts import Buffer
 REUSE_MIN_BYTES = 1 << 25
 SIZE_MULTIPLE = 1 << 21
 """Update logs differ in size by a few bytes."""
+MAX_RELEASE_RATIO = 8
 
 _spare_buffers: dict[int, list[np.ndarray]] = {}
 """By size. Each access is one atomic operation, since finalizers run on any thread."""
@@ -30,13 +31,19 @@ def allocate_bytes(count: int) -> np.ndarray:
     try:
         buffer = _spare_buffers[size].pop()
     except (KeyError, IndexError):
-        # Spare buffers must never add to the peak.
-        _spare_buffers.clear()
+        _release_spare_buffers(size)
         buffer = np.empty(size, np.uint8)
     # Views of an array refer to its base if that is an array too, and otherwise to the array.
     array = np.frombuffer(buffer.data, np.uint8, count)
     weakref.finalize(array, lambda: _spare_buffers.setdefault(size, []).append(buffer))
     return array
+
+
+def _release_spare_buffers(new_size: int) -> None:
+    """Keep spare buffers from adding to the peak, but release no large one for a small array."""
+    for size in list(_spare_buffers):
+        if size <= MAX_RELEASE_RATIO * new_size:
+            _spare_buffers.pop(size, None)
 
 
 def allocate_floats(count: int, dtype: torch.dtype = torch.float32) -> Tensor:

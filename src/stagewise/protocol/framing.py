@@ -4,12 +4,15 @@ The header holds the body size, the frame kind and a call ID, little-endian. The
 reply or notification is one MessagePack-encoded `Message`, of any type that this package defines.
 """
 
+import contextlib
 import enum
 import functools
 import importlib
+import mmap
 import operator
 import pkgutil
 import struct
+import sys
 from collections.abc import Iterator
 
 import msgspec
@@ -98,19 +101,28 @@ def decode_message(body: bytes | memoryview, is_trusted: bool = True) -> Message
         raise FrameError(f"malformed message: {error}") from None
 
 
+def _allocate_frame(size: int) -> bytearray | mmap.mmap:
+    if size <= MAX_PREALLOCATED_BYTES:
+        return bytearray(size)
+    mapping = mmap.mmap(-1, size, access=mmap.ACCESS_COPY)
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):  # The kernel may lack huge pages.
+            mapping.madvise(mmap.MADV_HUGEPAGE)
+    return mapping
+
+
 class FrameParser:
     """Splits a byte stream into frames, and times their arrival.
 
-    A header allocates at most `MAX_PREALLOCATED_BYTES`. A longer frame grows as its bytes arrive.
+    A header allocates at most `MAX_PREALLOCATED_BYTES`. A longer frame gets pages as it arrives.
     `max_frame_bytes` may change between two frames of one chunk.
     """
 
     def __init__(self, max_frame_bytes: int) -> None:
         self.max_frame_bytes = max_frame_bytes
-        self._partial = bytearray()
-        self._missing_bytes = 0
+        self._partial: bytearray | mmap.mmap = bytearray()
         self._unfilled = memoryview(b"")
-        """The end of `_partial`, if that is preallocated."""
+        """The end of `_partial` that has not arrived."""
         self._first_chunk_time = 0.0
         self._first_chunk_bytes = 0
         self._rate_estimator = RateEstimator()
@@ -125,15 +137,11 @@ class FrameParser:
         """Yield the kind, call ID and body of each frame that `chunk` completes."""
         view = memoryview(chunk)
         while self._partial and view:
-            taken = view[: self._missing_bytes]
+            taken = view[: len(self._unfilled)]
             view = view[len(taken) :]
+            self._unfilled[: len(taken)] = taken  # Free if both have the same address.
+            self._unfilled = self._unfilled[len(taken) :]
             if self._unfilled:
-                self._unfilled[: len(taken)] = taken  # Free if both have the same address.
-                self._unfilled = self._unfilled[len(taken) :]
-            else:
-                self._partial += taken
-            self._missing_bytes -= len(taken)
-            if self._missing_bytes:
                 return
             size, kind, call_id = self._parse_header(self._partial)
             if len(self._partial) < HEADER.size + size:
@@ -165,11 +173,9 @@ class FrameParser:
 
     def _begin_frame(self, prefix: memoryview, size: int) -> None:
         """Keep the `prefix` of a frame, or of a header, of `size` bytes."""
-        self._missing_bytes = size - len(prefix)
-        self._partial = bytearray(size if size <= MAX_PREALLOCATED_BYTES else len(prefix))
+        self._partial = _allocate_frame(size)
         memoryview(self._partial)[: len(prefix)] = prefix
-        if size <= MAX_PREALLOCATED_BYTES:
-            self._unfilled = memoryview(self._partial)[len(prefix) :]
+        self._unfilled = memoryview(self._partial)[len(prefix) :]
 
     def _parse_header(self, data: bytearray | memoryview) -> tuple[int, int, int]:
         size, kind, call_id = HEADER.unpack_from(data)

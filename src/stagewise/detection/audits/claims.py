@@ -47,12 +47,14 @@ class Claim:
 
 
 @np.errstate(all="ignore")
-def measure_cells(centers: np.ndarray, radii: np.ndarray, seed: int) -> np.ndarray:
+def measure_cells(
+    centers: np.ndarray, radii: np.ndarray, seed: int, first_row: int = 0
+) -> np.ndarray:
     """Return the centers, radii and units of decoded hand-offs, as [3, batch, measurements].
 
     Token losses have one channel, and their unit is at least one nat.
     """
-    probe, channel_count = HandOffProbe(seed, centers.shape), centers.shape[2]
+    probe, channel_count = HandOffProbe(seed, centers.shape, first_row), centers.shape[2]
     measured = probe.measure_values(centers)
     projection_radii = PROJECTION_RADIUS_FACTOR * np.sqrt(np.square(radii) @ probe.multipliers**2)
     sizes = np.sqrt(np.vecdot(centers, centers) / channel_count)[..., None]

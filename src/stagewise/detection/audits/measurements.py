@@ -24,11 +24,14 @@ def _draw_multipliers(key: bytes, count: int) -> np.ndarray:
 class HandOffProbe:
     """Measures each token twice: sampled channels expose small errors, a projection sparse ones."""
 
-    def __init__(self, seed: int, shape: tuple[int, ...]) -> None:
-        """`shape` is [batch, tokens, channels]."""
+    def __init__(self, seed: int, shape: tuple[int, ...], first_row: int = 0) -> None:
+        """`shape` is [batch, tokens, channels], of a group's microbatches from `first_row` on."""
         batch_size, token_count, channel_count = shape
-        sample_count = batch_size * token_count * -(-channel_count // CHANNELS_PER_SAMPLE)
-        draws = np.frombuffer(blake3(b"channels %d" % seed).digest(4 * sample_count), "<u4")
+        row_size = 4 * token_count * -(-channel_count // CHANNELS_PER_SAMPLE)
+        stream = blake3(b"channels %d" % seed)
+        draws = np.frombuffer(
+            stream.digest(batch_size * row_size, seek=first_row * row_size), "<u4"
+        )
         self._channels = (draws % channel_count).reshape(batch_size, token_count, -1)
         multipliers = _draw_multipliers(b"multipliers %d" % seed, channel_count)
         self.multipliers = (multipliers / np.linalg.norm(multipliers))[:, None]

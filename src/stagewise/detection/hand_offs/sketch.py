@@ -22,6 +22,7 @@ from stagewise.detection.hand_offs.projection import (
     project_tokens,
 )
 from stagewise.model.layout import StageLayout
+from stagewise.numerics.buffers import allocate_floats
 
 
 @functools.lru_cache(maxsize=16)
@@ -35,6 +36,11 @@ def create_projection(layout: StageLayout, secret: bytes) -> Projection | None:
     return orthonormalize_bytes(entries.reshape(hidden_size, WIDTH))
 
 
+def _copy_weights(weights: Tensor) -> np.ndarray:
+    """A view would keep the whole replica in memory for as long as the attempt is open."""
+    return allocate_floats(weights.numel()).view_as(weights).copy_(weights).numpy()
+
+
 class Sketcher:
     """Computes the sketches of one attempt. Instances are immutable."""
 
@@ -44,14 +50,15 @@ class Sketcher:
         if layout.is_first or layout.is_last:
             tensors = layout.split_fused(replica.detach())
             if tensors.embedding is not None:
-                self._embedding = tensors.embedding.numpy()
+                self._embedding = _copy_weights(tensors.embedding)
             if tensors.head is not None and tensors.final_norm is not None:
-                self._head = tensors.head.numpy()
-                self._mean_head_row = tensors.head.mean(0).numpy()
-                self._final_gain = tensors.final_norm.numpy()
+                self._head = _copy_weights(tensors.head)
+                self._mean_head_row = self._head.mean(0)
+                self._final_gain = _copy_weights(tensors.final_norm)
                 # The final norm bounds the hidden state, and so every logit.
-                row_norm = tensors.head.norm(dim=1).max() * tensors.final_norm.abs().max()
-                max_logit = row_norm.item() * math.sqrt(self._model.hidden_size)
+                row_norm = np.sqrt(np.vecdot(self._head, self._head).max())
+                max_gain = np.abs(self._final_gain).max()
+                max_logit = float(row_norm * max_gain) * math.sqrt(self._model.hidden_size)
                 self.max_loss = 2 * max_logit + math.log(self._model.vocabulary_size)
 
     def project_rows(self, hand_offs: EncodedHandOffs) -> np.ndarray:

@@ -74,10 +74,15 @@ class UploadChecksum:
 
     def __init__(self, codecs: StageCodecs, replica: Tensor, seed: int) -> None:
         """`seed` selects the channels, and must be unknown to the workers."""
-        self._codecs, self._layout, self._replica = codecs, codecs.layout, replica.detach().numpy()
+        self._codecs, self._layout = codecs, codecs.layout
         hidden_size, count = self._layout.model.hidden_size, _get_channel_count(self._layout)
         start = int(np.random.default_rng(seed).integers(hidden_size - count + 1))
         self._channel_count, self._channels = count, slice(start, start + count)
+        self._weights = {
+            name: self._copy_channels(name, tensor.numpy())
+            for name, tensor in self._layout.split(replica.detach()).items()
+        }
+        """Copies of the selected channels, so that an open attempt does not retain its replica."""
 
     def evaluate_upload(
         self,
@@ -161,21 +166,24 @@ class UploadChecksum:
         is_usable, channels, stop = unit_gains > 0, self._channels, 0
         for name, shape in self._layout.shapes.items():
             start, stop = stop, stop + math.prod(shape)
-            weights = self._replica[start:stop].reshape(shape)
+            weights = self._weights[name]
             if len(shape) == 1:
-                gains = weights[channels]
+                gains = weights
                 is_usable &= np.abs(gains) > MIN_RELATIVE_GAIN * np.abs(gains).mean()
                 continue
             if name.endswith(OUTPUT_SUFFIXES):
                 rows = self._decode_channel_rows(decoder, start, shape[1])
-                weights, gradient, gains = weights[channels].T, rows.T, unit_gains
+                gradient, gains = rows.T, unit_gains
             else:
-                weights, chunks = weights[:, channels], _decode_rows(decoder, start, shape)
-                gradient = np.concatenate([chunk[:, channels].copy() for chunk in chunks])
+                gradient = decoder.decode_columns(start, shape, channels)
             terms = weights * _compute_row_rms(gradient)[:, None]
             product += weights.T @ gradient * (gains[:, None] / gains)
             covariance += terms.T @ terms * (np.outer(gains, gains) / np.square(gains).mean())
         return _Side(product, covariance), is_usable
+
+    def _copy_channels(self, name: str, weights: np.ndarray) -> np.ndarray:
+        rows = weights.T if name.endswith(OUTPUT_SUFFIXES) else weights
+        return rows[..., self._channels].copy("K")
 
     def _decode_channel_rows(self, decoder: GradientDecoder, start: int, width: int) -> np.ndarray:
         """Return the selected rows of the matrix [hidden, `width`] at index `start`."""
