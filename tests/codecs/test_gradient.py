@@ -129,3 +129,14 @@ def test_invalid_range_is_refused(start, count):
     decoder = codec.create_decoder(bytes(codec.payload_size), 0)
     with pytest.raises(ValueError, match="is not a range of blocks of 64 values"):
         decoder.decode_range(start, np.empty(count, np.float32))
+
+
+@pytest.mark.parametrize("name", ["float32", "int8", "int1", "int0.5"])
+@pytest.mark.parametrize("columns", [slice(0, 64), slice(100, 228), slice(320, 384)])
+def test_decoded_columns_equal_those_of_the_whole_gradient(name, columns):
+    layout = create_layout(ModelConfig(hidden_size=384), 1)
+    codec = GradientCodec(layout, name)
+    payload = codec.encode(torch.randn(layout.parameter_count), 1)
+    expected = codec.decode(payload, 1).view(-1, 384)[3:503, columns]
+    actual = codec.create_decoder(payload, 1).decode_columns(3 * 384, (500, 384), columns)
+    assert torch.equal(torch.from_numpy(actual), expected)

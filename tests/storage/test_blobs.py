@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import random
+import tracemalloc
 from types import SimpleNamespace
 
 import pytest
@@ -176,5 +177,23 @@ def test_collection_keeps_live_blobs_and_those_that_can_still_commit(run_with_no
         await owner.store.replicate_blobs(live | dict([expired, pending]), [], None)
         await owner.store.collect_garbage(state)
         assert {path.name for path in owner.directory.glob("blobs/*")} == {*live, pending[0]}
+
+    run_with_nodes(run_test)
+
+
+def test_large_blob_is_written_and_copied_in_bounded_memory(run_with_nodes, monkeypatch):
+    monkeypatch.setattr(blobs, "CHUNK_BYTES", 2**16)
+    parts = [random.Random(0).randbytes(2**20)] * 32
+    blob_id = create_blob_id(0, *parts)
+
+    async def run_test(owner, backup, other):
+        tracemalloc.start()
+        try:
+            await owner.store.write_in_background(blob_id, parts)
+            await owner.store.replicate_in_background(blob_id, "verifier-1")
+            assert tracemalloc.get_traced_memory()[1] < 8 * 2**20
+        finally:
+            tracemalloc.stop()
+        assert len(read_blob(backup.directory, blob_id)) == 32 * 2**20
 
     run_with_nodes(run_test)

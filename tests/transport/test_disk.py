@@ -5,6 +5,7 @@ import errno
 import os
 import sys
 import tracemalloc
+from unittest import mock
 
 import pytest
 
@@ -64,3 +65,14 @@ def test_failed_write_keeps_the_old_content_and_leaves_no_file(tmp_path, monkeyp
 def test_name_outside_the_directory_is_refused(tmp_path, name):
     with pytest.raises(ValueError, match="outside the node's directory"):
         asyncio.run(SystemDisk(tmp_path / "node").read_file(name))
+
+
+def test_macos_flushes_the_drive_for_the_file_and_for_its_directory(tmp_path, monkeypatch):
+    fcntl = mock.Mock()
+    monkeypatch.setitem(sys.modules, "fcntl", fcntl)
+    monkeypatch.setattr("stagewise.files.sys", mock.Mock(platform="darwin"))
+    (tmp_path / "blobs").mkdir()
+    asyncio.run((disk := SystemDisk(tmp_path)).write_files({}))
+    fcntl.reset_mock()
+    asyncio.run(disk.write_files({"blobs/first": b"content"}))
+    assert [call.args[1] for call in fcntl.fcntl.call_args_list] == [fcntl.F_FULLFSYNC] * 2
