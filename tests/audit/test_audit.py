@@ -190,7 +190,8 @@ def test_weights_that_differ_from_the_ledger_fail(run):
 @pytest.mark.parametrize("node_count", [1, 3])
 def test_commit_with_an_evicted_contributor_fails(run, node_count):
     worker_id = run.commit.stages[0].contributors[0]
-    run.rewrite_ledgers(create_eviction(worker_id), run.commit, nodes=run.nodes[-node_count:])
+    commit = run.replace_first_stage(auditors=(), audited_counts=())
+    run.rewrite_ledgers(create_eviction(worker_id), commit, nodes=run.nodes[-node_count:])
     run.assert_audit(1, f"contributor {worker_id} was evicted at step {STEP_COUNT - 1}")
 
 
@@ -201,7 +202,9 @@ def test_evicted_worker_that_only_the_routes_name_fails(run):
         for sample_id, (first, last) in routes.hops.items():
             routes.hops[sample_id] = (replace(first, workers=(other_id, evicted_id)), last)
 
-    commit = run.replace_first_stage(contributors=(other_id,))
+    commit = run.replace_first_stage(
+        contributors=(other_id,), accepted_counts=(), auditors=(), audited_counts=()
+    )
     run.rewrite_routes(change_routes, create_eviction(evicted_id), commit=commit)
     run.assert_audit(1, f"used data of worker {evicted_id}, which was evicted")
 
