@@ -21,6 +21,7 @@ from tests.cluster import STAGEWISE_COMMAND, create_overrides, invoke_command
 
 def initialize_run(directory, *arguments):
     overrides = [f"--set={override}" for override in create_overrides(100_000, stage_count=1)]
+    overrides.append("--set=verification.min_live_workers=1")
     return invoke_command("init", directory, *overrides, *arguments)
 
 
