@@ -1,149 +1,131 @@
-"""Builds the hand-offs and the weight gradient of one share, to exercise the upload checks alone.
-
-pipeline = Pipeline(config)
-operands = pipeline.run_batch(samples)[stage_index]
-share = pipeline.compute_share(operands, torch.bfloat16)
-observation = observe_share(inspector, worker_id, share, "int2", seed)
-"""
+"""Produces true and corrupted results without any node, to exercise the statistical checks."""
 
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
+from dataclasses import dataclass, replace
 
+import numpy as np
 import torch
 from torch import Tensor
 
-from stagewise.codecs.gradient import GradientCodec
-from stagewise.codecs.hand_off import HandOffCodec
+from stagewise.codecs.stage import StageCodecs
+from stagewise.codecs.tokens import encode_tokens
 from stagewise.config import RunConfig
+from stagewise.detection.hand_offs.inspector import Inspector
+from stagewise.detection.hand_offs.observation import Flag, Observation
+from stagewise.detection.uploads.checksum import UploadChecksum
 from stagewise.model.executor import StageExecutor
-from stagewise.model.layout import StageLayout, create_layout
+from stagewise.model.layout import create_layout
 from stagewise.training.state import apply_gradient, create_initial_state
-from stagewise.verification.context import AttemptContext
-from stagewise.verification.uploads import UploadInspector, UploadObservation
-
-WORKER_COUNT = 30
 
 
-class Operands(NamedTuple):
-    """What the workers of one stage receive."""
+def _create_matched_noise(values: Tensor) -> Tensor:
+    noise = torch.randn(values.shape, generator=torch.Generator().manual_seed(0))
+    return values.mean(-1, keepdim=True) + noise * values.std(-1, correction=0, keepdim=True)
 
-    layout: StageLayout
-    inputs: Tensor
+
+CORRUPTIONS: dict[str, Callable[[Tensor], Tensor]] = {
+    "zeros": torch.zeros_like,
+    "constant": lambda values: torch.full_like(values, values.abs().mean().item()),
+    "noise": _create_matched_noise,
+    "doubled": lambda values: 2 * values,
+}
+"""Gross corruptions of a batch of results, or of the rows of a weight gradient."""
+
+
+@dataclass(frozen=True)
+class StageBatch:
+    """What one stage received and returned for a batch. A list that the stage lacks is empty."""
+
+    codecs: StageCodecs
+    replica: Tensor
+    executor: StageExecutor
     labels: Tensor
-    output_gradients: Tensor | None
+    inputs: list[bytes]
+    outputs: list[bytes]
+    output_gradients: list[bytes]
+    input_gradients: list[bytes]
 
-    def select_rows(self, rows: Sequence[int]) -> "Operands":
-        gradients = None if self.output_gradients is None else self.output_gradients[rows]
-        return Operands(self.layout, self.inputs[rows], self.labels[rows], gradients)
+    def observe_results(
+        self, inspector: Inspector, worker_ids: Sequence[int]
+    ) -> tuple[list[Observation], list[Observation]]:
+        """Return the forward and the backward observations."""
+        pair = self.codecs.view_forward(self.inputs, self.outputs)
+        forward = inspector.observe_forward(worker_ids, range(len(worker_ids)), *pair, self.labels)
+        gradients = self.codecs.view_backward(self.output_gradients, self.input_gradients)
+        return forward, inspector.observe_backward(worker_ids, forward, *gradients)
 
+    def find_flags(
+        self, inspector: Inspector, worker_ids: Sequence[int], is_forward: bool
+    ) -> dict[int, Flag]:
+        forward, backward = self.observe_results(inspector, worker_ids)
+        return inspector.find_flags(forward if is_forward else backward, is_forward)
 
-class Share(NamedTuple):
-    """What one worker returns. The hand-offs have passed through their codec."""
+    def corrupt_results(
+        self, corrupt: Callable[[Tensor], Tensor], count: int, is_forward: bool
+    ) -> "StageBatch":
+        """Return a copy whose first `count` outputs or input gradients are corrupted."""
+        codecs = self.codecs
+        if is_forward:
+            payloads = codecs.encode_outputs(corrupt(codecs.decode_outputs(self.outputs)))
+            return replace(self, outputs=payloads[:count] + self.outputs[count:])
+        payloads = codecs.hand_off.encode(corrupt(codecs.hand_off.decode(self.input_gradients)))
+        return replace(self, input_gradients=payloads[:count] + self.input_gradients[count:])
 
-    operands: Operands
-    outputs: Tensor
-    input_gradients: Tensor | None
-    gradient: Tensor
+    def compute_gradient(self, microbatches: Sequence[int]) -> Tensor:
+        """Return the weight gradient of a share, in rows of the hidden size."""
+        gradient = self.executor.compute_weight_gradient(microbatches)
+        return gradient.view(-1, self.codecs.layout.model.hidden_size)
+
+    def evaluate_upload(
+        self, gradient: Tensor, share_size: int, codec_name: str, seed: int = 0
+    ) -> Flag | None:
+        """Check `gradient` as the upload for the first `share_size` microbatches."""
+        codec = self.codecs.get_gradient_codec(codec_name)
+        return UploadChecksum(self.codecs, self.replica, seed).evaluate_upload(
+            self.inputs[:share_size],
+            self.outputs[:share_size],
+            self.output_gradients[:share_size],
+            self.input_gradients[:share_size],
+            codec.create_decoder(codec.encode(gradient.flatten(), seed), seed),
+        )
 
 
 class Pipeline:
     """All stages of an honest run in one process, without verification."""
 
     def __init__(self, config: RunConfig) -> None:
-        self.config, model = config, config.model
+        self._config, model = config, config.model
         self.layouts = [create_layout(model, index) for index in range(model.stage_count)]
-        self.states = [create_initial_state(layout, config) for layout in self.layouts]
-        self._executors = [StageExecutor(layout) for layout in self.layouts]
-        self._codec = HandOffCodec(
-            config.compression.hand_off, model.sequence_length, model.hidden_size
-        )
+        self._states = [create_initial_state(layout, config) for layout in self.layouts]
+        self._codecs = [StageCodecs(layout, config.compression) for layout in self.layouts]
 
-    def run_batch(self, samples: Tensor) -> list[Operands]:
-        """Run `samples` [batch, tokens + 1] forward and backward. Return each stage's operands."""
-        keys, labels = range(len(samples)), samples[:, 1:]
-        inputs = [samples[:, :-1]]
-        for executor, state in zip(self._executors, self.states, strict=True):
-            executor.clear()
+    def run_batch(self, samples: np.ndarray) -> list[StageBatch]:
+        """Run `samples` [batch, tokens + 1] forward and backward through every stage."""
+        keys, labels = range(len(samples)), torch.tensor(samples[:, 1:])
+        inputs, batches = encode_tokens(samples[:, :-1]), []
+        for codecs, state in zip(self._codecs, self._states, strict=True):
+            executor = StageExecutor(codecs.layout)
             executor.load_weights(state.replica)
-            inputs.append(self._transmit(executor.run_forward(keys, inputs[-1], labels)))
-        operands, gradients = [], None
-        for executor, stage_inputs in reversed(list(zip(self._executors, inputs, strict=False))):
-            operands.append(Operands(executor.layout, stage_inputs, labels, gradients))
-            gradients = executor.run_backward(keys, gradients)
-            gradients = None if gradients is None else self._transmit(gradients)
-        return operands[::-1]
+            results = executor.run_forward(keys, codecs.decode_inputs(inputs), labels)
+            outputs = codecs.encode_outputs(results)
+            batch = StageBatch(codecs, state.replica, executor, labels, inputs, outputs, [], [])
+            batches.append(batch)
+            inputs = outputs
+        payloads: list[bytes] = []
+        for batch in reversed(batches):
+            batch.output_gradients.extend(payloads)
+            output_gradients = batch.codecs.decode_output_gradients(payloads)
+            if (gradients := batch.executor.run_backward(keys, output_gradients)) is not None:
+                payloads = batch.codecs.encode_input_gradients(gradients)
+                batch.input_gradients.extend(payloads)
+        return batches
 
-    def run_step(self, samples: Tensor) -> None:
-        """Apply one optimizer step on `samples`."""
-        self.run_batch(samples)
-        keys = range(len(samples))
-        gradients = [item.compute_weight_gradient(keys) / len(keys) for item in self._executors]
+    def apply_batch(self, batches: list[StageBatch]) -> None:
+        """Run one optimizer step on a result of `run_batch`."""
+        count = len(batches[0].inputs)
+        gradients = [batch.compute_gradient(range(count)).flatten() / count for batch in batches]
         norm = torch.stack([gradient.norm() for gradient in gradients]).norm().item()
-        self.states = [
-            apply_gradient(state, layout, self.config, gradient, norm).state
-            for state, layout, gradient in zip(self.states, self.layouts, gradients, strict=True)
+        self._states = [
+            apply_gradient(state, layout, self._config, gradient, norm).state
+            for state, layout, gradient in zip(self._states, self.layouts, gradients, strict=True)
         ]
-
-    def compute_share(self, operands: Operands, dtype: torch.dtype = torch.float32) -> Share:
-        """Return the results of an honest worker that computes in `dtype`."""
-        executor, keys = StageExecutor(operands.layout, dtype=dtype), range(len(operands.inputs))
-        executor.load_weights(self.states[operands.layout.stage_index].replica)
-        outputs = self._transmit(executor.run_forward(keys, operands.inputs, operands.labels))
-        gradients = executor.run_backward(keys, operands.output_gradients)
-        gradients = None if gradients is None else self._transmit(gradients)
-        return Share(operands, outputs, gradients, executor.compute_weight_gradient(keys))
-
-    def create_context(self, stage_index: int, attempt_number: int) -> AttemptContext:
-        state = self.states[stage_index]
-        return AttemptContext(
-            attempt_number,
-            state.version,
-            [],
-            range(WORKER_COUNT),
-            state.replica,
-            state.second_moment,
-        )
-
-    def _transmit(self, result: Tensor) -> Tensor:
-        """Pass a hand-off through its codec. Token losses are sent exactly."""
-        return result if result.ndim == 2 else self._codec.decode(self._codec.encode(result))
-
-
-def transmit_gradient(share: Share, codec_name: str, seed: int) -> Tensor:
-    """Return the share's gradient as the verifier decodes it."""
-    codec = GradientCodec(share.operands.layout, codec_name)
-    return codec.decode(codec.encode(share.gradient, seed), seed)
-
-
-def observe_share(
-    inspector: UploadInspector, worker_id: int, share: Share, codec_name: str, seed: int
-) -> UploadObservation:
-    """Pass all three results of `share` to `inspector`. Its microbatches are numbered from 0."""
-    _, inputs, _, output_gradients = share.operands
-    forward = inspector.sketch_forward(inputs, share.outputs)
-    backward = inspector.sketch_backward(forward, output_gradients, share.input_gradients)
-    gradients = transmit_gradient(share, codec_name, seed)[None]
-    microbatches = [range(len(inputs))]
-    return inspector.observe_uploads(
-        [worker_id], microbatches, [backward], gradients, [codec_name]
-    )[0]
-
-
-def create_matched_noise(share: Share) -> Tensor:
-    """Return Gaussian noise with the RMS of each row of the true gradient. Zero rows stay zero."""
-    rows = share.gradient.view(-1, share.operands.layout.model.hidden_size)
-    generator = torch.Generator().manual_seed(0)
-    noise = torch.randn(rows.shape, generator=generator)
-    return (noise * rows.square().mean(1, keepdim=True).sqrt()).flatten()
-
-
-GROSS_CORRUPTIONS: dict[str, Callable[[Share], Tensor]] = {
-    "zeros": lambda share: torch.zeros_like(share.gradient),
-    "constant": lambda share: torch.full_like(share.gradient, share.gradient.std().item()),
-    "matched noise": create_matched_noise,
-    "large noise": lambda share: 1000 * create_matched_noise(share),
-    "negated": lambda share: -share.gradient,
-    "times 2": lambda share: 2 * share.gradient,
-    "times 10": lambda share: 10 * share.gradient,
-}
-"""Replacements for a share's weight gradient, by name."""

@@ -1,0 +1,95 @@
+"""The upload checksum on the gradients of a real model."""
+
+import functools
+
+import msgspec
+import numpy as np
+import pytest
+
+from stagewise.config import ModelConfig, OptimizerConfig, RunConfig
+from stagewise.data.sampler import Sampler
+from stagewise.detection.uploads.checksum import list_checkable_codecs
+from stagewise.testing.shares import CORRUPTIONS, Pipeline
+
+pytestmark = pytest.mark.filterwarnings("error")
+# The checksum reads a part of the channels, and the codec's blocks do not divide the MLP's rows.
+MODEL = ModelConfig(stage_count=3, layer_count=3, hidden_size=160, sequence_length=32)
+SHARE_SIZE = 3
+STAGE_CASES = pytest.mark.parametrize("stage_index", range(3))
+
+
+def run_steps(config, step_count, change_samples=lambda samples: samples):
+    pipeline, sampler = Pipeline(config), Sampler(config)
+    for step in range(step_count):
+        samples = sampler.get_samples(range(6 * step, 6 * (step + 1)))
+        yield (batches := pipeline.run_batch(change_samples(samples)))
+        pipeline.apply_batch(batches)
+
+
+@functools.cache
+def get_share(stage_index):
+    batch = list(run_steps(RunConfig(model=MODEL), 4))[-1][stage_index]
+    return batch, batch.compute_gradient(range(SHARE_SIZE))
+
+
+@STAGE_CASES
+def test_true_gradient_is_confirmed_under_every_checkable_codec(stage_index):
+    batch, gradient = get_share(stage_index)
+    names = ("float32", "bfloat16", *list_checkable_codecs(batch.codecs.layout))
+    for seed, name in enumerate(names):
+        assert batch.evaluate_upload(gradient, SHARE_SIZE, name, seed) is None
+
+
+@STAGE_CASES
+@pytest.mark.parametrize("name", CORRUPTIONS)
+def test_gross_upload_is_a_violation(stage_index, name):
+    batch, gradient = get_share(stage_index)
+    assert batch.evaluate_upload(CORRUPTIONS[name](gradient), SHARE_SIZE, "int2").is_violation
+
+
+@STAGE_CASES
+def test_gradient_of_other_samples_is_flagged(stage_index):
+    batch, _ = get_share(stage_index)
+    assert batch.evaluate_upload(batch.compute_gradient([3, 4, 5]), SHARE_SIZE, "int1")
+
+
+@STAGE_CASES
+@pytest.mark.parametrize("factor", [1e3, 1e30, np.nan])
+def test_large_noise_does_not_widen_the_tolerance(stage_index, factor):
+    batch, gradient = get_share(stage_index)
+    upload = gradient + factor * CORRUPTIONS["noise"](gradient)
+    assert batch.evaluate_upload(upload, SHARE_SIZE, "float32")
+
+
+@pytest.mark.parametrize(("stage_index", "is_forward"), [(0, True), (2, False)])
+def test_true_gradient_refutes_doubled_hand_offs_of_an_end_stage(stage_index, is_forward):
+    batch, gradient = get_share(stage_index)
+    corrupted = batch.corrupt_results(CORRUPTIONS["doubled"], SHARE_SIZE, is_forward)
+    assert corrupted.evaluate_upload(gradient, SHARE_SIZE, "int4").is_violation
+
+
+def test_embedding_row_of_an_absent_token_is_a_violation():
+    batch, gradient = get_share(0)
+    forged = gradient.clone()
+    forged[255, 159] = 1e-4 * gradient.abs().max()
+    flag = batch.evaluate_upload(forged, SHARE_SIZE, "int1")
+    assert flag.is_violation
+    assert "embedding row" in flag.detail
+
+
+@pytest.mark.parametrize("learning_rate", [1e-7, 0.01, 30])
+@pytest.mark.parametrize("symbol_count", [1, 2, 256])
+def test_degenerate_run_has_no_violation(learning_rate, symbol_count):
+    model = msgspec.structs.replace(MODEL, hidden_size=32)
+    optimizer = OptimizerConfig(learning_rate=learning_rate, warmup_steps=0)
+    config = RunConfig(model=model, optimizer=optimizer)
+    for seed, batches in enumerate(run_steps(config, 20, lambda samples: samples % symbol_count)):
+        for batch in batches:
+            flag = batch.evaluate_upload(batch.compute_gradient(range(6)), 6, "int1", seed)
+            assert not (flag and flag.is_violation)
+
+
+def test_upload_without_hand_offs_is_an_outlier():
+    config = RunConfig(model=ModelConfig(stage_count=1, layer_count=1))
+    (batch,) = next(run_steps(config, 1))
+    assert not batch.evaluate_upload(batch.compute_gradient([0]), 1, "float32").is_violation

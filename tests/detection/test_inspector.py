@@ -1,0 +1,141 @@
+"""The hand-off checks on the results of a real model, untrained and after some steps."""
+
+import dataclasses
+import functools
+
+import msgspec
+import numpy as np
+import pytest
+
+from stagewise.config import ModelConfig, OptimizerConfig, RunConfig
+from stagewise.data.sampler import Sampler
+from stagewise.detection.detector import StageDetector
+from stagewise.detection.hand_offs.cohort import compute_statistics
+from stagewise.testing.shares import CORRUPTIONS, Pipeline
+
+pytestmark = pytest.mark.filterwarnings("error")
+CONFIG = RunConfig(model=ModelConfig(stage_count=3, layer_count=3, sequence_length=48))
+WORKER_IDS = np.arange(4).repeat(4).tolist()
+SHARE, COHORT = set(range(4)), set(range(16))
+ALL_CORRUPTIONS = CORRUPTIONS | {"stale": lambda values: values.roll(1, 0)}
+RESULT_CASES = pytest.mark.parametrize(
+    ("stage_index", "is_forward"), [(0, True), (1, True), (1, False), (2, True), (2, False)]
+)
+
+
+def run_steps(config, step_count, change_samples=lambda step, samples: samples):
+    """Yield each step's batches and inspectors. The detectors restart from their stored state."""
+    pipeline, sampler, states = Pipeline(config), Sampler(config), [None] * 3
+    for step in range(step_count):
+        samples = sampler.get_samples(range(16 * step, 16 * (step + 1)))
+        batches, inspectors = pipeline.run_batch(change_samples(step, samples)), []
+        for index, batch in enumerate(batches):
+            detector = StageDetector(batch.codecs.layout, config, b"secret", states[index])
+            inspectors.append(inspector := detector.begin_attempt(step, step, batch.replica))
+            detector.end_attempt(inspector, *batch.observe_results(inspector, WORKER_IDS), [])
+            states[index] = detector.encode_state()
+        yield list(zip(batches, inspectors, strict=True))
+        pipeline.apply_batch(batches)
+
+
+@functools.cache
+def get_steps():
+    return {step: stages for step, stages in enumerate(run_steps(CONFIG, 13)) if step in (0, 12)}
+
+
+def find_flags(step, stage_index, is_forward, corrupt, count, worker_ids=WORKER_IDS):
+    batch, inspector = get_steps()[step][stage_index]
+    corrupted = batch.corrupt_results(corrupt, count, is_forward)
+    return corrupted.find_flags(inspector, worker_ids, is_forward)
+
+
+def select_violations(flags):
+    return {microbatch for microbatch, flag in flags.items() if flag.is_violation}
+
+
+def list_honest_flags(steps):
+    return [
+        flag
+        for stages in steps
+        for batch, inspector in stages
+        for is_forward in (True, False)
+        for flag in batch.find_flags(inspector, WORKER_IDS, is_forward).values()
+    ]
+
+
+@RESULT_CASES
+@pytest.mark.parametrize("step", [0, 12])
+@pytest.mark.parametrize("name", ALL_CORRUPTIONS)
+def test_gross_share_is_flagged(step, stage_index, is_forward, name):
+    flags = find_flags(step, stage_index, is_forward, ALL_CORRUPTIONS[name], len(SHARE))
+    assert select_violations(flags) <= SHARE <= flags.keys()
+
+
+@pytest.mark.parametrize("step", [0, 12])
+@pytest.mark.parametrize("is_forward", [True, False])
+@pytest.mark.parametrize("name", ALL_CORRUPTIONS)
+def test_gross_cohort_of_a_middle_stage_is_violations(step, is_forward, name):
+    flags = find_flags(step, 1, is_forward, ALL_CORRUPTIONS[name], len(COHORT))
+    assert select_violations(flags) == COHORT
+
+
+@pytest.mark.parametrize("is_forward", [True, False])
+def test_last_stage_has_violations_only_if_most_of_the_cohort_deviates(is_forward):
+    find = functools.partial(find_flags, 0, 2, is_forward, CORRUPTIONS["doubled"])
+    assert select_violations(find(len(SHARE))) == set()
+    assert select_violations(find(len(COHORT))) == COHORT
+
+
+def test_cohort_that_skips_its_stage_is_violations():
+    batch, inspector = get_steps()[12][1]
+    flags = dataclasses.replace(batch, outputs=batch.inputs).find_flags(inspector, WORKER_IDS, True)
+    assert len(select_violations(flags)) > len(COHORT) / 2
+    assert all("update size" in flag.detail for flag in flags.values())
+
+
+def test_output_too_large_for_a_slope_is_a_violation():
+    flags = find_flags(12, 1, True, lambda values: 1e9 * values, len(COHORT))
+    assert select_violations(flags) == COHORT
+
+
+def test_one_wrong_token_is_an_outlier():
+    def corrupt_token(values):
+        values[:, 7] = values[:, 7].flip(-1)
+        return values
+
+    assert not find_flags(12, 1, True, corrupt_token, 1)[0].is_violation
+
+
+@RESULT_CASES
+@pytest.mark.parametrize("factor", [np.nan, np.inf, 1e30])
+def test_gate_rejects_an_unmeasurable_result(stage_index, is_forward, factor):
+    flags = find_flags(12, stage_index, is_forward, lambda values: factor * values, 1)
+    assert select_violations(flags) == {0}
+
+
+def test_both_of_two_disagreeing_workers_are_outliers():
+    flags = find_flags(12, 0, True, CORRUPTIONS["doubled"], 8, [0] * 8 + [1] * 8)
+    assert (flags.keys(), select_violations(flags)) == (COHORT, set())
+
+
+def test_worker_with_most_results_has_one_vote():
+    features = np.array([[100.0]] * 20 + [[1.0], [2.0]], np.float32)
+    statistics = compute_statistics(features, [7] * 20 + [8, 9])
+    assert np.concatenate(statistics).tolist() == [2, 2, 1]
+
+
+def test_few_honest_results_are_outliers():
+    flags = list_honest_flags(run_steps(CONFIG, 40))
+    assert not any(flag.is_violation for flag in flags)
+    assert len(flags) < 0.03 * 40 * 5 * len(COHORT)
+
+
+@pytest.mark.parametrize("learning_rate", [3e-3, 0.1, 30])
+def test_data_changes_and_divergence_give_no_violation(learning_rate):
+    def change_samples(step, samples):
+        padded = np.where(np.arange(samples.shape[1]) < 5, samples, 0)
+        return (samples, samples % 2, padded, 255 - samples, 0 * samples, samples)[step // 8]
+
+    optimizer = OptimizerConfig(learning_rate=learning_rate, warmup_steps=0)
+    steps = run_steps(msgspec.structs.replace(CONFIG, optimizer=optimizer), 48, change_samples)
+    assert [flag for flag in list_honest_flags(steps) if flag.is_violation] == []
