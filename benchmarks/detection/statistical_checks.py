@@ -97,7 +97,9 @@ def measure_case(name: str, options: argparse.Namespace) -> tuple[str, dict]:
     ):
         workload = SwitchingWorkload(config, scenario, case, Path(directory))
         for step in range(options.steps):
-            batches = pipeline.run_batch(workload.get_samples(range(step * size, (step + 1) * size)))
+            batches = pipeline.run_batch(
+                workload.get_samples(range(step * size, (step + 1) * size))
+            )
             pipeline.apply_batch(batches)
             for index in {0, len(batches) // 2, len(batches) - 1}:
                 measure_hand_offs(batches[index], detectors[index], step, counts)

@@ -61,10 +61,11 @@ def test_large_noise_does_not_widen_the_tolerance(stage_index, factor):
     assert batch.evaluate_upload(upload, SHARE_SIZE, "float32")
 
 
-@pytest.mark.parametrize(("stage_index", "is_forward"), [(0, True), (2, False)])
-def test_true_gradient_refutes_doubled_hand_offs_of_an_end_stage(stage_index, is_forward):
+@pytest.mark.parametrize(("stage_index", "is_forward"), [(0, True), (1, True), (2, False)])
+@pytest.mark.parametrize("factor", [2, 1e9])
+def test_true_gradient_refutes_scaled_hand_offs(stage_index, is_forward, factor):
     batch, gradient = get_share(stage_index)
-    corrupted = batch.corrupt_results(CORRUPTIONS["doubled"], SHARE_SIZE, is_forward)
+    corrupted = batch.corrupt_results(lambda values: factor * values, SHARE_SIZE, is_forward)
     assert corrupted.evaluate_upload(gradient, SHARE_SIZE, "int4").is_violation
 
 

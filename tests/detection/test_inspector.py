@@ -81,9 +81,9 @@ def test_gross_cohort_of_a_middle_stage_is_violations(step, is_forward, name):
 
 @pytest.mark.parametrize("is_forward", [True, False])
 def test_last_stage_has_violations_only_if_most_of_the_cohort_deviates(is_forward):
-    find = functools.partial(find_flags, 0, 2, is_forward, CORRUPTIONS["doubled"])
+    find = functools.partial(find_flags, 0, 2, is_forward, CORRUPTIONS["noise"])
     assert select_violations(find(len(SHARE))) == set()
-    assert select_violations(find(len(COHORT))) == COHORT
+    assert len(select_violations(find(len(COHORT)))) > len(COHORT) / 2
 
 
 def test_cohort_that_skips_its_stage_is_violations():
@@ -93,9 +93,8 @@ def test_cohort_that_skips_its_stage_is_violations():
     assert all("update size" in flag.detail for flag in flags.values())
 
 
-def test_output_too_large_for_a_slope_is_a_violation():
-    flags = find_flags(12, 1, True, lambda values: 1e9 * values, len(COHORT))
-    assert select_violations(flags) == COHORT
+def test_output_too_large_for_a_slope_is_flagged():
+    assert find_flags(12, 1, True, lambda values: 1e9 * values, len(SHARE)).keys() >= SHARE
 
 
 def test_one_wrong_token_is_an_outlier():

@@ -40,19 +40,11 @@ ACTIVATION_THRESHOLDS = Thresholds(
         Feature.ERROR: 0.4,
         Feature.WORST_ERROR: 0.8,
     },
-    baseline={
-        Feature.SLOPE: (0.32, 0.32),
-        Feature.GAIN: (inf, 6.0),
-        Feature.UPDATE_SIZE: (1.3, inf),
-    },
+    baseline={Feature.SLOPE: (0.32, 0.32), Feature.UPDATE_SIZE: (1.3, inf)},
     invariant=Feature.SLOPE,
 )
-GRADIENT_THRESHOLDS = ACTIVATION_THRESHOLDS._replace(
-    baseline={Feature.SLOPE: (0.32, 0.32), Feature.GAIN: (inf, 6.0)}
-)
-LAST_STAGE_THRESHOLDS = Thresholds(
-    ACTIVATION_THRESHOLDS.cohort, {Feature.SLOPE: (0.42, 0.42), Feature.GAIN: (inf, 6.0)}
-)
+GRADIENT_THRESHOLDS = ACTIVATION_THRESHOLDS._replace(baseline={Feature.SLOPE: (0.32, 0.32)})
+LAST_STAGE_THRESHOLDS = Thresholds(ACTIVATION_THRESHOLDS.cohort, {Feature.SLOPE: (0.42, 0.42)})
 FIRST_STAGE_THRESHOLDS = Thresholds(ACTIVATION_THRESHOLDS.cohort, {})
 """The update can be hundreds of times the embedding. The checksum replaces the baseline rule."""
 LOSS_THRESHOLDS = Thresholds(

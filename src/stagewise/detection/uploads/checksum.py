@@ -28,10 +28,10 @@ MIN_RELATIVE_GAIN = 0.25
 """The identity divides by the norms' gains. A channel with a smaller one is mostly codec noise."""
 UNDERFLOW_VARIANCE = 1e-20
 """The gradient codec squares its values in float32, so it can round smaller terms to zero."""
-SLOPE_TOLERANCE = 0.2
-"""An upload is confirmed if its slope's distance from 1 and both of its errors are below this."""
-VIOLATION_DEVIATION, VIOLATION_ERROR_COUNT = 0.5, 5.0
-"""An upload is refuted if its slope is this distance plus this many errors from 1."""
+OUTLIER_DEVIATION, VIOLATION_DEVIATION, ERROR_MULTIPLE = 0.02, 0.3, 5.0
+"""The thresholds of the slope's distance from 1. Each is widened by this multiple of its error."""
+MAX_CONFIRMED_DEVIATION = 0.2
+"""Limits both the distance and the error, since a worker can raise the error by adding noise."""
 MAX_ERROR_PER_CHANNEL, LAST_STAGE_NOISE_FACTOR = 0.024, 4
 """Of a gradient codec. At the last stage, the head's and the layers' terms cancel, but their noise
 adds."""
@@ -97,10 +97,11 @@ class UploadChecksum:
             return Flag(True, "an embedding row is not zero, but its token is not in the share")
         fit = self.fit_slope(inputs, outputs, output_gradients, input_gradients, decoder)
         deviation, error = abs(fit.slope - 1), math.hypot(fit.standard_error, fit.rounding_bias)
-        if deviation < SLOPE_TOLERANCE and error < SLOPE_TOLERANCE:
+        excess = deviation - ERROR_MULTIPLE * error
+        if excess < OUTLIER_DEVIATION and max(deviation, error) < MAX_CONFIRMED_DEVIATION:
             return None
         return Flag(
-            deviation > VIOLATION_DEVIATION + VIOLATION_ERROR_COUNT * error,
+            excess > VIOLATION_DEVIATION,
             f"the upload's slope on its hand-offs is {fit.slope:.3g} ± {error:.2g}, expected 1",
         )
 

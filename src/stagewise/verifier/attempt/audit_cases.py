@@ -1,7 +1,7 @@
 """Builds what is audited: groups of microbatches, each with the claims that a peer can test."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -67,6 +67,9 @@ def create_audit_case(
         indices = case.measurement_count + np.arange(len(centers))
         columns = (indices, centers, np.zeros_like(centers), np.full(len(centers), unit))
         claims.append(Claim(gradient.worker_id, "weight gradient", *columns, gradient.is_violation))
+        if gradient.is_violation and case.claimant_ids == {gradient.worker_id}:
+            # The checksum does not tell whether the upload or the hand-offs are wrong.
+            case.claims = [replace(claim, is_violation=True) for claim in claims]
     return case
 
 

@@ -1,0 +1,138 @@
+"""Claims, disputes and the sampling of uploads."""
+
+import numpy as np
+import pytest
+import torch
+
+from stagewise.codecs.gradient import GradientCodec
+from stagewise.codecs.hand_off import HandOffCodec
+from stagewise.config import ModelConfig
+from stagewise.detection.audits.claims import TOLERANCE, Claim, measure_cells
+from stagewise.detection.audits.disputes import Review, compute_quorum, evaluate_dispute
+from stagewise.detection.audits.measurements import (
+    HandOffProbe,
+    get_sample_indices,
+    project_coordinates,
+)
+from stagewise.detection.audits.sampling import draw_upload_sample
+from stagewise.model.layout import create_layout
+
+pytestmark = pytest.mark.filterwarnings("error")
+CLAIMANT_ID, SEED = 0, 5
+CODEC_CASES = pytest.mark.parametrize("codec_name", ["float32", "bfloat16", "int8"])
+
+
+def create_values(*shape):
+    return np.random.default_rng(0).standard_normal(shape, np.float32)
+
+
+def compute_deviation(codec_name, sent, repeated):
+    codec = HandOffCodec(codec_name, *sent.shape[1:])
+    cells = codec.decode_cells(codec.encode(torch.from_numpy(sent)))
+    columns = measure_cells(*cells, SEED).reshape(3, -1)
+    claim = Claim(CLAIMANT_ID, "activation", np.arange(columns.shape[1]), *columns, False)
+    return claim.compute_deviation(HandOffProbe(SEED, sent.shape).measure_values(repeated).ravel())
+
+
+@CODEC_CASES
+@pytest.mark.parametrize("factor", [0, 1e-20, 1, 1e12])
+def test_quantization_and_float32_rounding_are_within_the_tolerance(codec_name, factor):
+    values = factor * create_values(4, 64, 320) ** 3
+    assert compute_deviation(codec_name, values, values * (1 + 1e-5)) <= TOLERANCE
+
+
+@CODEC_CASES
+def test_error_below_the_quantization_step_exceeds_the_tolerance(codec_name):
+    values = create_values(4, 64, 320)
+    assert compute_deviation(codec_name, values + 0.003, values) > TOLERANCE
+
+
+@CODEC_CASES
+@pytest.mark.parametrize("value", [100, 1e30, np.nan])
+def test_one_forged_value_exceeds_the_tolerance(codec_name, value):
+    values, forged = create_values(4, 64, 320), create_values(4, 64, 320)
+    forged[2, 30, 100] = value
+    assert compute_deviation(codec_name, forged, values) > TOLERANCE
+
+
+def decide_dispute(claimed, reviewed, quorum, rounding_error=1e-6, is_violation=False):
+    """Reviewer `i + 1` measures `reviewed[i]`."""
+    columns = np.array([[claimed], [0.0], [1.0]])
+    claim = Claim(CLAIMANT_ID, "activation", np.arange(1), *columns, is_violation)
+    reviews = {
+        worker_id: Review(np.array([value]), np.array([[value], [value + rounding_error]]))
+        for worker_id, value in enumerate(reviewed, 1)
+    }
+    return evaluate_dispute(claim, reviews, quorum)
+
+
+@pytest.mark.parametrize(
+    ("claimed", "reviewed", "quorum", "is_confirmed", "is_final", "outvoted"),
+    [
+        pytest.param(0.01, [0, 0, 0], 3, False, True, {0}, id="wrong claim"),
+        pytest.param(0, [1, 0, 0], 3, True, True, {1}, id="false review"),
+        pytest.param(1, [1, 0, 0, 0], 3, False, True, {0, 1}, id="confirming colluder"),
+        pytest.param(0, [1, 1], 3, False, False, set(), id="colluders below the quorum"),
+        pytest.param(0, [1, 2, 3], 3, False, False, set(), id="reviewers disagree"),
+        pytest.param(0, [0, 1, 1], 2, False, False, set(), id="equal halves"),
+        pytest.param(1, [0], 2, False, False, set(), id="two workers"),
+    ],
+)
+def test_only_a_quorum_outvotes(claimed, reviewed, quorum, is_confirmed, is_final, outvoted):
+    ruling = decide_dispute(claimed, reviewed, quorum)
+    assert (ruling.is_confirmed, ruling.is_final) == (is_confirmed, is_final)
+    assert ruling.outvoted.keys() == outvoted
+
+
+def test_violation_decides_between_two_workers_unless_it_is_reproduced():
+    assert decide_dispute(1, [0], 2, is_violation=True).outvoted.keys() == {CLAIMANT_ID}
+    assert decide_dispute(1, [1], 2, is_violation=True).outvoted == {}
+
+
+@pytest.mark.parametrize(("rounding_error", "is_confirmed"), [(0.003, True), (0.3, False)])
+def test_identical_devices_do_not_outvote_a_rounding_error(rounding_error, is_confirmed):
+    ruling = decide_dispute(rounding_error / 2, [0, 0, 0], 3, rounding_error)
+    assert (ruling.outvoted, ruling.is_confirmed) == ({}, is_confirmed)
+
+
+def test_one_reviewer_cannot_widen_the_tolerance():
+    assert not decide_dispute(0.005, [0], 3, rounding_error=0.01).is_confirmed
+
+
+@pytest.mark.parametrize("worker_count", [2, 3, 30, 128])
+def test_quorum_exceeds_a_third_of_the_workers(worker_count):
+    assert max(1, worker_count / 3) < compute_quorum(worker_count, worker_count) <= worker_count
+
+
+def test_disconnections_do_not_lower_the_quorum():
+    assert compute_quorum(30, 9) == compute_quorum(30, 30)
+
+
+def draw_sample(layout, gradient):
+    codec = GradientCodec(layout, "int2")
+    payload = memoryview(codec.encode(torch.from_numpy(gradient), 1))
+    return draw_upload_sample(layout, codec, payload, 1, SEED)
+
+
+def test_sample_covers_every_head_row_and_a_large_block():
+    layout = create_layout(ModelConfig(vocabulary_size=4096), 15)
+    gradient = create_values(layout.parameter_count)
+    gradient[640:704] *= 30
+    rows = set(get_sample_indices(draw_sample(layout, gradient).coordinates) // 64)
+    assert {10, *range(len(gradient) // 64)[-4096:]} <= rows
+
+
+def test_non_finite_upload_has_no_sample():
+    layout = create_layout(ModelConfig(), 1)
+    gradient = create_values(layout.parameter_count)
+    gradient[1000] = np.inf
+    assert draw_sample(layout, gradient) is None
+
+
+def test_projections_of_parts_add_up_and_depend_on_the_key():
+    layout = create_layout(ModelConfig(), 1)
+    sample = draw_sample(layout, create_values(layout.parameter_count)).coordinates
+    parts = create_values(3, len(sample.unit_exponents))
+    total = sum(project_coordinates(part, sample, b"key") for part in parts)
+    np.testing.assert_allclose(project_coordinates(parts.sum(0), sample, b"key"), total, atol=1e-4)
+    assert not np.allclose(project_coordinates(parts.sum(0), sample, b"other"), total, atol=0.1)

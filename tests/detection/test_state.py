@@ -1,0 +1,64 @@
+"""The stored detector state, and its migration from release 0.3.0."""
+
+import shutil
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+
+from stagewise.detection.eviction_policy import MAX_STRIKE_SCORE, decide_eviction
+from stagewise.detection.hand_offs.features import Feature
+from stagewise.detection.hand_offs.losses import LossFeature
+from stagewise.detection.state import decode_state, encode_state
+from stagewise.protocol.records import Evidence
+from stagewise.storage.files import read_blob, read_state
+
+NODE_DIRECTORY = Path(__file__).parents[1] / "compatibility/releases/0.3.0/nodes/verifier-1"
+
+
+@pytest.fixture
+def released_state(tmp_path):
+    """The state of the last stage, which has the features of losses and of input gradients."""
+    directory = shutil.copytree(NODE_DIRECTORY, tmp_path / "node")
+    return read_blob(directory, read_state(directory).detectors[1])
+
+
+def test_migration_keeps_the_baselines(released_state):
+    old, (losses, gradients) = (
+        msgspec.msgpack.decode(released_state),
+        decode_state(released_state).baselines,
+    )
+    loss_centers, centers = (
+        np.frombuffer(old[key][1][0][1], "<f4") for key in ("forward", "backward")
+    )
+    assert len(loss_centers) == len(LossFeature)
+    np.testing.assert_array_equal(losses.statistics.centers, loss_centers)
+    assert gradients.statistics.spreads.shape == (len(Feature),)
+    features = [Feature.SLOPE, Feature.SLOPE_ERROR, Feature.INVERSE_RANK, Feature.INPUT_SIZE]
+    np.testing.assert_array_equal(gradients.statistics.centers[features], centers[[0, 7, 8, 10]])
+    assert gradients.moments.covariance.shape == (16, 16)
+
+
+def test_migration_keeps_strikes_and_pending_evictions(released_state):
+    old, evidence = msgspec.msgpack.decode(released_state), Evidence("slope", 1, 2, 21.0, 20.0, "")
+    old["forward"][2][0] = [{7: [[0.0, 10.0], [2, 1]]}, {8: evidence}]
+    records = decode_state(encode_state(decode_state(msgspec.msgpack.encode(old)))).records
+    assert records[7].strikes.value == MAX_STRIKE_SCORE / 2
+    assert decide_eviction(7, records[7]) is None
+    assert decide_eviction(8, records[8]).evidence == evidence
+
+
+def test_state_round_trips(released_state):
+    data = encode_state(decode_state(released_state))
+    assert encode_state(decode_state(data)) == data
+
+
+def test_truncated_state_is_refused(released_state):
+    with pytest.raises(ValueError, match="malformed"):
+        decode_state(released_state[:-1])
+
+
+def test_unknown_version_is_refused():
+    with pytest.raises(ValueError, match="version 99"):
+        decode_state(msgspec.msgpack.encode({"format_version": 99}))
