@@ -2,6 +2,7 @@
 
 import logging
 import math
+from collections import deque
 from dataclasses import dataclass
 
 from stagewise.codecs.stage import StageCodecs
@@ -10,7 +11,7 @@ from stagewise.detection.detector import StageDetector
 from stagewise.detection.uploads.checksum import list_checkable_codecs
 from stagewise.protocol.base import Done
 from stagewise.protocol.records import AttemptId
-from stagewise.protocol.worker import SelfTest
+from stagewise.protocol.worker import MAX_TASK_SIZE, SelfTest
 from stagewise.verifier.scheduling.capacity import CapacityModel
 from stagewise.verifier.scheduling.delays import drain_delays
 from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
@@ -24,6 +25,7 @@ FREE_UPLOAD_FLOW_FRACTION = 0.1
 FREE_DELTA_FLOW_FRACTION = 0.5
 # Nor does a delta that takes at most this many times as long as on the fastest downlinks.
 MAX_DELTA_RATIO = 8
+FLOW_SAMPLE_COUNT = 64
 # With overlapped steps, this fraction of the selected workers alternates with as many slower ones.
 ROTATION_FRACTION = 0.25
 # The self-test repeats a microbatch on the worker's CPU.
@@ -46,7 +48,9 @@ class WorkerPool:
 
     def __init__(self, config: RunConfig, codecs: StageCodecs, detector: StageDetector) -> None:
         self._config = config
-        self._delta_size = codecs.replica.delta_size
+        # In each step, a worker downloads a delta and about this many operands to audit.
+        self._download_size = codecs.replica.delta_size + 2 * MAX_TASK_SIZE * codecs.hand_off_size
+        self._recent_flow_seconds: deque[float] = deque(maxlen=FLOW_SAMPLE_COUNT)
         configured = config.compression.weight_gradient
         names = list_checkable_codecs(codecs.layout) if configured == "auto" else (configured,)
         self.upload_sizes = {name: codecs.get_gradient_codec(name).payload_size for name in names}
@@ -87,13 +91,15 @@ class WorkerPool:
         links = [link for link in links if not (link.is_busy or link.is_overdue)]
         if not links:
             return []
+        # A slow worker lengthens the flow, so one long flow must not admit it for good.
+        flow_seconds = min(self._recent_flow_seconds, default=0.0)
         budget_seconds = compute_transfer_budget(
             [link.downlink / MAX_DELTA_RATIO for link in links],
-            self._delta_size,
+            self._download_size,
             self._config.verification.min_live_workers,
-            max(FREE_TRANSFER_SECONDS, FREE_DELTA_FLOW_FRACTION * self.flow_seconds),
+            max(FREE_TRANSFER_SECONDS, FREE_DELTA_FLOW_FRACTION * flow_seconds),
         )
-        return [link for link in links if self._delta_size <= link.downlink * budget_seconds]
+        return [link for link in links if self._download_size <= link.downlink * budget_seconds]
 
     def select_reliable_links(self, links: list[WorkerLink]) -> list[WorkerLink]:
         """Leave out the workers in backoff, but no more than can be hostile."""
@@ -158,6 +164,8 @@ class WorkerPool:
         return self._attempts[-1]
 
     def end_attempt(self, active: ActiveWorkers) -> None:
+        if self.flow_seconds:
+            self._recent_flow_seconds.append(self.flow_seconds)
         self._attempts.remove(active)
         active.links.clear()
 
