@@ -165,7 +165,10 @@ class Attempt:
             raise AttemptRefusedError(None, DIVERGENCE_PREFIX + cause)
         routes = self._encode_routes(seal)
         routes_id = create_blob_id(self._id.number, routes)
-        requests = [Prepare(self._id, index, gradient_norm, {}) for index in self._stage_indices]
+        requests = [
+            Prepare(self._id, index, state.length, gradient_norm, {})
+            for index in self._stage_indices
+        ]
         requests[-1].attachments[routes_id] = routes
         prepared = await self._caller.call_stages(requests, Prepared)
         self._end_phase("prepare")
@@ -205,7 +208,7 @@ class Attempt:
             clean = self._seal.admitted
 
         async def abort_stage(stage_index: int) -> Aborted:
-            request = Abort(self._id, stage_index, clean)
+            request = Abort(self._id, stage_index, self._ledger.state.length, clean)
             try:
                 return (await self._caller.call_stages([request], Aborted))[0]
             except AttemptRefusedError:

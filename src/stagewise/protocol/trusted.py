@@ -96,6 +96,8 @@ class ReduceReport(Message, frozen=True):
 class Prepare(StageMessage, frozen=True):
     """Compute the next state from the last `Reduce`, and store it on two machines."""
 
+    ledger_length: int
+    """The verifier first waits for these records, which end all earlier attempts."""
     gradient_norm: float
     """The norm of the mean gradient of the whole model."""
     attachments: dict[BlobId, bytes]
@@ -111,6 +113,7 @@ class Prepared(Message, frozen=True):
 class Abort(StageMessage, frozen=True):
     """End the attempt without a step, and store the detector state on two machines."""
 
+    ledger_length: int
     clean: list[int]
     """The microbatches that passed everywhere. Only they may enter a baseline."""
 

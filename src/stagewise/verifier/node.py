@@ -214,8 +214,9 @@ class Verifier:
 
     async def _run_phase(self, request: StageMessage) -> Message:
         neighbours: dict[int, Connection] = {}
-        if isinstance(request, Plan):
+        if isinstance(request, Plan | Prepare | Abort):
             await self._wait_for_ledger(request.ledger_length)
+        if isinstance(request, Plan):
             neighbours = await self._connect_neighbours(request.stage_index)
         hosted = self._get_hosted_stage(request.stage_index)
         return await hosted.handle_request(request, self._create_sender(neighbours))
