@@ -10,10 +10,12 @@ from stagewise.protocol.export import ExportWeights
 from stagewise.protocol.records import Placement
 from stagewise.protocol.storage import BLOB_REQUESTS, MIRROR_REQUESTS
 from stagewise.protocol.trusted import (
+    Abort,
     Capacity,
     HandOff,
     Plan,
     Poll,
+    Prepare,
     Probe,
     Seal,
     StageMessage,
