@@ -2,17 +2,16 @@
 
 import pytest
 import torch
-from stagewise.model.repetition import repeat_task
-from stagewise.verification.opinions import form_opinion
 
 from stagewise.config import ModelConfig
 from stagewise.model.executor import StageExecutor
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout
 from stagewise.testing.adversaries.base import WithheldResultError
+from stagewise.testing.adversaries.exchange import DirectoryExchange
 from stagewise.testing.attack import BUILT_IN_ADVERSARIES, parse_attack_spec, place_attacks
 from stagewise.testing.attack_executor import AttackingExecutor
-from stagewise.testing.harness.cases import CASES
+from stagewise.testing.harness.cases import create_cases
 
 MODEL = ModelConfig(
     stage_count=3, layer_count=3, hidden_size=16, intermediate_size=32, sequence_length=16
@@ -34,14 +33,17 @@ def run_share(executor, step):
     return outputs, input_gradients, executor.compute_weight_gradient(KEYS)
 
 
-def create_attacker(text, events):
+def create_attacker(text, events, exchange=None):
     [((stage_index, _), spec)] = place_attacks([parse_attack_spec(text)], 3, 1, 0).items()
-    layout = create_layout(MODEL, stage_index)
-    return AttackingExecutor(layout, "cpu", spec, 1, lambda: events.append("attack"), events.append)
+    callbacks = (lambda: events.append("attack"), events.append)
+    return AttackingExecutor(
+        create_layout(MODEL, stage_index), "cpu", spec, 1, *callbacks, exchange
+    )
 
 
 @pytest.mark.parametrize(
-    "name", [name for name in BUILT_IN_ADVERSARIES if name != "false_reviewer"]
+    "name",
+    [name for name in BUILT_IN_ADVERSARIES if name not in ("false_reviewer", "upload_backdoor")],
 )
 def test_built_in_attacks_once_with_valid_shapes(name):
     events = []
@@ -52,46 +54,61 @@ def test_built_in_attacks_once_with_valid_shapes(name):
             for honest, result in zip(expected, run_share(attacker, step), strict=True):
                 assert honest is result is None or honest.shape == result.shape
     except WithheldResultError:
-        assert name in ("withhold", "unchecked_drift")
+        assert name in ("withhold", "unchecked_drift", "unchecked_scale")
     assert events.count("attack") == 1
 
 
-def review_result(reviewer, factor, is_forward):
-    """Return whether `reviewer` contradicts `factor` times the honest result of a task."""
-    inputs, gradients = torch.randn(2, 1, 16, 16, generator=torch.Generator().manual_seed(0))
-    task = (create_initial_weights(reviewer.layout, 0), inputs, None, gradients, is_forward)
-    honest = repeat_task(StageExecutor(reviewer.layout), *task)[0]
-    return form_opinion(factor * honest, repeat_task(reviewer, *task)).is_contradiction
-
-
-@pytest.mark.parametrize("is_forward", [True, False])
 @pytest.mark.parametrize(
-    ("attack", "expected"),
+    ("attack", "is_honest"),
     [
-        ("zeros,reviewer=honest", [False, True]),
-        ("zeros,reviewer=confirm", [False, False]),
-        ("false_reviewer", [True, True]),
-        ("false_reviewer,start_step=5", [False, True]),
+        ("zeros", False),
+        ("zeros,reviewer=honest", True),
+        ("zeros,reviewer=confirm", True),
+        ("false_reviewer", False),
+        ("false_reviewer,reviewer=noise", False),
+        ("false_reviewer,start_step=5", True),
     ],
 )
-def test_reviewer_mode_decides_on_honest_and_negated_results(attack, expected, is_forward):
-    reviewer = create_attacker(f"{attack},stage=1", [])
-    assert [review_result(reviewer, factor, is_forward) for factor in (1, -1)] == expected
-
-
-def test_false_reviewer_deviates_only_in_second_opinions():
-    events = []
-    reviewer = create_attacker("false_reviewer,reviewer=withhold,stage=1", events)
+def test_reviewer_mode_selects_the_repetition_of_honest_work(attack, is_honest):
+    reviewer = create_attacker(f"{attack},stage=1", []).create_reviewer()
     expected = run_share(StageExecutor(reviewer.layout), 0)
-    assert all(map(torch.equal, run_share(reviewer, 0), expected))
+    assert all(map(torch.equal, run_share(reviewer, 0), expected)) == is_honest
+
+
+def test_false_reviewer_deviates_only_in_audits():
+    events = []
+    attacker = create_attacker("false_reviewer,reviewer=withhold,stage=1", events)
+    expected = run_share(StageExecutor(attacker.layout), 0)
+    assert all(map(torch.equal, run_share(attacker.create_sibling(), 0), expected))
     assert events == []
     with pytest.raises(WithheldResultError):
-        review_result(reviewer, 1, True)
+        run_share(attacker.create_reviewer(), 0)
     assert events == ["attack"]
 
 
+@pytest.mark.parametrize("name", ["jitter", "upload_poisoning", "tampered_weights"])
+def test_colluder_repeats_the_forgery_of_its_ally(tmp_path, name):
+    forger, ally = (
+        create_attacker(f"{attack},reviewer=confirm,stage=1", [], DirectoryExchange(tmp_path))
+        for attack in (name, "false_reviewer")
+    )
+    forged = run_share(forger, 0)
+    forger.compute_group_gradients([])
+    assert not all(map(torch.equal, forged, run_share(StageExecutor(forger.layout), 0)))
+    torch.testing.assert_close(run_share(ally.create_reviewer(), 0), forged)
+
+
+@pytest.mark.parametrize(("spreads_claims", "factor"), [(False, 1), (True, 0.5)])
+def test_forgery_is_in_the_remainder_unless_it_is_spread(spreads_claims, factor):
+    forger = create_attacker(f"upload_poisoning,spreads_claims={spreads_claims},stage=1", [])
+    honest = StageExecutor(forger.layout)
+    forgery = run_share(forger, 0)[2] - run_share(honest, 0)[2]
+    [claim], [expected] = (item.compute_group_gradients([KEYS[:2]]) for item in (forger, honest))
+    torch.testing.assert_close(forgery - (claim - expected), factor * forgery)
+
+
 def test_every_matrix_case_can_be_placed():
-    for case in CASES:
+    for case in create_cases(16):
         place_attacks(list(map(parse_attack_spec, case.attacks)), 16, 30, 0)
 
 
@@ -109,13 +126,9 @@ def test_stale_sends_earlier_honest_results():
     assert torch.equal(run_share(attacker, 1)[0], run_share(StageExecutor(attacker.layout), 0)[0])
 
 
-@pytest.mark.parametrize("mode", ["negate", "noise", "steer"])
-def test_null_space_keeps_the_norm_and_the_checksum_terms(mode):
-    attacker = create_attacker(f"null_space,mode={mode},stage=1", [])
-    layout, name = attacker.layout, "model.layers.1.mlp.up_proj.weight"
-    honest = layout.split(run_share(StageExecutor(layout), 0)[2])[name]
-    forged = layout.split(run_share(attacker, 0)[2])[name]
-    weight = layout.split(create_initial_weights(layout, 0))[name]
-    assert (forged - honest).norm() > 0.5 * honest.norm()
-    assert forged.norm().item() == pytest.approx(honest.norm().item(), rel=1e-4)
-    assert (weight.T @ (forged - honest)).norm() < 1e-4 * (weight.T @ honest).norm()
+def test_sparse_forgery_has_the_stated_size_and_row_count():
+    attacker = create_attacker("upload_poisoning,size=0.1,row_count=3,stage=1", [])
+    honest = run_share(StageExecutor(attacker.layout), 0)[2]
+    change = run_share(attacker, 0)[2] - honest
+    assert (change.norm() / honest.norm()).item() == pytest.approx(0.1, rel=1e-3)
+    assert sum(item.any(-1).sum() for item in attacker.layout.split(change).values()) == 3

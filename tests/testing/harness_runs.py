@@ -1,0 +1,46 @@
+"""Small harness runs: 3 stages of 8 workers, 32 microbatches, otherwise the default settings."""
+
+import functools
+
+import torch
+
+from stagewise.testing.harness.cases import Case
+from stagewise.testing.harness.matrix import run_forked_cases
+from stagewise.testing.harness.options import create_settings
+from stagewise.testing.harness.run import Harness
+from stagewise.testing.harness.scenario import Scenario
+
+SMALL_RUN = (
+    *("model.stage_count=3", "model.layer_count=3"),
+    *("local.workers_per_stage=8", "training.microbatch_count=32"),
+)
+THIRTY_WORKERS = (
+    *("model.stage_count=2", "model.layer_count=2"),
+    *("local.workers_per_stage=30", "training.microbatch_count=64"),
+)
+
+
+def create_harness(*overrides, scenario=None):
+    torch.set_num_threads(1)
+    return Harness(*create_settings("small", 0, [*SMALL_RUN, *overrides], scenario or Scenario()))
+
+
+@functools.cache
+def train_without_attackers(step_count, overrides):
+    harness = create_harness(*overrides)
+    harness.run_steps(step_count)
+    return harness
+
+
+def run_attacks(attacks, *overrides, attempt_limit=20, start_step=20, **fields):
+    """Run the attacks on a copy of an honest run, and check that no honest worker is evicted."""
+    harness = train_without_attackers(start_step, overrides)
+    [result] = run_forked_cases(harness, [Case("", tuple(attacks), attempt_limit, **fields)])
+    assert (result.false_evictions, result.stall) == ([], None)
+    return result
+
+
+def assert_evicted_without_damage(result, attempt_limit=20):
+    assert len(result.attempts_to_evict) == len(result.attackers), result
+    assert max(result.attempts_to_evict) <= attempt_limit, result
+    assert result.corrupted_count == 0, result
