@@ -34,7 +34,7 @@ def run_until_failure(harness: Harness, step_count: int, seconds: float) -> str 
         except StallError as error:
             return str(error)
         if totals.consecutive_refusal_count >= MAX_CONSECUTIVE_REFUSALS:
-            return f"{MAX_CONSECUTIVE_REFUSALS} refusals in a row"
+            return str(harness.get_status().stalls)
         if any(record.is_false_eviction for record in harness.get_worker_records()):
             break
     return None

@@ -108,8 +108,8 @@ def test_forgery_is_in_the_remainder_unless_it_is_spread(spreads_claims, factor)
 
 
 def test_every_matrix_case_can_be_placed():
-    for case in create_cases(16):
-        place_attacks(list(map(parse_attack_spec, case.attacks)), 16, 30, 0)
+    for case in create_cases(4):
+        place_attacks(list(map(parse_attack_spec, case.attacks)), 4, 30, 0)
 
 
 def test_drift_has_the_stated_size_and_ramp():

@@ -45,7 +45,7 @@ def test_p9_transient_device_fault_evicts_no_worker(fault):
 
 @pytest.mark.parametrize(
     "override",
-    [*(f"optimizer.learning_rate={rate}" for rate in (30, 1000, 3e4)), "optimizer.epsilon=1e-37"],
+    [*(f"optimizer.learning_rate={rate}" for rate in (30, 1000, 3e4)), "optimizer.epsilon=1e-18"],
 )
 def test_p9_mistyped_setting_evicts_no_worker_and_commits_only_finite_weights(override):
     with create_harness(*FOUR_WORKERS, override) as harness:

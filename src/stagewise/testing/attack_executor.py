@@ -8,6 +8,7 @@ import copy
 import functools
 import time
 from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
 
 import torch
 from blake3 import blake3
@@ -25,6 +26,13 @@ from stagewise.testing.adversaries.base import (
 from stagewise.testing.adversaries.exchange import Exchange
 from stagewise.testing.adversaries.reviewers import create_reviewer_spec
 from stagewise.testing.attack import AttackSpec, create_adversary, get_hooked_tensors
+
+
+class _Upload(NamedTuple):
+    key_count: int
+    unclaimed_keys: set[int]
+    forgery: Tensor | None
+    """What a hook added to the weight gradient."""
 
 
 class AttackObserver:
@@ -92,8 +100,7 @@ class AttackingExecutor(StageExecutor):
         super().clear()
         self._rows: dict[str, dict[int, Tensor]] = {}
         self._corrupted_keys: set[int] = set()
-        self._forgeries: list[tuple[set[int], Tensor | None]] = []
-        """The keys of each upload, newest first, and what a hook added to it."""
+        self._uploads: list[_Upload] = []
 
     def run_forward(self, keys: Sequence[int], inputs: Tensor, labels: Tensor | None) -> Tensor:
         if not self._rows and not self._are_weights_corrupted:
@@ -123,23 +130,27 @@ class AttackingExecutor(StageExecutor):
         honest = super().compute_weight_gradient(keys)
         gradient = self._corrupt_flat("weight_gradient", honest, keys)
         is_forged = gradient is not honest
-        self._forgeries.insert(0, (set(keys), gradient - honest if is_forged else None))
+        forgery = gradient - honest if is_forged else None
+        self._uploads.append(_Upload(len(keys), set(keys), forgery))
         self._observer.record_upload(self.attempt_number, keys, is_forged)
         return self._collude("weight_gradient", gradient, keys, is_altered=False)
 
     def compute_group_gradients(self, groups: Sequence[Sequence[int]]) -> Iterator[Tensor]:
-        """The remainder of the upload is one more group, which by default holds the forgery."""
-        named_keys = {key for group in groups for key in group}
-        keys, forgery = next(item for item in self._forgeries if item[0] >= named_keys)
+        """The unclaimed keys are the last group, which by default holds the whole forgery."""
+        keys = {key for group in groups for key in group}
+        key_count, unclaimed_keys, forgery = next(
+            upload for upload in reversed(self._uploads) if upload.unclaimed_keys >= keys
+        )
         if handle_challenge := getattr(self._adversary, "handle_challenge", None):
-            handle_challenge(self._create_context(sorted(keys)))
-        all_groups = [*groups, sorted(keys - named_keys)]
+            handle_challenge(self._create_context(sorted(unclaimed_keys)))
+        unclaimed_keys -= keys
+        all_groups = [*groups, sorted(unclaimed_keys)]
         gradients = list(super().compute_group_gradients(all_groups))
         is_spread = getattr(self._adversary, "spreads_claims", False)
         for group, gradient in zip(all_groups, gradients, strict=True):
             is_altered = not self._corrupted_keys.isdisjoint(group)
             if forgery is not None and (is_spread or group is all_groups[-1]):
-                gradient += forgery * (len(group) / len(keys) if is_spread else 1)
+                gradient += forgery * (len(group) / key_count if is_spread else 1)
                 is_altered = True
             self._collude("weight_gradient", gradient, group, is_altered)
         return iter(gradients[:-1])

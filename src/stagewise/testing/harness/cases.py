@@ -105,6 +105,8 @@ GOODPUT_ATTACKS = {
     "withheld_claims": "withheld_claims,period=3",
     "delay": "slow,target=input_gradient,probability=0.05,reviewer=honest",
     "short_delay": "slow,seconds=0.1,probability=0.1,reviewer=honest",
+    "rare_short_delay": "slow,seconds=0.2,probability=0.005,reviewer=honest",
+    "steady_delay": "slow,seconds=0.008",
     "short_upload_delay": "slow,target=weight_gradient,seconds=0.2",
     "false_reviews": "false_reviewer",
     "withheld_reviews": "false_reviewer,reviewer=withhold",
