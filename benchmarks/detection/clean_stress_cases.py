@@ -9,6 +9,7 @@ import numpy as np
 
 from stagewise.config import DataConfig, DataSource, RunConfig
 from stagewise.testing.harness.cases import GROSS_ATTACKS, HAND_OFF_ATTACKS, TENSOR_TARGETS
+from stagewise.testing.harness.options import RATE_SCALES
 from stagewise.testing.harness.scenario import Scenario
 from stagewise.testing.harness.workload import Workload
 
@@ -122,6 +123,7 @@ def _draw_settings(generator: random.Random, is_extreme: bool) -> dict[str, obje
         "compression.weights": draw_value(("int1",) * 4 + ("float32",), ("int2",)),
         "local.workers_per_stage": draw_value((2, 2, 3, 3, 4, 4, 8, 30), (2, 3)),
         "local.emulate_links": draw_value(("false", "false", "true"), ("true",)),
+        "local.rate_scale": RATE_SCALES["tiny"] * max(hidden_size / 64, 1) ** 2,
         "local.uplink_sigma": draw_value((0.9,), (2,)),
         "scenario.restart_interval": draw_value((0, 97), (1, 5)),
         "scenario.spike_interval": draw_value((0, 0, 0, 83), (11, 43)),

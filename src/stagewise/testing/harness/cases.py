@@ -11,6 +11,7 @@ import msgspec
 from stagewise.testing.adversaries.backdoor import COMMON_TRIGGER, UNUSED_TRIGGER
 
 ATTACKERS_PER_STAGE = 3
+START_STEP = 20
 HAND_OFF_TARGETS = ("activation", "input_gradient")
 TENSOR_TARGETS = (*HAND_OFF_TARGETS, "weight_gradient")
 GROSS_ATTACKS = {
@@ -28,7 +29,7 @@ class Case(msgspec.Struct, frozen=True):
     name: str
     attacks: tuple[str, ...]
     attempt_limit: int = 30
-    start_step: int = 40
+    start_step: int = START_STEP
     overrides: tuple[str, ...] = ()
     stops_early: bool = True
     """Whether it ends once all attackers are evicted. Otherwise `attempt_limit` steps commit."""
@@ -129,46 +130,32 @@ def create_gross_mixture(count: int, keys: str = "") -> tuple[str, ...]:
 
 
 def _create_gross_cases(stage_count: int) -> list[Case]:
+    total_count = ATTACKERS_PER_STAGE * stage_count
+    counts = dict.fromkeys(TENSOR_TARGETS, total_count) | {"loss": ATTACKERS_PER_STAGE}
     cases = [
         Case(f"gross/{name}/{target}", (f"{attack},target={target},count={count}",))
         for name, attack in GROSS_ATTACKS.items()
-        for target, count in zip((*TENSOR_TARGETS, "loss"), (48, 48, 48, 3), strict=True)
+        for target, count in counts.items()
     ]
+    mixture = create_gross_mixture(total_count)
     conditions = {
-        "slowest": (
-            create_gross_mixture(ATTACKERS_PER_STAGE * stage_count),
-            "scenario.attacker_links=slowest",
+        "mixture": (mixture, ()),
+        "eight_in_stage": (create_gross_mixture(8, ",stage={middle}"), ()),
+        "slowest": (mixture, ("scenario.attacker_links=slowest",)),
+        "fastest": (mixture, ("scenario.attacker_links=fastest",)),
+        "restarts": (mixture, ("scenario.restart_interval=2",)),
+        "honest_audits": (create_gross_mixture(total_count, ",reviewer=honest"), ()),
+        "slowest_honest_audits": (
+            create_gross_mixture(total_count, ",reviewer=honest"),
+            ("scenario.attacker_links=slowest",),
         ),
-        "fastest": (
-            create_gross_mixture(ATTACKERS_PER_STAGE * stage_count),
-            "scenario.attacker_links=fastest",
-        ),
-        "restarts": (
-            create_gross_mixture(ATTACKERS_PER_STAGE * stage_count),
-            "scenario.restart_interval=2",
-        ),
-        "three_workers": (create_gross_mixture(stage_count - 1), "local.workers_per_stage=3"),
+        "three_workers": (create_gross_mixture(stage_count - 1), ("local.workers_per_stage=3",)),
     }
-    for prefix, start_step in (("hard", 40), ("step_0", 0)):
-        cases += [
-            Case(
-                f"{prefix}/mixture",
-                create_gross_mixture(ATTACKERS_PER_STAGE * stage_count),
-                30,
-                start_step,
-            ),
-            Case(
-                f"{prefix}/eight_in_stage",
-                create_gross_mixture(8, ",stage={middle}"),
-                30,
-                start_step,
-            ),
-        ]
-        cases += [
-            Case(f"{prefix}/{name}", attacks, 30, start_step, (override,))
-            for name, (attacks, override) in conditions.items()
-        ]
-    return cases
+    return cases + [
+        Case(f"{prefix}/{name}", attacks, 40, start_step, overrides)
+        for prefix, start_step in (("hard", START_STEP), ("step_0", 0))
+        for name, (attacks, overrides) in conditions.items()
+    ]
 
 
 def _create_size_cases() -> list[Case]:

@@ -25,7 +25,7 @@ class AccessLink:
     uplink_idle_time: float = 0.0
     downlink_idle_time: float = 0.0
     on_request: Callable[[Message], None] | None = None
-    """Receives each request for this machine, when it is sent. Frames must have one part."""
+    """Receives each request for this machine that is sent in one part."""
 
 
 class ShapedNetwork(FakeNetwork):
@@ -63,9 +63,10 @@ class _ShapedSocket(Socket):
         if not self.is_open or not self.process.is_alive:
             return
         content = bytes(data)
-        on_request = self.peer._link.on_request
-        if on_request is not None and HEADER.unpack_from(content)[1] == FrameKind.REQUEST:
-            on_request(decode_message(content[HEADER.size :]))
+        if (on_request := self.peer._link.on_request) is not None and len(content) > HEADER.size:
+            size, kind, _ = HEADER.unpack_from(content)
+            if kind == FrameKind.REQUEST and len(content) == HEADER.size + size:
+                on_request(decode_message(content[HEADER.size :]))
         if len(content) < MIN_TIMED_FRAME_BYTES:
             self._transmit_segment(content)
             return
