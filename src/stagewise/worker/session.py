@@ -62,13 +62,9 @@ class Session:
 
         Raises `WorkerError` if the device is faulty.
         """
-        try:
-            await self._connection.call(self._engine.declare_weights(), Done)
-        except (ConnectionError, RequestError) as error:
-            logger.info("%s did not accept the worker: %s", owner, error)
-            await asyncio.sleep(SILENCE_CHECK_SECONDS)
-            return None
         async with asyncio.TaskGroup() as tasks:
+            # A verifier replies once it has loaded the stage, which may move before then.
+            tasks.create_task(self._send_ready(owner))
             executing = tasks.create_task(self._execute_requests())
             next_owner = await self._watch_verifier(joiner, owner, drain)
             self._connection.close("the stage moved to another verifier")
@@ -79,6 +75,14 @@ class Session:
         if self._failure is not None:
             raise self._failure
         return next_owner
+
+    async def _send_ready(self, owner: str) -> None:
+        try:
+            await self._connection.call(self._engine.declare_weights(), Done)
+        except (ConnectionError, RequestError) as error:
+            logger.info("%s did not accept the worker: %s", owner, error)
+            await asyncio.sleep(SILENCE_CHECK_SECONDS)
+            self._connection.close("the verifier did not accept the worker")
 
     def _accept_request(self, message: Message) -> asyncio.Future[Message] | None:
         if isinstance(message, Progress):
