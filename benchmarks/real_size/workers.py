@@ -51,7 +51,9 @@ class Replies:
             self._outputs = codecs.encode_outputs(losses)
         else:
             self._input_gradients = [b""]
-        self.get_upload = functools.cache(self._encode_upload)
+        self._uploads: dict[int, memoryview] = {}
+        self._projection_count = 0
+        self._get_upload = functools.cache(self._encode_upload)
 
     def create_reply(self, request: Message) -> Message | None:
         match request:
@@ -60,11 +62,16 @@ class Replies:
                 results = self._outputs if is_forward else self._input_gradients
                 return messages.Tensors([results[i % len(results)] for i in request.microbatches])
             case messages.Upload():
-                return messages.WeightGradient(self.get_upload(request.codec))
+                self._uploads[request.seed] = self._get_upload(request.codec)
+                return messages.WeightGradient(self._uploads[request.seed][: request.max_size])
+            case messages.FetchUpload():
+                upload = self._uploads[request.seed]
+                return messages.WeightGradient(upload[request.offset :][: request.size])
             case messages.ChallengeUpload():
-                values = draw_floats(len(request.sample.unit_exponents))
-                projection_count = count_projections(request.sample) * len(request.groups)
-                return messages.Claims(values, draw_floats(projection_count))
+                values = draw_floats(len(request.sample.unit_exponents)) if request.sample else b""
+                self._projection_count = count_projections(request.sample) or self._projection_count
+                projections = draw_floats(self._projection_count * len(request.groups))
+                return messages.Claims(values, projections)
             case messages.Audit():
                 return messages.Measurements(draw_floats(self._count_measurements(request)))
             case messages.MeasureLink():

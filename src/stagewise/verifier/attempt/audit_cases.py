@@ -1,5 +1,6 @@
 """Builds what is audited: groups of microbatches, each with the claims that a peer can test."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
@@ -16,6 +17,8 @@ from stagewise.verifier.attempt.work_items import WorkItem, collect_operands
 
 MAX_GROUP_SIZE = 6
 """In microbatches. Smaller groups spread better over the auditors, and larger ones cost less."""
+MAX_DECODED_PAYLOAD_BYTES = 1 << 20
+"""Larger batches leave the cache, and their memory is not reused."""
 
 
 class GradientClaim(NamedTuple):
@@ -80,11 +83,15 @@ def _create_hand_off_claims(
     results = [work.results[direction] for work in group]
     payloads = [result.payload for result in results]
     name: ResultName = "loss" if codecs.layout.is_last else "activation"
-    if direction is Direction.FORWARD:
-        cells = codecs.decode_output_cells(payloads)
-    else:
-        name, cells = "input gradient", codecs.decode_input_gradient_cells(payloads)
-    columns = measure_cells(*cells, seed)
+    decode_cells = codecs.decode_output_cells
+    if direction is Direction.BACKWARD:
+        name, decode_cells = "input gradient", codecs.decode_input_gradient_cells
+    batch_size = math.ceil(MAX_DECODED_PAYLOAD_BYTES / codecs.hand_off_size)
+    batches = [
+        measure_cells(*decode_cells(payloads[row : row + batch_size]), seed, row)
+        for row in range(0, len(group), batch_size)
+    ]
+    columns = np.concatenate(batches, axis=1)
     indices = start + np.arange(columns[0].size).reshape(len(group), -1)
     claims = []
     for worker_id in dict.fromkeys(result.worker_id for result in results):

@@ -12,6 +12,7 @@ from stagewise.detection.uploads.checksum import list_checkable_codecs
 from stagewise.protocol.base import Done
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import MAX_TASK_SIZE, SelfTest
+from stagewise.storage.footprint import MAX_AUTO_UPLOAD_BYTES
 from stagewise.verifier.scheduling.capacity import CapacityModel
 from stagewise.verifier.scheduling.delays import drain_delays
 from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
@@ -53,7 +54,9 @@ class WorkerPool:
         self._recent_flow_seconds: deque[float] = deque(maxlen=FLOW_SAMPLE_COUNT)
         configured = config.compression.weight_gradient
         names = list_checkable_codecs(codecs.layout) if configured == "auto" else (configured,)
-        self.upload_sizes = {name: codecs.get_gradient_codec(name).payload_size for name in names}
+        sizes = {name: codecs.get_gradient_codec(name).payload_size for name in names}
+        max_size = max(MAX_AUTO_UPLOAD_BYTES, min(sizes.values()))
+        self.upload_sizes = {name: size for name, size in sizes.items() if size <= max_size}
         self.detector = detector
         self.capacity = CapacityModel(config, codecs, self.upload_sizes)
         self.links: dict[int, WorkerLink] = {}

@@ -16,6 +16,8 @@ from stagewise.verifier.scheduling.link import RequestCost, RequestKind, Resourc
 CHUNK_SIZE = 256 * 1024
 CHUNK_WINDOW = 8
 MIN_DELTA_COUNT = 8
+MIN_RELEASED_REPLICA_BYTES = 256 << 20
+"""The steps of a smaller stage are so short that a `Plan` can overtake one of an older version."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -45,6 +47,10 @@ class ReplicaFeed:
         return self._replicas[-1].replica_hash
 
     def find_replica(self, version: int) -> Replica | None:
+        """A large stage also releases its older replicas. Open attempts need only their hashes."""
+        is_large = self._codec.full_size >= MIN_RELEASED_REPLICA_BYTES
+        while is_large and len(self._replicas) > 1 and self._replicas[0].version < version:
+            self._replicas.popleft()
         return next((replica for replica in self._replicas if replica.version == version), None)
 
     def publish_state(self, state: StageState, delta: memoryview) -> None:
