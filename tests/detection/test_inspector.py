@@ -79,11 +79,12 @@ def test_gross_cohort_of_a_middle_stage_is_violations(step, is_forward, name):
     assert select_violations(flags) == COHORT
 
 
-@pytest.mark.parametrize("is_forward", [True, False])
-def test_last_stage_has_violations_only_if_most_of_the_cohort_deviates(is_forward):
-    find = functools.partial(find_flags, 0, 2, is_forward, CORRUPTIONS["noise"])
-    assert select_violations(find(len(SHARE))) == set()
-    assert len(select_violations(find(len(COHORT)))) > len(COHORT) / 2
+@pytest.mark.parametrize(("stage_index", "is_forward"), [(0, True), (2, True), (2, False)])
+def test_end_stage_has_violations_only_if_most_results_deviate(stage_index, is_forward):
+    find = functools.partial(find_flags, 0, stage_index, is_forward, CORRUPTIONS["noise"])
+    assert select_violations(find(2)) == set()
+    assert len(select_violations(find(len(SHARE)))) > len(SHARE) / 2
+    assert len(select_violations(find(len(COHORT), sorted(COHORT)))) > len(COHORT) / 2
 
 
 def test_cohort_that_skips_its_stage_is_violations():
@@ -112,9 +113,9 @@ def test_gate_rejects_an_unmeasurable_result(stage_index, is_forward, factor):
     assert select_violations(flags) == {0}
 
 
-def test_both_of_two_disagreeing_workers_are_outliers():
+def test_both_of_two_disagreeing_workers_are_flagged():
     flags = find_flags(12, 0, True, CORRUPTIONS["doubled"], 8, [0] * 8 + [1] * 8)
-    assert (flags.keys(), select_violations(flags)) == (COHORT, set())
+    assert (flags.keys(), select_violations(flags)) == (COHORT, set(range(8)))
 
 
 def test_worker_with_most_results_has_one_vote():

@@ -87,6 +87,7 @@ class StageBatch:
             self.output_gradients[:share_size],
             self.input_gradients[:share_size],
             codec.create_decoder(codec.encode(gradient.flatten(), seed), seed),
+            codec.relative_error,
         )
 
 

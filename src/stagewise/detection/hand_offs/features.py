@@ -27,6 +27,8 @@ RETAINED_TOKEN_COUNT = 64
 ENERGY_EPSILON = np.float32(1e-36)
 SLOPE_PRIOR_FRACTION = 0.1
 """A reference that varies less than this fraction of the rounding noise has a slope near 1."""
+MAX_BASELINE_GAIN = 2.0
+"""At a larger log gain, the update hides the reference, and the slope varies with the data."""
 
 
 class Feature(IntEnum):
@@ -88,6 +90,8 @@ def measure_hand_offs(
 
 def compute_widenings(features: np.ndarray, centers: np.ndarray) -> np.ndarray:
     """Return how noisy, repetitive or unlike the baseline's `centers` each result's input is."""
+    if centers[Feature.GAIN] > MAX_BASELINE_GAIN:
+        return np.full(len(features), np.inf)
     maxima = np.maximum(features, centers)
     shifts = np.abs(features[:, Feature.INPUT_SIZE] - centers[Feature.INPUT_SIZE])
     return shifts + 6 * maxima[:, Feature.SLOPE_ERROR] + maxima[:, Feature.INVERSE_RANK]

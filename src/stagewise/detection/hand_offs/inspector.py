@@ -147,7 +147,9 @@ class Inspector:
             is_loss = self._layout.is_last and is_forward
             compute = compute_loss_widenings if is_loss else compute_widenings
             widenings = weight_change + compute(features, statistics.centers)
-            row_flags |= find_baseline_flags(features, statistics, widenings, thresholds)
+            row_flags |= find_baseline_flags(
+                features, worker_ids, statistics, widenings, thresholds
+            )
         return flags | {measured[row].microbatch: flag for row, flag in row_flags.items()}
 
     def update_baseline(

@@ -82,10 +82,11 @@ def compute_loss_widenings(features: np.ndarray, centers: np.ndarray) -> np.ndar
         shifts[:, LossFeature.MEAN_ALIGNMENT] / np.exp(centers[LossFeature.ALIGNMENT_DEVIATION])
         + shifts[:, LossFeature.ALIGNMENT_DEVIATION]
         + shifts[:, LossFeature.INPUT_SIZE]
-        # Losses change by more nats in a step if the logits are large.
-        + np.exp(np.maximum(features, centers)[:, LossFeature.ALIGNMENT_DEVIATION])
     )
-    return 3 * distances + 10 / np.minimum(features, centers)[:, LossFeature.LABEL_COUNT]
+    # Large logits turn a small shift of the input into a large change of the losses.
+    logit_deviations = np.exp(np.maximum(features, centers)[:, LossFeature.ALIGNMENT_DEVIATION])
+    label_counts = np.minimum(features, centers)[:, LossFeature.LABEL_COUNT]
+    return (1.5 + 3 * logit_deviations) * distances + 10 / label_counts
 
 
 def predict_untrained_loss_centers(medians: np.ndarray, model: ModelConfig) -> np.ndarray:

@@ -5,6 +5,7 @@ even if all workers agree, so its errors would stall the run. It is wide, and wi
 makes the baseline less relevant. journal/statistical-checks.md has the measurements.
 """
 
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from enum import IntEnum
 from math import inf
@@ -20,6 +21,8 @@ from stagewise.detection.hand_offs.observation import Flag
 from stagewise.model.layout import StageLayout
 
 SPREAD_MULTIPLE = 6.0
+MIN_SHARE_FLAG_COUNT = 3
+"""Fewer deviating results of one worker may all be rare data."""
 
 
 class Thresholds(NamedTuple):
@@ -45,11 +48,10 @@ ACTIVATION_THRESHOLDS = Thresholds(
 )
 GRADIENT_THRESHOLDS = ACTIVATION_THRESHOLDS._replace(baseline={Feature.SLOPE: (0.32, 0.32)})
 LAST_STAGE_THRESHOLDS = Thresholds(ACTIVATION_THRESHOLDS.cohort, {Feature.SLOPE: (0.42, 0.42)})
-FIRST_STAGE_THRESHOLDS = Thresholds(ACTIVATION_THRESHOLDS.cohort, {})
-"""The update can be hundreds of times the embedding. The checksum replaces the baseline rule."""
+FIRST_STAGE_THRESHOLDS = GRADIENT_THRESHOLDS._replace(invariant=None)
 LOSS_THRESHOLDS = Thresholds(
     cohort={LossFeature.DEVIATION: 0.2, LossFeature.CORRELATION: 0.2, LossFeature.NORMALIZER: 0.3},
-    baseline={LossFeature.CORRELATION: (0.17, inf), LossFeature.NORMALIZER: (0.9, 0.9)},
+    baseline={LossFeature.CORRELATION: (0.24, inf), LossFeature.NORMALIZER: (0.7, 0.7)},
 )
 
 
@@ -76,11 +78,15 @@ def find_cohort_outliers(
 
 
 def find_baseline_flags(
-    features: np.ndarray, baseline: Statistics, widenings: np.ndarray, thresholds: Thresholds
+    features: np.ndarray,
+    worker_ids: Sequence[int],
+    baseline: Statistics,
+    widenings: np.ndarray,
+    thresholds: Thresholds,
 ) -> dict[int, Flag]:
     """Return flags by row. `widenings` holds the fraction to add to each row's thresholds.
 
-    If most rows deviate, the peers that would repeat them may be as wrong, so all are violations.
+    Rare data does not explain deviations in most of a share or of the cohort. Those are violations.
     """
     flags: dict[int, Flag] = {}
     for feature, (below, above) in thresholds.baseline.items():
@@ -88,8 +94,11 @@ def find_baseline_flags(
         factors = 1 + widenings + SPREAD_MULTIPLE * baseline.spreads[feature]
         limits = center - below * factors, center + above * factors
         flags = _flag_rows(features, feature, *limits, feature is thresholds.invariant) | flags
-    if 2 * len(flags) > len(features):
-        return {row: Flag(True, flag.detail) for row, flag in flags.items()}
+    share_sizes, flag_counts = Counter(worker_ids), Counter(worker_ids[row] for row in flags)
+    for row, flag in flags.items():
+        min_count = max(MIN_SHARE_FLAG_COUNT, share_sizes[worker_ids[row]] // 2 + 1)
+        if 2 * len(flags) > len(features) or flag_counts[worker_ids[row]] >= min_count:
+            flags[row] = Flag(True, flag.detail)
     return flags
 
 

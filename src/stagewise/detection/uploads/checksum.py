@@ -28,10 +28,12 @@ MIN_RELATIVE_GAIN = 0.25
 """The identity divides by the norms' gains. A channel with a smaller one is mostly codec noise."""
 UNDERFLOW_VARIANCE = 1e-20
 """The gradient codec squares its values in float32, so it can round smaller terms to zero."""
-OUTLIER_DEVIATION, VIOLATION_DEVIATION, ERROR_MULTIPLE = 0.02, 0.3, 5.0
+ARITHMETIC_VARIANCE = 1e-6
+"""The relative noise energy of an upload even without a codec."""
+OUTLIER_DEVIATION, VIOLATION_DEVIATION, ERROR_MULTIPLE = 0.02, 0.1, 5.0
 """The thresholds of the slope's distance from 1. Each is widened by this multiple of its error."""
-MAX_CONFIRMED_DEVIATION = 0.2
-"""Limits both the distance and the error, since a worker can raise the error by adding noise."""
+MAX_CONFIRMED_ERROR, MAX_NOISE_RATIO = 0.2, 4.0
+"""A worker can raise the error by adding noise, so a confirmation also has fixed limits."""
 MAX_ERROR_PER_CHANNEL, LAST_STAGE_NOISE_FACTOR = 0.024, 4
 """Of a gradient codec. At the last stage, the head's and the layers' terms cancel, but their noise
 adds."""
@@ -42,9 +44,10 @@ class SlopeFit(NamedTuple):
 
     slope: float
     standard_error: float
-    """Estimated from the residual, which is mostly the gradient codec's noise."""
     rounding_bias: float
     """The fraction of the hand-offs' side that is rounding noise, which lowers the slope."""
+    noise_ratio: float
+    """The energy of the residual over that of both codecs' noise."""
 
 
 class _Side(NamedTuple):
@@ -91,14 +94,21 @@ class UploadChecksum:
         output_gradients: Sequence[bytes],
         input_gradients: Sequence[bytes],
         decoder: GradientDecoder,
+        codec_error: float,
     ) -> Flag | None:
-        """Return None if the statistics confirm the upload in `decoder`, and otherwise a flag."""
+        """Return None if the statistics confirm the upload in `decoder`, and otherwise a flag.
+
+        The lists hold the share's payloads. `codec_error` is the gradient codec's relative error.
+        """
         if self._layout.is_first and self._has_unused_embedding_rows(inputs, decoder):
             return Flag(True, "an embedding row is not zero, but its token is not in the share")
-        fit = self.fit_slope(inputs, outputs, output_gradients, input_gradients, decoder)
+        fit = self.fit_slope(
+            inputs, outputs, output_gradients, input_gradients, decoder, codec_error
+        )
         deviation, error = abs(fit.slope - 1), math.hypot(fit.standard_error, fit.rounding_bias)
         excess = deviation - ERROR_MULTIPLE * error
-        if excess < OUTLIER_DEVIATION and max(deviation, error) < MAX_CONFIRMED_DEVIATION:
+        is_precise = max(deviation, error) < MAX_CONFIRMED_ERROR
+        if is_precise and excess < OUTLIER_DEVIATION and fit.noise_ratio < MAX_NOISE_RATIO:
             return None
         return Flag(
             excess > VIOLATION_DEVIATION,
@@ -113,16 +123,20 @@ class UploadChecksum:
         output_gradients: Sequence[bytes],
         input_gradients: Sequence[bytes],
         decoder: GradientDecoder,
+        codec_error: float,
     ) -> SlopeFit:
         """Return the whitened regression. It is NaN if a side is not finite, or has no signal."""
         hand_offs = self._sum_hand_offs(inputs, outputs, output_gradients, input_gradients)
         upload, is_usable = self._sum_upload(decoder)
         matrices = np.array([*hand_offs, *upload])[:, is_usable][:, :, is_usable]
-        if not np.isfinite(matrices).all():
-            return SlopeFit(math.nan, math.nan, math.nan)
-        expected, rounding_covariance, actual, codec_covariance = matrices
+        if not (matrices.size and np.isfinite(matrices).all()):
+            return SlopeFit(math.nan, math.nan, math.nan, math.nan)
+        expected, rounding_covariance, actual, upload_covariance = matrices
+        noise_fraction = codec_error**2 / (1 + codec_error**2) + ARITHMETIC_VARIANCE
         # In this basis, the entries of the antisymmetric noise are uncorrelated.
-        eigenvalues, basis = np.linalg.eigh(rounding_covariance + codec_covariance)
+        eigenvalues, basis = np.linalg.eigh(
+            rounding_covariance + noise_fraction * upload_covariance
+        )
         variances = eigenvalues + eigenvalues.sum() / self._channel_count**2
         weights = (variances[:, None] + variances) ** -0.5
         expected, actual = (
@@ -130,12 +144,14 @@ class UploadChecksum:
         )
         energy = np.vdot(expected, expected)
         slope = np.vdot(expected, actual) / energy
-        residual = actual - slope * expected
+        noise_ratio = np.square(actual - slope * expected).mean()
         rounding_variances = np.vecdot(basis.T @ rounding_covariance, basis.T)
         return SlopeFit(
             float(slope),
-            float(np.sqrt(2 * np.vdot(residual, residual) / residual.size / energy)),
+            # If one block dominates the gradient, its noise changes the slope, not the residual.
+            float(np.sqrt(2 * max(noise_ratio, 1) / energy)),
             float(2 * (rounding_variances @ np.square(weights)).sum() / energy),
+            float(noise_ratio),
         )
 
     def _sum_hand_offs(
@@ -160,7 +176,7 @@ class UploadChecksum:
     def _sum_upload(self, decoder: GradientDecoder) -> tuple[_Side, np.ndarray]:
         """Return the upload's side, and whether each channel's gains are large enough.
 
-        The covariance is that of noise as large as the upload. It only weighs the regression.
+        The covariance is that of noise as large as the upload.
         """
         product, covariance = np.zeros((2, self._channel_count, self._channel_count))
         gains = unit_gains = np.ones(self._channel_count, np.float32)

@@ -232,6 +232,7 @@ class StageTasks:
             [work.output_gradient for work in share],
             [work.input_gradient for work in share],
             self.create_decoder(encoded),
+            self.codecs.get_gradient_codec(encoded.codec).relative_error,
         )
 
     def check_sizes(
