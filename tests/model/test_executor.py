@@ -181,6 +181,25 @@ def test_repeated_forward_replaces_the_key_and_invalidates_its_backward(case):
     assert_close(executor.compute_weight_gradient([0, 1]), case.run_autograd([0, 1])[2])
 
 
+@pytest.mark.parametrize("change", ["none", "dropped key", "repeated key", "group gradient"])
+def test_partial_sum_does_not_change_the_weight_gradient(case, change):
+    executor, keys = case.create_executor(), list(range(BATCH_SIZE))
+    case.run_forward(executor, keys)
+    case.run_backward(executor, keys)
+    executor.add_weight_gradient([0, 1])
+    executor.add_weight_gradient([1, 2])
+    if change == "dropped key":
+        keys.remove(1)
+    elif change == "repeated key":
+        case.inputs[1], case.output_gradients[1] = case.inputs[4], case.output_gradients[4]
+        case.run_forward(executor, [1])
+        case.run_backward(executor, [1])
+    elif change == "group gradient":
+        assert_close(next(executor.compute_group_gradients([[3]])), case.run_autograd([3])[2])
+    for _ in range(2):
+        assert_close(executor.compute_weight_gradient(keys), case.run_autograd(keys)[2])
+
+
 def test_arguments_are_not_modified_and_results_are_not_retained(case):
     executor = case.create_executor()
     arguments = [case.inputs, case.labels, case.output_gradients, case.weights]

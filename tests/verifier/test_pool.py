@@ -34,7 +34,7 @@ class OpenPool(WorkerPool):
             )
             link = WorkerLink(worker_id, connection, Ready([], None, 0))
             link.is_measured, link.replica_hashes = True, ["replica"]
-            link.compute_peaks[RequestKind.UPLOAD] = ComputePeak(1.0, 1)
+            link.compute_peaks[RequestKind.TRANSFER] = ComputePeak(1.0, 1)
             self.add_link(link)
         self.select_workers("replica")
         self.active = self.begin_attempt().links
@@ -66,7 +66,7 @@ def test_worker_cannot_extend_its_deadline_by_trickling_earlier_replies():
         link = pool.active[0]
         link.connection.receive_bytes_per_second = UPLINK_BYTES_PER_SECOND / 1000
         upload = link.send_request(
-            Done(), Done, RequestCost(RequestKind.UPLOAD, 0, int(UPLINK_BYTES_PER_SECOND))
+            Done(), Done, RequestCost(RequestKind.TRANSFER, 0, int(UPLINK_BYTES_PER_SECOND))
         )
         link.waited_seconds = 5.0
         timer = asyncio.create_task(pool.deadlines.enforce_deadlines())
@@ -102,14 +102,14 @@ def test_first_task_of_a_large_stage_may_take_minutes():
 
 def test_workers_far_slower_than_their_peers_are_replaced_but_stay_connected():
     pool = OpenPool(worker_count=4, model=LARGE_MODEL)
-    wait_for_replies(pool, RequestKind.UPLOAD, seconds=90)
+    wait_for_replies(pool, RequestKind.TRANSFER, seconds=90)
     assert (len(pool.active), count_disconnections(pool)) == (1, 0)
 
 
 def test_unresponsive_workers_are_disconnected():
     for model, seconds in ((None, 21), (LARGE_MODEL, 110)):
         pool = OpenPool(worker_count=4, model=model)
-        wait_for_replies(pool, RequestKind.UPLOAD, seconds)
+        wait_for_replies(pool, RequestKind.TRANSFER, seconds)
         assert count_disconnections(pool) == 4
 
 
@@ -123,57 +123,41 @@ def test_a_rare_kind_of_request_keeps_its_deadline():
     assert len(pool.active) == 4
 
 
-def count_active_after_backlog(busy_count: int) -> int:
-    """Give `busy_count` of 8 workers 20 tasks each, which they answer at intervals of 0.2 s."""
+def answer_requests(cost: RequestCost, reply_seconds: list[float]) -> dict[int, float]:
+    """Let each worker answer 20 requests at its interval. Return when each late one is replaced."""
 
-    async def answer_tasks() -> int:
-        pool, loop = OpenPool(worker_count=8), asyncio.get_running_loop()
-        pool.flow_seconds = 2.0
-        for link in list(pool.active.values())[:busy_count]:
+    async def run_attempt() -> dict[int, float]:
+        pool, loop = OpenPool(len(reply_seconds)), asyncio.get_running_loop()
+        pool.flow_seconds, start_time, late_times = 2.0, loop.time(), {}
+        for link in pool.links.values():
+            link.overheads[cost.kind] = 0.01
+        pool.begin_attempt()
+        for link, seconds in zip(pool.links.values(), reply_seconds, strict=True):
             for index in range(1, 21):
                 reply = link.connection.call.return_value = loop.create_future()
-                loop.call_later(0.2 * index, reply.set_result, Done())
-                link.send_request(Done(), Done, RequestCost(RequestKind.HAND_OFF))
+                loop.call_later(seconds * index, reply.set_result, Done())
+                link.send_request(Done(), Done, cost)
         timer = asyncio.create_task(pool.deadlines.enforce_deadlines())
-        await asyncio.sleep(5)
-        timer.cancel()
-        return len(pool.active)
-
-    return run_in_virtual_time(answer_tasks())
-
-
-def test_long_queue_makes_a_worker_late_only_while_its_peers_are_idle():
-    assert count_active_after_backlog(busy_count=1) == 7
-    assert count_active_after_backlog(busy_count=8) == 8
-
-
-def measure_upload_wait(bytes_per_second: float, compute_seconds: float = 0.0) -> float | None:
-    """Return when an upload of 1 MB with a deadline of 2.5 s is abandoned, or None if never."""
-
-    async def receive_upload() -> float | None:
-        pool, loop = OpenPool(worker_count=4), asyncio.get_running_loop()
-        for link in pool.links.values():
-            link.compute_peaks[RequestKind.UPLOAD] = ComputePeak(0.0, 1)
-        link, start_time, size = pool.active[0], loop.time(), int(UPLINK_BYTES_PER_SECOND)
-        upload = link.send_request(Done(), Done, RequestCost(RequestKind.UPLOAD, 0, size))
-        timer = asyncio.create_task(pool.deadlines.enforce_deadlines())
-        await asyncio.sleep(compute_seconds)
-        while link.connection.received_byte_count < size and not upload.done():
+        while (seconds := loop.time() - start_time) < 5:
+            late_times = dict.fromkeys(pool.links.keys() - pool.active, seconds) | late_times
             await asyncio.sleep(0.01)
-            link.connection.received_byte_count += int(0.01 * bytes_per_second)
         timer.cancel()
-        return loop.time() - start_time if upload.done() else None
+        return late_times
 
-    return run_in_virtual_time(receive_upload())
-
-
-def test_upload_that_cannot_meet_its_deadline_is_abandoned_early():
-    assert measure_upload_wait(UPLINK_BYTES_PER_SECOND / 4) < 1
+    return run_in_virtual_time(run_attempt())
 
 
-def test_upload_that_can_meet_its_deadline_is_not_abandoned():
-    assert measure_upload_wait(UPLINK_BYTES_PER_SECOND / 2) is None
-    assert measure_upload_wait(UPLINK_BYTES_PER_SECOND, compute_seconds=1.3) is None
+def test_small_delays_add_up_unless_most_workers_share_them():
+    cost = RequestCost(RequestKind.HAND_OFF)
+    assert answer_requests(cost, [0.2] * 2 + [0.01] * 6).keys() == {0, 1}
+    assert not answer_requests(cost, [0.2] * 8)
+
+
+def test_upload_far_below_its_planned_rate_is_abandoned_early():
+    """The upload is planned to take 1 s, and takes worker 0 four times as long."""
+    cost = RequestCost(RequestKind.TRANSFER, reply_size=int(UPLINK_BYTES_PER_SECOND / 20))
+    late_times = answer_requests(cost, [0.2, 0.1, *[0.05] * 6])
+    assert late_times.keys() == {0} and late_times[0] < 2.5
 
 
 def test_first_link_sample_of_a_slow_worker_may_take_a_minute():

@@ -9,7 +9,17 @@ from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import AttemptId
-from stagewise.protocol.worker import Backward, Forward, Ready, WeightsChunk, WeightsDelta
+from stagewise.protocol.worker import (
+    AddGradient,
+    Backward,
+    DeltaPart,
+    FetchUpload,
+    Forward,
+    Ready,
+    Upload,
+    WeightsChunk,
+    WeightsDelta,
+)
 from stagewise.worker import device
 from stagewise.worker.engine import MAX_BATCH_SIZE, Engine, can_batch
 from stagewise.worker.errors import WorkerError
@@ -91,6 +101,37 @@ def test_open_attempts_keep_their_own_weights_and_activations():
     with pytest.raises(RequestError) as error:
         engine.execute_batch([backward])
     assert error.value.code == "unknown_attempt"
+
+
+def test_delta_in_parts_replaces_the_parts_of_an_interrupted_one():
+    engine, new_hash = create_loaded_engine(), hash_weights(2 * WEIGHTS)
+    delta = memoryview(engine.codecs.replica.encode_delta(2 * WEIGHTS, WEIGHTS))
+    for request in (
+        DeltaPart(0, memoryview(bytes(5000))),
+        DeltaPart(0, delta[:1000]),
+        DeltaPart(1000, delta[1000:3000]),
+        WeightsDelta(REPLICA_HASH, new_hash, delta[3000:], 2, offset=3000),
+    ):
+        engine.execute_batch([request])
+    assert engine.declare_weights().replica_hashes[0] == new_hash
+
+
+def test_upload_in_parts_equals_the_whole_upload():
+    engine = create_loaded_engine()
+    inputs = torch.randn(3, 8, 64, generator=torch.Generator().manual_seed(0))
+    forward = create_forward(engine, [0, 1, 2], inputs)
+    upload = Upload(ATTEMPT, [0, 1, 2], "float32", seed=1)
+    requests = [
+        *(forward, Backward(ATTEMPT, [0, 1, 2], forward.inputs), upload),
+        AddGradient(ATTEMPT, [0, 1]),
+        replace(upload, seed=2, max_size=1000, added_count=2),
+        FetchUpload(ATTEMPT, 2, offset=1000, size=10**9),
+    ]
+    *_, whole, _, first, rest = (engine.execute_batch([request])[0] for request in requests)
+    decode = engine.codecs.get_gradient_codec("float32").decode
+    assert len(first.payload) == 1000
+    actual = decode(b"".join((first.payload, rest.payload)), 2)
+    torch.testing.assert_close(actual, decode(whole.payload, 1))
 
 
 def test_batched_requests_get_the_results_of_separate_ones():

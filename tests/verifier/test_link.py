@@ -1,0 +1,73 @@
+"""The order in which a verifier sends bulk requests and hand-offs to one worker."""
+
+import asyncio
+from unittest import mock
+
+from stagewise.protocol.base import Done
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.worker import DeltaPart, FetchUpload, Forward, Ready, WeightsDelta
+from stagewise.verifier.scheduling.link import (
+    BULK_WINDOW,
+    RequestCost,
+    RequestKind,
+    Resource,
+    WorkerLink,
+)
+
+ATTEMPT = AttemptId(1, 0, 0)
+COST = RequestCost(RequestKind.TRANSFER)
+FETCHES = [FetchUpload(ATTEMPT, 0, offset, 1) for offset in range(5)]
+DELTA = [
+    *(DeltaPart(offset, memoryview(b"x")) for offset in range(4)),
+    WeightsDelta("old", "new", memoryview(b"x"), 2, offset=4),
+]
+
+
+class RecordedLink(WorkerLink):
+    def __init__(self):
+        super().__init__(0, mock.Mock(call=self._call, receive_bytes_per_second=None), Ready([], None, 0))
+        self.sent_messages, self._replies = [], []
+
+    def _call(self, message, reply_type):
+        self.sent_messages.append(message)
+        self._replies.append(asyncio.get_running_loop().create_future())
+        return self._replies[-1]
+
+    def send_bulk(self, messages, resource):
+        return [self.send_request(message, Done, COST, resource) for message in messages]
+
+    def send_forward(self, replica_hash):
+        self.send_request(task := Forward(ATTEMPT, replica_hash, [0], [b""], [b""]), Done, COST)
+        return task
+
+    async def answer_requests(self):
+        while self._replies:
+            self._replies.pop(0).set_result(Done())
+            await asyncio.sleep(0)
+
+
+def test_hand_off_overtakes_bulk_requests_but_not_its_own_weights():
+    async def check_order(messages, resource, replica_hash, expected_index):
+        link = RecordedLink()
+        link.send_bulk(messages, resource)
+        task = link.send_forward(replica_hash)
+        await link.answer_requests()
+        assert link.sent_messages == [*messages[:expected_index], task, *messages[expected_index:]]
+
+    asyncio.run(check_order(FETCHES, Resource.UPLINK, "old", BULK_WINDOW))
+    asyncio.run(check_order(DELTA, Resource.DOWNLINK, "old", BULK_WINDOW))
+    asyncio.run(check_order(DELTA, Resource.DOWNLINK, "new", len(DELTA)))
+
+
+def test_late_worker_loses_its_queued_tasks_and_still_gets_its_delta():
+    async def abandon_link():
+        link = RecordedLink()
+        fetches = link.send_bulk(FETCHES, Resource.UPLINK)
+        parts = link.send_bulk(DELTA, Resource.DOWNLINK)
+        link.abandon_requests()
+        assert [future.result() for future in fetches] == [None] * len(FETCHES)
+        await link.answer_requests()
+        assert link.sent_messages == [*FETCHES[:BULK_WINDOW], *DELTA]
+        assert await parts[-1] == Done() and not link.is_overdue
+
+    asyncio.run(abandon_link())
