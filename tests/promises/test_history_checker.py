@@ -110,6 +110,11 @@ def commit_sample_twice(history: History) -> History:
     return alter_commit(history, sample_ranges=get_commit(history, STEP - 1).sample_ranges)
 
 
+def skip_sample(history: History) -> History:
+    *ranges, (start, stop) = get_commit(history, STEP - 8).sample_ranges
+    return alter_commit(history, STEP - 8, sample_ranges=(*ranges, (start + 1, stop)))
+
+
 def remove_evictions(history: History) -> History:
     records = [record for record in history.records if not isinstance(record, Eviction)]
     return dataclasses.replace(history, records=records)
@@ -157,7 +162,7 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
     (
         "P1",
         "skips samples",
-        lambda h: alter_commit(h, STEP - 8, sample_ranges=((10**4, 10**4 + 1),)),
+        skip_sample,
     ),
     ("P1", "again", commit_sample_twice),
     (

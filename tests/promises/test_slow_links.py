@@ -42,7 +42,7 @@ def test_compressed_results_of_evicted_workers_are_not_committed(tmp_path, targe
     assert evicted_names <= {result.node for result in results if result.is_compressed}
 
 
-def test_p4_weight_gradient_attacker_on_a_slow_link_is_evicted_by_its_products(tmp_path):
+def test_p4_weight_gradient_attacker_on_a_slow_link_is_evicted_by_its_audits(tmp_path):
     """On these uplinks, one shadow upload takes 20 seconds and its hand-offs less than one."""
 
     class Cluster(LocalCluster):
@@ -59,4 +59,4 @@ def test_p4_weight_gradient_attacker_on_a_slow_link_is_evicted_by_its_products(t
         status = cluster.wait_until(lambda status: any(item.evidence for item in status.workers))
     (evicted,) = (worker for worker in status.workers if worker.evidence)
     assert evicted.name in read_attack_plan(cluster.run_directory).attacks
-    assert "gradient product" in evicted.evidence.detail
+    assert "weight gradient" in evicted.evidence.detail

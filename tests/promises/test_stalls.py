@@ -128,27 +128,31 @@ def test_status_comes_from_the_successor_of_a_leader_that_is_cut_off(tmp_path):
     ],
 )
 def test_stage_with_only_attackers_commits_nothing(tmp_path, attack, stage_index):
-    attacks = [f"{attack},stage={stage_index},count=3,start_step=5"]
-    with RecordedCluster(tmp_path, attacks, workers_per_stage=4) as cluster:
+    """The attackers agree with each other. They are a third of the enrolled workers."""
+    attacks = [f"{attack},stage={stage_index},count=2,start_step=5"]
+    with RecordedCluster(tmp_path, attacks, workers_per_stage=6) as cluster:
         attackers = read_attack_plan(cluster.run_directory).attacks
-        (honest_worker,) = set(cluster.list_nodes("worker", stage_index)).difference(attackers)
+        honest_workers = set(cluster.list_nodes("worker", stage_index)).difference(attackers)
         with cluster.hold_in_phase("verifier-0", "flow"):
-            cluster.stop_node(honest_worker)
+            for name in honest_workers:
+                cluster.stop_node(name)
         status = cluster.wait_until(
             lambda status: (
                 status.committed_step_count > 5
                 or (
-                    (status.state, status.committed_step_count) == ("stalled", 5)
+                    status.committed_step_count == 5
+                    and status.state in ("stalled", "diverged")
                     and (
                         status.refused_attempt_count > 20
-                        or status.stages[stage_index].live_worker_count == 0
+                        or status.stages[stage_index].live_worker_count < 2
                     )
                 )
             )
         )
         assert status.committed_step_count == 5
         assert [stall.stage_index for stall in status.stalls] == [stage_index], status.stalls
-        cluster.start_node(honest_worker)
+        for name in honest_workers:
+            cluster.start_node(name)
         cluster.wait_for_steps(10)
     check_history(cluster)
 

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator
 
 from stagewise.deployment.run_directory import OPERATOR_NAME
 from stagewise.launcher.cluster import LocalCluster
-from stagewise.protocol.base import Done, Message
+from stagewise.protocol.base import Done, Failure, Message
 from stagewise.protocol.framing import (
     MAX_FRAME_BYTES,
     FrameKind,
@@ -17,6 +17,7 @@ from stagewise.protocol.framing import (
 )
 from stagewise.protocol.worker import (
     PROTOCOL_VERSION,
+    Audit,
     Forward,
     Hello,
     Join,
@@ -28,6 +29,8 @@ from stagewise.transport.identity import WorkerKey
 from stagewise.transport.invitation import Invitation, create_invitation
 from stagewise.transport.peers import parse_address
 from stagewise.transport.tls import create_tls_context
+
+TASK_ERROR = Failure("task_error", "out of memory")
 
 
 class WorkerClient:
@@ -91,12 +94,14 @@ class WorkerClient:
         self.send_frame(FrameKind.REPLY, call_id, LinkSample(bytes(request.size)))
 
     async def wait_for_forward(self) -> tuple[int, Forward]:
-        """Acknowledge every request until a forward task arrives."""
+        """Decline audits and acknowledge all else, until a forward task arrives."""
         while True:
             call_id, request = await self.read_message(FrameKind.REQUEST)
             if isinstance(request, Forward):
                 return call_id, request
-            self.send_frame(FrameKind.REPLY, call_id, Done())
+            self.send_frame(
+                FrameKind.REPLY, call_id, TASK_ERROR if isinstance(request, Audit) else Done()
+            )
 
 
 def invite_worker(cluster: LocalCluster, stage_index: int) -> Invitation:

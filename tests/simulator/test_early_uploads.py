@@ -9,6 +9,7 @@ import pytest
 
 from stagewise.detection.detector import StageDetector
 from stagewise.testing.simulator.simulation import Simulation
+from stagewise.testing.simulator.world import ViolationError
 from stagewise.verifier.attempt import open_attempt, upload_requests
 from stagewise.verifier.attempt.upload_requests import UploadRequests
 from stagewise.verifier.scheduling.capacity import CapacityModel
@@ -49,4 +50,6 @@ def test_upload_with_a_dropped_microbatch_is_caught(monkeypatch):
         return fetch_upload(requests, next(supersets, work_items))
 
     monkeypatch.setattr(UploadRequests, "fetch_upload", fetch_superset)
-    assert any(map(find_refuted_honest_workers, SEEDS))
+    with pytest.raises(ViolationError, match="free of dropped microbatches"):
+        for seed in SEEDS:
+            Simulation(seed).run()

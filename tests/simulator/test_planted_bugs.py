@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 
 from stagewise.coordinator import health, leader
+from stagewise.coordinator.placement import PlacementPlan
 from stagewise.detection.eviction_policy import DecayingScore, WorkerRecord
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import Commit, Evidence
@@ -138,8 +139,8 @@ def evict_on_timeouts(monkeypatch):
 def disable_failover(monkeypatch):
     place_stages = leader.place_stages
 
-    def keep_placements(stage_count, current, *arguments):
-        return current or place_stages(stage_count, current, *arguments)
+    def keep_placements(current, *arguments):
+        return PlacementPlan(current, {}) if current else place_stages(current, *arguments)
 
     monkeypatch.setattr(leader, "place_stages", keep_placements)
 

@@ -25,7 +25,9 @@ DELTA = [
 
 class RecordedLink(WorkerLink):
     def __init__(self):
-        super().__init__(0, mock.Mock(call=self._call, receive_bytes_per_second=None), Ready([], None, 0))
+        super().__init__(
+            0, mock.Mock(call=self._call, receive_bytes_per_second=None), Ready([], None, 0)
+        )
         self.sent_messages, self._replies = [], []
 
     def _call(self, message, reply_type):

@@ -15,6 +15,7 @@ from stagewise.testing.history.events import (
     Joined,
     OutageEnded,
     ProgressReceived,
+    ResultSent,
     StatusReceived,
     StepPrepared,
     TaskReceived,
@@ -62,8 +63,7 @@ def _find_commits(history: History, attempt_count: int, step: int) -> list[Commi
 
 def check_served_weights(history: History) -> Iterator[str]:
     """A task has the weights that were the last committed ones when its attempt opened."""
-    timeline = history.timeline
-    stage_indices = {item.invitation_id: item.stage_index for item in timeline.identities}
+    timeline, stage_indices = history.timeline, history.stage_indices
     for attempt, tasks in history.tasks.items():
         if history.get_min_attempt_count(attempt) > timeline.attempt_count:
             yield f"{attempt} has tasks, and the record of an earlier attempt is lost"
@@ -224,8 +224,18 @@ def check_detector_state(history: History) -> Iterator[str]:
 
 
 def count_attacked_attempts(history: History) -> Counter[str]:
-    """Return, by gross attacker, the attempts in which it sent a corrupt result."""
-    attacked = {(result.node, result.attempt.number) for result in history.corrupt_microbatches}
+    """Count each gross attacker's attempts with a corrupt result and a live honest peer."""
+    stage_indices = history.stage_indices
+    observed = {
+        (stage_indices[result.node], result.attempt)
+        for result in history.select_events(ResultSent)
+        if result.node not in history.attacks
+    }
+    attacked = {
+        (result.node, result.attempt.number)
+        for result in history.corrupt_microbatches
+        if (stage_indices[result.node], result.attempt) in observed
+    }
     return Counter(name for name, _ in sorted(attacked))
 
 
