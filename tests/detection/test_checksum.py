@@ -8,7 +8,7 @@ import pytest
 
 from stagewise.config import ModelConfig, OptimizerConfig, RunConfig
 from stagewise.data.sampler import Sampler
-from stagewise.detection.uploads.checksum import list_checkable_codecs
+from stagewise.detection.uploads.checksum import check_embedding_rows, list_checkable_codecs
 from stagewise.testing.shares import CORRUPTIONS, Pipeline
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -69,13 +69,14 @@ def test_true_gradient_refutes_scaled_hand_offs(stage_index, is_forward, factor)
     assert corrupted.evaluate_upload(gradient, SHARE_SIZE, "int4").is_violation
 
 
-def test_embedding_row_of_an_absent_token_is_a_violation():
+@pytest.mark.parametrize("codec_name", ["float32", "bfloat16", "int4", "int0.5"])
+def test_embedding_row_of_an_absent_token_is_a_violation(codec_name):
     batch, gradient = get_share(0)
-    forged = gradient.clone()
+    codec, forged = batch.codecs.get_gradient_codec(codec_name), gradient.clone()
     forged[255, 159] = 1e-4 * gradient.abs().max()
-    flag = batch.evaluate_upload(forged, SHARE_SIZE, "int1")
-    assert flag.is_violation
-    assert "embedding row" in flag.detail
+    check_rows = functools.partial(check_embedding_rows, codec, batch.codecs.layout, batch.inputs)
+    assert check_rows(codec.encode(gradient.flatten(), 0)) is None
+    assert check_rows(codec.encode(forged.flatten(), 0)).is_violation
 
 
 @pytest.mark.parametrize("learning_rate", [1e-7, 0.01, 30])

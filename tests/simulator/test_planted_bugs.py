@@ -116,7 +116,7 @@ def skip_audits(monkeypatch):
 
 def ignore_lost_disputes(monkeypatch):
     monkeypatch.setattr(StageTasks, "flag_results", lambda *arguments: None)
-    monkeypatch.setattr(StageTasks, "inspect_upload", lambda *arguments: None)
+    monkeypatch.setattr(StageTasks, "_evaluate_checksum", lambda *arguments: None)
     monkeypatch.setattr(Auditors, "_settle_dispute", mock.AsyncMock(return_value=[]))
 
 

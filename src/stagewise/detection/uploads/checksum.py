@@ -7,19 +7,20 @@ is 1 for the true gradient, 2 for a doubled one, and 0 for zeros or noise.
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from torch import Tensor
 
-from stagewise.codecs.gradient import INTEGER_CODECS, RELATIVE_ERRORS
+from stagewise.codecs.gradient import INTEGER_CODECS, RELATIVE_ERRORS, GradientCodec
 from stagewise.codecs.gradient_decoder import GradientDecoder
 from stagewise.codecs.hand_off import INT8_RELATIVE_ERROR
 from stagewise.codecs.stage import StageCodecs
 from stagewise.codecs.tokens import decode_tokens
 from stagewise.detection.hand_offs.observation import Flag
-from stagewise.model.layout import EMBEDDING_NAME, OUTPUT_SUFFIXES, StageLayout
+from stagewise.model.layout import OUTPUT_SUFFIXES, StageLayout
+from stagewise.protocol.parts import Buffer
 
 CHANNEL_COUNT = 64
 CHUNK_VALUE_COUNT = 1 << 18
@@ -65,6 +66,20 @@ def list_checkable_codecs(layout: StageLayout) -> tuple[str, ...]:
     return tuple(name for name in INTEGER_CODECS if RELATIVE_ERRORS[name] <= max_error)
 
 
+def check_embedding_rows(
+    codec: GradientCodec, layout: StageLayout, inputs: Sequence[bytes], payload: Buffer
+) -> Flag | None:
+    """Flag a first stage's upload with a gradient for a token that is not in `inputs`."""
+    if not layout.is_first:
+        return None
+    block_rms = codec.measure_blocks(payload)[: layout.sizes[0] // codec.block_size]
+    is_nonzero = block_rms.reshape(layout.model.vocabulary_size, -1) != 0
+    is_nonzero[decode_tokens(inputs)] = False
+    if not is_nonzero.any():
+        return None
+    return Flag(True, "an embedding row is not zero, but its token is not in the share")
+
+
 def _get_channel_count(layout: StageLayout) -> int:
     """The count doubles where noise is high: at the last stage, and under massive activations."""
     hidden_size = layout.model.hidden_size
@@ -100,8 +115,6 @@ class UploadChecksum:
 
         The lists hold the share's payloads. `codec_error` is the gradient codec's relative error.
         """
-        if self._layout.is_first and self._has_unused_embedding_rows(inputs, decoder):
-            return Flag(True, "an embedding row is not zero, but its token is not in the share")
         fit = self.fit_slope(
             inputs, outputs, output_gradients, input_gradients, decoder, codec_error
         )
@@ -220,25 +233,6 @@ class UploadChecksum:
             values = codec.decode(payloads[start : start + batch_size]).numpy()
             chunks.append(np.ascontiguousarray(values[..., self._channels]))
         return np.concatenate(chunks).reshape(-1, self._channel_count)
-
-    def _has_unused_embedding_rows(self, inputs: Sequence[bytes], decoder: GradientDecoder) -> bool:
-        chunks = _decode_rows(decoder, 0, self._layout.shapes[EMBEDDING_NAME])
-        is_nonzero = np.concatenate([(chunk != 0).any(1) for chunk in chunks])
-        is_nonzero[decode_tokens(inputs)] = False
-        return bool(is_nonzero.any())
-
-
-def _decode_rows(
-    decoder: GradientDecoder, start: int, shape: tuple[int, ...]
-) -> Iterator[np.ndarray]:
-    """Yield the rows of the matrix at index `start` in chunks, which share one buffer."""
-    row_count, column_count = shape
-    chunk_size = min(math.ceil(CHUNK_VALUE_COUNT / column_count), row_count)
-    buffer = np.empty((chunk_size, column_count), np.float32)
-    for row in range(0, row_count, chunk_size):
-        chunk = buffer[: row_count - row]
-        decoder.decode_range(start + row * column_count, chunk.reshape(-1))
-        yield chunk
 
 
 def _estimate_rounding_covariance(exact: np.ndarray, rounded: np.ndarray) -> np.ndarray:

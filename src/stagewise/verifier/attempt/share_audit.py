@@ -71,13 +71,17 @@ class ShareAudit:
     async def _collect_claims(self) -> bool:
         tasks, generator = self._tasks, self._tasks.host.random
         groups = split_into_groups(generator.sample(self.share, len(self.share)))
+        draws = [generator.random() < tasks.verification.audit_fraction for _ in groups]
+        record = tasks.pool.detector.get_record(self.link.worker_id)
+        # A dispute without a quorum needs the checksum's verdict.
+        is_doubted = record.evidence is not None or record.needs_shadow_share
+        relies_on_audits = all(draws) and not is_doubted
         claims, self._flag = await asyncio.gather(
             challenge_upload(tasks, groups, self.encoded),
-            tasks.host.run_blocking(tasks.inspect_upload, self.share, self.encoded),
+            tasks.inspect_upload(self.share, self.encoded, relies_on_audits),
         )
         is_violation = self._flag is not None and self._flag.is_violation
-        for group, claim in zip(groups, claims or (), strict=False):
-            is_sampled = generator.random() < tasks.verification.audit_fraction
+        for group, claim, is_sampled in zip(groups, claims or (), draws, strict=False):
             self._groups.append(
                 _Group(group, claim._replace(is_violation=is_violation), is_sampled)
             )

@@ -10,7 +10,7 @@ from stagewise.codecs.gradient_decoder import GradientDecoder
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import VerificationConfig
 from stagewise.detection.hand_offs.observation import Flag, Observation
-from stagewise.detection.uploads.checksum import UploadChecksum
+from stagewise.detection.uploads.checksum import UploadChecksum, check_embedding_rows
 from stagewise.numerics.buffers import concatenate_buffers
 from stagewise.protocol.base import Done
 from stagewise.protocol.parts import Buffer
@@ -89,6 +89,8 @@ class StageTasks:
             attempt.number, replica.version, replica.values
         )
         self._checksum = UploadChecksum(codecs, replica.values, host.random.getrandbits(63))
+        self._checksum_lock = asyncio.Lock()
+        self._has_confirmed_upload = False
         self._oldest_attempt_number = oldest_attempt_number
         self._compressed_size = self._decompressed_size = 0
         element_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
@@ -224,8 +226,29 @@ class StageTasks:
         codec = self.codecs.get_gradient_codec(encoded.codec)
         return codec.create_decoder(encoded.payload, encoded.seed)
 
-    def inspect_upload(self, share: Sequence[WorkItem], encoded: EncodedGradient) -> Flag | None:
-        """Test an upload against the share's hand-offs. Blocks, and is safe in any thread."""
+    async def inspect_upload(
+        self, share: Sequence[WorkItem], encoded: EncodedGradient, relies_on_audits: bool
+    ) -> Flag | None:
+        """Test an upload against the share's hand-offs.
+
+        If peers repeat the whole share, the checksum only guards against a stage without an honest
+        worker. With `relies_on_audits`, one confirmed upload in the attempt is therefore enough.
+        """
+        codec, inputs = self.codecs.get_gradient_codec(encoded.codec), [w.input for w in share]
+        operands = (codec, self.codecs.layout, inputs, encoded.payload)
+        if flag := await self.host.run_blocking(check_embedding_rows, *operands):
+            return flag
+        if not relies_on_audits:
+            return await self.host.run_blocking(self._evaluate_checksum, share, encoded)
+        async with self._checksum_lock:
+            if not self._has_confirmed_upload:
+                flag = await self.host.run_blocking(self._evaluate_checksum, share, encoded)
+                self._has_confirmed_upload = flag is None
+        return flag
+
+    def _evaluate_checksum(
+        self, share: Sequence[WorkItem], encoded: EncodedGradient
+    ) -> Flag | None:
         return self._checksum.evaluate_upload(
             [work.input for work in share],
             [work.output for work in share],
