@@ -18,7 +18,7 @@ from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.config import ModelConfig, RunConfig
 from stagewise.model.layout import StageLayout, create_layout
-from stagewise.training.state import apply_gradient, create_initial_state, replay_update
+from stagewise.training.state import apply_gradient, create_initial_state
 
 SHAPES = {
     "tiny": ModelConfig(),
@@ -71,7 +71,7 @@ def measure_gradients(layout: StageLayout, gradient: torch.Tensor) -> None:
 def measure_update(layout: StageLayout, gradient: torch.Tensor) -> None:
     config = RunConfig(model=layout.model)
     state = create_initial_state(layout, config)
-    update = apply_gradient(state, layout, config, gradient, 1.0)
+    update = apply_gradient(state, layout, config, gradient.clone(), 1.0)
     log, delta = update.log, update.replica_delta
     del update
     replica_codec = ReplicaCodec(layout, config.compression.weights)
@@ -80,8 +80,6 @@ def measure_update(layout: StageLayout, gradient: torch.Tensor) -> None:
         "  apply and hash a replica delta",
         lambda: hash_weights(replica_codec.apply_delta(state.replica, delta)),
     )
-    print_duration("  apply_gradient", lambda: apply_gradient(state, layout, config, gradient, 1.0))
-    print_duration("  replay_update", lambda: replay_update(state, layout, log))
 
 
 def main() -> None:

@@ -1,24 +1,21 @@
-"""Train a preset in one process, with autograd and no compression, and print the validation loss.
+"""Train a preset in one process, synchronously, with autograd and no compression.
 
-    python benchmarks/dense_reference.py --preset home --steps 1000
+    python benchmarks/dense_reference.py --preset home --steps 1000 --set optimizer.name=adamw
 
-This is the figure that `validation_loss` in a cluster's `summary.json` is compared with.
+It prints the figure that `validation_loss` in a cluster's `summary.json` is compared with.
 """
 
 import argparse
 import json
 import time
-from collections.abc import Iterator
-
-import numpy as np
 
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.committed_model import DEFAULT_SAMPLE_COUNT
 from stagewise.deployment.run_file import load_config
 from stagewise.model.reference import compute_validation_loss
-from stagewise.training.single_process import train_single_process
+from stagewise.training.single_process import SingleProcessTrainer
 
-PROGRESS_STEP_COUNT = 10
+VALIDATION_INTERVAL_STEPS = 50
 
 
 def main() -> None:
@@ -26,24 +23,26 @@ def main() -> None:
     parser.add_argument("--preset", default="home")
     parser.add_argument("--steps", type=int, default=1000)
     parser.add_argument("--set", action="append", default=[])
-    parser.add_argument("--samples", type=int, nargs="+", default=[DEFAULT_SAMPLE_COUNT])
+    parser.add_argument(
+        "--samples", type=int, nargs="*", default=[4096], help="more set sizes for the last step"
+    )
     options = parser.parse_args()
-    config = load_config(preset=options.preset, overrides=options.set)
-    sampler, size = Sampler(config), config.training.microbatch_count
-    start_time = time.monotonic()
-
-    def iterate_batches() -> Iterator[np.ndarray]:
-        for step in range(options.steps):
-            if step % PROGRESS_STEP_COUNT == 0:
-                print(f"step {step} at {time.monotonic() - start_time:.0f} s", flush=True)
-            yield sampler.get_samples(range(step * size, (step + 1) * size))
-
-    weights, losses = train_single_process(config, iterate_batches())
-    validation_losses = {
-        count: compute_validation_loss(config.model, weights, sampler.get_validation_samples(count))
-        for count in options.samples
-    }
-    print(json.dumps({"validation_loss": validation_losses, "last_losses": losses[-50:]}))
+    overrides = [*options.set, "training.max_steps_in_flight=1"]
+    config = load_config(preset=options.preset, overrides=overrides)
+    trainer, sampler = SingleProcessTrainer(config), Sampler(config)
+    size, start_time = config.training.microbatch_count, time.monotonic()
+    for step in range(1, options.steps + 1):
+        loss = trainer.run_step(sampler.get_samples(range((step - 1) * size, step * size)))
+        is_last = step == options.steps
+        if is_last or step % VALIDATION_INTERVAL_STEPS == 0:
+            validation_losses = {
+                count: compute_validation_loss(
+                    config.model, trainer.weights, sampler.get_validation_samples(count)
+                )
+                for count in (DEFAULT_SAMPLE_COUNT, *(options.samples if is_last else ()))
+            }
+            row = {"step": step, "seconds": round(time.monotonic() - start_time), "loss": loss}
+            print(json.dumps(row | {"validation_loss": validation_losses}), flush=True)
 
 
 if __name__ == "__main__":

@@ -60,8 +60,10 @@ class TrainingConfig(Section, frozen=True, kw_only=True):
 
 
 class OptimizerConfig(Section, frozen=True, kw_only=True):
-    """AdamW with linear warm-up, cosine decay and global gradient clipping."""
+    """The optimizer, with linear warm-up, cosine decay and global gradient clipping."""
 
+    name: Literal["adamw", "muon"] = "adamw"
+    """`muon` applies Muon to the matrices of the layers, and AdamW to the other parameters."""
     learning_rate: PositiveFloat = 3e-3
     warmup_steps: NonNegativeInt = 20
     decay_steps: PositiveInt = 1000
@@ -69,6 +71,7 @@ class OptimizerConfig(Section, frozen=True, kw_only=True):
     final_learning_rate_fraction: Fraction = 0.1
     restart_steps: PositiveInt | None = None
     """If set, the schedule restarts with this period."""
+    muon_momentum: Fraction = 0.95
     beta1: Fraction = 0.8
     beta2: Fraction = 0.95
     epsilon: PositiveFloat = 1e-8

@@ -7,7 +7,13 @@ import pytest
 import torch
 
 from stagewise.codecs.replica import ReplicaCodec, hash_weights
-from stagewise.config import CompressionConfig, ModelConfig, OptimizerConfig, RunConfig
+from stagewise.config import (
+    CompressionConfig,
+    ModelConfig,
+    OptimizerConfig,
+    RunConfig,
+    TrainingConfig,
+)
 from stagewise.model.layout import create_layout
 from stagewise.numerics import parallel
 from stagewise.training.snapshot import (
@@ -23,6 +29,12 @@ COMPRESSIONS = [
     CompressionConfig(),
     CompressionConfig(weights="int2"),
     CompressionConfig(weight_gradient="float32", weights="float32"),
+]
+OVERLAP = TrainingConfig(max_steps_in_flight=3, overlap_ramp_steps=0)
+CONFIGS = [
+    RunConfig(training=OVERLAP, optimizer=OptimizerConfig(name=name), compression=compression)
+    for compression in COMPRESSIONS
+    for name in ("muon", "adamw")
 ]
 REPLAY_SCRIPT = """
 import pathlib, sys
@@ -51,9 +63,9 @@ def run_steps(config, step_count=4):
     return initial_state, updates
 
 
-@pytest.mark.parametrize("compression", COMPRESSIONS)
-def test_snapshot_and_logs_rebuild_the_exact_state(compression):
-    initial_state, updates = run_steps(RunConfig(compression=compression))
+@pytest.mark.parametrize("config", CONFIGS)
+def test_snapshot_and_logs_rebuild_the_exact_state(config):
+    initial_state, updates = run_steps(config)
     for state in (initial_state, updates[1].state):
         logs = [update.log for update in updates[state.version :]]
         rebuilt = rebuild_state(LAYOUT, serialize_state(state), logs)
@@ -62,7 +74,7 @@ def test_snapshot_and_logs_rebuild_the_exact_state(compression):
 
 
 def test_replay_is_exact_without_vector_instructions(tmp_path):
-    initial_state, updates = run_steps(RunConfig())
+    initial_state, updates = run_steps(CONFIGS[0])
     for index, data in enumerate([serialize_state(initial_state), *(u.log for u in updates)]):
         (tmp_path / str(index)).write_bytes(data)
     optional_features = np.show_config("dicts")["SIMD Extensions"].get("found", [])
@@ -79,38 +91,47 @@ def test_replay_is_exact_without_vector_instructions(tmp_path):
 
 
 def test_parallel_optimizer_gives_the_same_bits(monkeypatch):
-    expected = run_steps(RunConfig())[1][-1].state
+    expected = run_steps(CONFIGS[0])[1][-1].state
     monkeypatch.setattr(parallel, "PARALLEL_MIN_ELEMENTS", 0)
     monkeypatch.setattr(torch, "get_num_threads", lambda: 3)
-    assert serialize_state(run_steps(RunConfig())[1][-1].state) == serialize_state(expected)
+    assert serialize_state(run_steps(CONFIGS[0])[1][-1].state) == serialize_state(expected)
 
 
-@pytest.mark.parametrize("compression", COMPRESSIONS)
-def test_worker_reaches_the_replica_hash_from_deltas(compression):
-    initial_state, updates = run_steps(RunConfig(compression=compression))
-    codec = ReplicaCodec(LAYOUT, compression.weights)
+@pytest.mark.parametrize("config", CONFIGS)
+def test_worker_reaches_the_replica_hash_from_deltas(config):
+    initial_state, updates = run_steps(config)
+    codec = ReplicaCodec(LAYOUT, config.compression.weights)
     replica = codec.decode_full(codec.encode_full(initial_state.replica))
     for update in updates:
         replica = codec.apply_delta(replica, update.replica_delta)
         assert hash_weights(replica) == update.state.replica_hash
 
 
-@pytest.mark.parametrize("compression", COMPRESSIONS)
-def test_update_does_not_modify_its_inputs(compression):
-    config = RunConfig(compression=compression)
+@pytest.mark.parametrize("config", CONFIGS)
+def test_update_does_not_modify_the_state(config):
     state = run_steps(config, 1)[1][0].state
     snapshot, gradient = serialize_state(state), torch.ones(LAYOUT.parameter_count)
     apply_gradient(state, LAYOUT, config, gradient, 100.0)
     assert serialize_state(state) == snapshot
-    assert (gradient == 1).all()
 
 
-def test_default_log_takes_little_more_than_two_bytes_per_parameter():
-    assert len(run_steps(RunConfig(), 1)[1][0].log) < 2.2 * LAYOUT.parameter_count
+@pytest.mark.parametrize("config", CONFIGS[:2])
+def test_default_log_takes_little_more_than_one_byte_per_parameter(config):
+    assert len(run_steps(config, 1)[1][0].log) < 1.25 * LAYOUT.parameter_count
+
+
+@pytest.mark.parametrize("config", CONFIGS)
+def test_replica_follows_the_weights_advanced_by_two_updates(config):
+    previous, state = (update.state for update in run_steps(config, 2)[1])
+    predicted = state.weights + 2 * (state.weights - previous.weights)
+    codec = ReplicaCodec(LAYOUT, config.compression.weights)
+    expected = codec.apply_delta(previous.replica, codec.encode_delta(predicted, previous.replica))
+    assert torch.equal(state.replica, expected)
+    assert state.replica_hash == hash_weights(expected)
 
 
 def test_log_of_another_state_is_refused():
-    initial_state, updates = run_steps(RunConfig(), 2)
+    initial_state, updates = run_steps(CONFIGS[0], 2)
     with pytest.raises(StateError, match="version 2, expected 1"):
         replay_update(initial_state, LAYOUT, updates[1].log)
     other_state = run_steps(RunConfig(optimizer=OptimizerConfig(learning_rate=0.5)), 1)[1][0].state
@@ -119,7 +140,7 @@ def test_log_of_another_state_is_refused():
 
 
 def test_truncated_records_are_refused():
-    initial_state, updates = run_steps(RunConfig(), 1)
+    initial_state, updates = run_steps(CONFIGS[0], 1)
     with pytest.raises(StateError, match="update log is malformed"):
         replay_update(initial_state, LAYOUT, updates[0].log[:-1])
     with pytest.raises(StateError, match="snapshot is malformed"):
@@ -128,7 +149,7 @@ def test_truncated_records_are_refused():
 
 @pytest.mark.parametrize("chunk_size", [64, 1001, 2**22])
 def test_snapshot_is_decoded_from_chunks_of_any_size(chunk_size):
-    snapshot, decoder = serialize_state(run_steps(RunConfig(), 1)[1][0].state), SnapshotDecoder()
+    snapshot, decoder = serialize_state(run_steps(CONFIGS[0], 1)[1][0].state), SnapshotDecoder()
     for offset in range(0, len(snapshot), chunk_size):
         decoder.append_chunk(snapshot[offset : offset + chunk_size])
     assert serialize_state(decoder.get_state()) == snapshot

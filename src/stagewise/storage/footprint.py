@@ -59,7 +59,9 @@ def estimate_stage_sizes(config: RunConfig, stage_index: int) -> StageSizes:
     codec_name = "int8" if compression.weight_gradient == "auto" else compression.weight_gradient
     tensor = FLOAT32_BYTES * parameter_count
     delta = estimate_payload_bytes(compression.weights, parameter_count)
-    gradient = tensor if codec_name == "float32" else tensor / 2
+    gradient = estimate_payload_bytes("int8", parameter_count)
+    if codec_name == "float32":
+        gradient = 2 * tensor if config.optimizer.name == "muon" else tensor
     value_count = 2 * config.training.microbatch_count * model.sequence_length * model.hidden_size
     return StageSizes(
         tensor=tensor,

@@ -1,9 +1,11 @@
-"""AdamW whose result is bit-identical on every CPU.
+"""The element-wise part of AdamW and Muon, whose result is bit-identical on every CPU.
 
-The kernel uses only float32 additions, multiplications, divisions and square roots, which IEEE 754
-defines exactly. It is compiled without `fastmath`, so they are neither reordered nor fused. Torch's
-optimizers do not have this property. Powers and cosines depend on the C library, so they are
-computed once, into `AdamScalars`, and stored in the update log.
+The kernels use only float32 additions, multiplications, divisions and square roots, which IEEE 754
+defines exactly. They are compiled without `fastmath`, so these are neither reordered nor fused.
+Torch's optimizers do not have this property. Powers and cosines depend on the C library, so they
+are computed once, into `StepScalars`, and stored in the update log.
+
+A step transforms one buffer in place: from the gradient, to the direction, to the new weights.
 """
 
 import functools
@@ -11,23 +13,20 @@ import math
 
 import msgspec
 import numpy as np
-import torch
-from numba import types
 from torch import Tensor
 
-from stagewise.config import OptimizerConfig
-from stagewise.jit import compile_kernel, create_input_type
+from stagewise.config import RunConfig
+from stagewise.jit import compile_kernel
 from stagewise.numerics.buffers import allocate_floats
 from stagewise.numerics.parallel import map_row_ranges
-from stagewise.training.schedule import compute_learning_rate
+from stagewise.training.schedule import compute_depth, compute_learning_rate
 
-TILE_SIZE = 1024
 CLIPPING_EPSILON = 1e-6
 """The value that `torch.nn.utils.clip_grad_norm_` adds to the norm."""
 
 
-class AdamScalars(msgspec.Struct, frozen=True):
-    """The coefficients of one step, with clipping and bias correction folded in."""
+class StepScalars(msgspec.Struct, frozen=True):
+    """The coefficients of one step, with averaging, clipping and bias correction folded in."""
 
     gradient_scale: float
     beta1: float
@@ -35,86 +34,120 @@ class AdamScalars(msgspec.Struct, frozen=True):
     step_size: float
     epsilon: float
     weight_scale: float
+    uses_muon: bool = False
+    muon_momentum: float = 0.0
+    muon_step_size: float = 0.0
+    prediction_step_count: float = 0.0
 
 
-def compute_scalars(config: OptimizerConfig, step: int, global_norm: float) -> AdamScalars:
-    """Return the coefficients of the zero-based `step`, given the gradient norm of all stages."""
-    learning_rate = compute_learning_rate(config, step)
-    second_correction = (1 - config.beta2 ** (step + 1)) ** 0.5
-    return AdamScalars(
-        gradient_scale=min(config.max_gradient_norm / (global_norm + CLIPPING_EPSILON), 1.0),
-        beta1=config.beta1,
-        beta2=config.beta2,
-        step_size=learning_rate * second_correction / (1 - config.beta1 ** (step + 1)),
-        epsilon=config.epsilon * second_correction,
-        weight_scale=1 - learning_rate * config.weight_decay,
+def compute_scalars(
+    config: RunConfig, step: int, global_norm: float, microbatch_count: int
+) -> StepScalars:
+    """Return the coefficients of the zero-based `step`, for the sum of the microbatches."""
+    optimizer = config.optimizer
+    learning_rate = compute_learning_rate(optimizer, step)
+    clipping_scale = min(optimizer.max_gradient_norm / (global_norm + CLIPPING_EPSILON), 1.0)
+    second_correction = (1 - optimizer.beta2 ** (step + 1)) ** 0.5
+    return StepScalars(
+        gradient_scale=clipping_scale / microbatch_count,
+        beta1=optimizer.beta1,
+        beta2=optimizer.beta2,
+        step_size=learning_rate * second_correction / (1 - optimizer.beta1 ** (step + 1)),
+        epsilon=optimizer.epsilon * second_correction,
+        weight_scale=1 - learning_rate * optimizer.weight_decay,
+        uses_muon=optimizer.name == "muon",
+        muon_momentum=optimizer.muon_momentum,
+        muon_step_size=learning_rate,
+        prediction_step_count=compute_depth(config.training, step + 1) - 1,
     )
 
 
-@compile_kernel("void(f4, f4[::1], u2[::1])")
-def _divide_to_bfloat16(divisor: float, values: np.ndarray, output: np.ndarray) -> None:
-    for index in range(len(values)):
-        pattern = np.float32(values[index] / divisor).view(np.uint32)
-        rounded = np.uint32(pattern + 0x7FFF + (pattern >> 16 & 1)) >> 16
-        output[index] = 0x7FC0 if math.isnan(values[index]) else rounded
-
-
-def compute_mean(gradient_sum: Tensor, count: int, dtype: torch.dtype) -> Tensor:
-    """Return `gradient_sum / count`, rounded to the nearest float32 or bfloat16."""
-    mean, values = allocate_floats(len(gradient_sum), dtype), gradient_sum.numpy()
-    if dtype == torch.float32:
-        map_row_ranges(lambda part, output: np.divide(part, count, output), values, mean.numpy())
-    else:
-        patterns = mean.view(torch.uint16).numpy()
-        map_row_ranges(functools.partial(_divide_to_bfloat16, count), values, patterns)
-    return mean
-
-
-@compile_kernel(
-    *(
-        types.void(
-            types.UniTuple(types.float32, 8),
-            create_input_type(pattern_type),
-            *[types.float32[::1]] * 6,
-        )
-        for pattern_type in (types.uint16, types.uint32)
-    )
-)
-def _update_range(
+@compile_kernel(f"void(UniTuple(f4, 8), b1[::1], {', '.join(['f4[:, ::1]'] * 5)})")
+def _update_moment_range(
     scalars: tuple[float, ...],
-    patterns: np.ndarray,
-    weights: np.ndarray,
-    first_moment: np.ndarray,
-    second_moment: np.ndarray,
-    new_weights: np.ndarray,
-    new_first_moment: np.ndarray,
-    new_second_moment: np.ndarray,
+    muon_mask: np.ndarray,
+    values: np.ndarray,
+    first: np.ndarray,
+    second: np.ndarray,
+    new_first: np.ndarray,
+    new_second: np.ndarray,
 ) -> None:
-    gradient_scale, beta1, beta2, step_size, epsilon, weight_scale, rate1, rate2 = scalars
-    shift = 32 - 8 * patterns.itemsize
+    gradient_scale, epsilon, beta1, beta2, momentum, rate1, rate2, momentum_rate = scalars
+    indices = range(values.shape[1])
     # With all arrays in one loop, LLVM cannot rule out their overlap, and does not vectorize.
-    for start in range(0, len(patterns), TILE_SIZE):
-        indices = range(np.uint64(start), np.uint64(min(start + TILE_SIZE, len(patterns))))
+    for block in range(len(values)):
+        decay, rate = (momentum, momentum_rate) if muon_mask[block] else (beta1, rate1)
         for index in indices:
-            gradient = np.uint32(patterns[index] << shift).view(np.float32) * gradient_scale
-            new_first_moment[index] = first_moment[index] * beta1 + gradient * rate1
+            values[block, index] *= gradient_scale
         for index in indices:
-            gradient = np.uint32(patterns[index] << shift).view(np.float32) * gradient_scale
-            new_second_moment[index] = second_moment[index] * beta2 + gradient * gradient * rate2
+            new_first[block, index] = first[block, index] * decay + values[block, index] * rate
         for index in indices:
-            update = new_first_moment[index] / (math.sqrt(new_second_moment[index]) + epsilon)
-            new_weights[index] = weights[index] * weight_scale - update * step_size
+            gradient = values[block, index]
+            new_second[block, index] = second[block, index] * beta2 + gradient * gradient * rate2
+        if muon_mask[block]:
+            for index in indices:
+                values[block, index] = new_first[block, index] * decay + values[block, index] * rate
+        else:
+            for index in indices:
+                divisor = math.sqrt(new_second[block, index]) + epsilon
+                values[block, index] = new_first[block, index] / divisor
 
 
-def run_adam_step(
-    scalars: AdamScalars, gradient: np.ndarray, tensors: tuple[Tensor, Tensor, Tensor]
-) -> list[Tensor]:
-    """Return the successors of `tensors`: the weights, the first moment and the second moment.
+def update_moments(
+    scalars: StepScalars, muon_mask: np.ndarray, blocks: np.ndarray, first: Tensor, second: Tensor
+) -> tuple[Tensor, Tensor]:
+    """Return the successors of both moments, given the gradient `blocks`.
 
-    `gradient` holds the bit patterns of float32 or bfloat16 values. No input is modified.
+    Each block becomes AdamW's direction, or the Nesterov momentum where `muon_mask` is set. Muon's
+    blocks keep a second moment too, so that a run can change to AdamW.
     """
-    results = [allocate_floats(len(gradient)) for _ in tensors]
-    values = (*msgspec.structs.astuple(scalars), 1 - scalars.beta1, 1 - scalars.beta2)
-    update_range = functools.partial(_update_range, tuple(map(np.float32, values)))
-    map_row_ranges(update_range, gradient, *(tensor.numpy() for tensor in (*tensors, *results)))
+    results = allocate_floats(blocks.size), allocate_floats(blocks.size)
+    decays = (scalars.beta1, scalars.beta2, scalars.muon_momentum)
+    values = (scalars.gradient_scale, scalars.epsilon, *decays, *(1 - decay for decay in decays))
+    update_range = functools.partial(_update_moment_range, tuple(map(np.float32, values)))
+    moments = (flat.numpy().reshape(blocks.shape) for flat in (first, second, *results))
+    map_row_ranges(update_range, muon_mask, blocks, *moments)
     return results
+
+
+@compile_kernel("void(f4, f4, f4, b1[::1], f4[:, ::1], f4[:, ::1])")
+def _update_weight_range(
+    weight_scale: float,
+    adam_step_size: float,
+    muon_step_size: float,
+    muon_mask: np.ndarray,
+    values: np.ndarray,
+    weights: np.ndarray,
+) -> None:
+    for block in range(len(values)):
+        step_size = muon_step_size if muon_mask[block] else adam_step_size
+        for index in range(values.shape[1]):
+            update = values[block, index] * step_size
+            values[block, index] = weights[block, index] * weight_scale - update
+
+
+def update_weights(
+    scalars: StepScalars, muon_mask: np.ndarray, blocks: np.ndarray, weights: Tensor
+) -> None:
+    """Replace the direction in `blocks` by the successor of `weights`."""
+    values = (scalars.weight_scale, scalars.step_size, scalars.muon_step_size)
+    update_range = functools.partial(_update_weight_range, *map(np.float32, values))
+    map_row_ranges(update_range, muon_mask, blocks, weights.numpy().reshape(blocks.shape))
+
+
+@compile_kernel("void(f4, f4[::1], f4[::1], f4[::1])")
+def _predict_range(
+    step_count: float, previous: np.ndarray, weights: np.ndarray, output: np.ndarray
+) -> None:
+    for index in range(len(weights)):
+        output[index] = weights[index] + (weights[index] - previous[index]) * step_count
+
+
+def predict_weights(scalars: StepScalars, previous: Tensor, weights: Tensor) -> Tensor:
+    """Extrapolate the last update to the step that will apply the gradient of the result."""
+    if scalars.prediction_step_count == 0:
+        return weights
+    output = allocate_floats(len(weights))
+    predict_range = functools.partial(_predict_range, np.float32(scalars.prediction_step_count))
+    map_row_ranges(predict_range, previous.numpy(), weights.numpy(), output.numpy())
+    return output

@@ -1,10 +1,11 @@
 """Dense training in one process: the baseline that a distributed run is compared with.
 
-It shares only the initial weights and the learning-rate schedule with the distributed path. The
-gradient comes from autograd, and the update from `torch.optim.AdamW`.
+It shares only the initial weights and the schedules with the distributed path. The gradient comes
+from autograd, and the update from `training.reference_optimizer`.
 """
 
-from collections.abc import Iterable
+from collections import deque
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 import torch
@@ -14,40 +15,66 @@ from stagewise.config import RunConfig
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout
 from stagewise.model.reference import compute_token_losses
-from stagewise.training.schedule import compute_learning_rate
+from stagewise.training.reference_optimizer import run_reference_step
+from stagewise.training.schedule import compute_depth
 
 ACCUMULATION_TOKENS = 2048
 """The number of tokens in one forward and backward pass, which bounds activation memory."""
 
 
+class SingleProcessTrainer:
+    """`weights` are the flat weights of each stage after `step_count` steps."""
+
+    def __init__(self, config: RunConfig) -> None:
+        model, training = config.model, config.training
+        self._config = config
+        self._layouts = [create_layout(model, index) for index in range(model.stage_count)]
+        self.weights = [create_initial_weights(layout, training.seed) for layout in self._layouts]
+        self.step_count = 0
+        self._moments = [(torch.zeros_like(flat), torch.zeros_like(flat)) for flat in self.weights]
+        self._replicas = deque[list[Tensor]](maxlen=training.max_steps_in_flight)
+        """By staleness and stage index."""
+        self._replicas.append([flat.clone() for flat in self.weights])
+
+    def run_step(self, batch: np.ndarray, staleness: int = 0) -> float:
+        """Train on `batch` [microbatches, sequence_length + 1], and return its loss.
+
+        The gradient is that of the predicted weights of `staleness` steps ago.
+        """
+        replicas = [flat.detach().requires_grad_() for flat in self._replicas[staleness]]
+        samples, mean_loss = torch.tensor(batch, dtype=torch.int64), 0.0
+        for part in samples.split(max(ACCUMULATION_TOKENS // samples.shape[1], 1)):
+            token_losses = compute_token_losses(self._config.model, replicas, part)
+            loss = token_losses.mean(1).sum() / len(samples)
+            loss.backward()
+            mean_loss += loss.item()
+        torch.nn.utils.clip_grad_norm_(replicas, self._config.optimizer.max_gradient_norm)
+        self._replicas.appendleft(
+            [self._update_stage(index, flat.grad) for index, flat in enumerate(replicas)]
+        )
+        self.step_count += 1
+        return mean_loss
+
+    def _update_stage(self, stage_index: int, gradient: Tensor | None) -> Tensor:
+        """Update the weights in place, and return their prediction."""
+        assert gradient is not None
+        layout, weights = self._layouts[stage_index], self.weights[stage_index]
+        previous_weights, tensors = weights.clone(), (weights, *self._moments[stage_index])
+        run_reference_step(layout, self._config.optimizer, self.step_count, gradient, tensors)
+        depth = compute_depth(self._config.training, self.step_count + 1)
+        return weights + (depth - 1) * (weights - previous_weights)
+
+
 def train_single_process(
-    config: RunConfig, batches: Iterable[np.ndarray]
+    config: RunConfig, batches: Iterable[np.ndarray], staleness_by_step: Sequence[int] = ()
 ) -> tuple[list[Tensor], list[float]]:
-    """Run one step for each batch of shape [microbatches, sequence_length + 1].
+    """Run one step for each batch. Without `staleness_by_step`, each step has a staleness of 0.
 
     Returns the final flat weights of each stage, and each step's loss before its update.
     """
-    layouts = [create_layout(config.model, index) for index in range(config.model.stage_count)]
-    weights = [
-        create_initial_weights(layout, config.training.seed).requires_grad_() for layout in layouts
+    trainer = SingleProcessTrainer(config)
+    losses = [
+        trainer.run_step(batch, staleness_by_step[step] if staleness_by_step else 0)
+        for step, batch in enumerate(batches)
     ]
-    optimizer = torch.optim.AdamW(
-        weights,
-        betas=(config.optimizer.beta1, config.optimizer.beta2),
-        eps=config.optimizer.epsilon,
-        weight_decay=config.optimizer.weight_decay,
-    )
-    losses = []
-    for step, batch in enumerate(batches):
-        samples = torch.tensor(batch, dtype=torch.int64)
-        optimizer.zero_grad()
-        mean_loss = 0.0
-        for part in samples.split(max(ACCUMULATION_TOKENS // samples.shape[1], 1)):
-            loss = compute_token_losses(config.model, weights, part).mean(1).sum() / len(samples)
-            loss.backward()
-            mean_loss += loss.item()
-        torch.nn.utils.clip_grad_norm_(weights, config.optimizer.max_gradient_norm)
-        optimizer.param_groups[0]["lr"] = compute_learning_rate(config.optimizer, step)
-        optimizer.step()
-        losses.append(mean_loss)
-    return [flat.detach() for flat in weights], losses
+    return trainer.weights, losses

@@ -1,28 +1,34 @@
 """The training state of one stage, its transition, and the log of a transition.
 
-An update log holds one step's gradient, optimizer coefficients and replica delta. `apply_gradient`
-and `replay_update` run the same exact arithmetic on those values, so a snapshot and the logs after
-it reproduce a state bit for bit, on any CPU and under any later configuration.
+An update log holds one step's gradient, Muon's direction, the optimizer's coefficients and the
+replica delta. `apply_gradient` and `replay_update` run the same exact arithmetic on those values,
+so a snapshot and the logs after it reproduce a state bit for bit, on any CPU and under any later
+configuration.
 """
 
 import math
 from dataclasses import dataclass
-from typing import Literal, TypeVar
+from typing import Literal
 
 import msgspec
 import numpy as np
 from torch import Tensor
 
-from stagewise.codecs.floats import FLOAT_TYPES, view_bytes
 from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.config import RunConfig
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import StageLayout
-from stagewise.numerics.buffers import allocate_floats, concatenate_buffers
+from stagewise.numerics.buffers import allocate_bytes, allocate_floats, concatenate_buffers
 from stagewise.protocol.parts import Buffer, encode_parts
-from stagewise.training.optimizer import AdamScalars, compute_mean, compute_scalars, run_adam_step
-
-Record = TypeVar("Record")
+from stagewise.training.muon import create_muon_mask, orthogonalize_matrices
+from stagewise.training.optimizer import (
+    StepScalars,
+    compute_scalars,
+    predict_weights,
+    update_moments,
+    update_weights,
+)
+from stagewise.training.update_codec import DIRECTION_FIELD, GRADIENT_FIELD, UpdateCodec, ValueType
 
 
 class StateError(ValueError):
@@ -38,7 +44,7 @@ class StageState:
     first_moment: Tensor
     second_moment: Tensor
     replica: Tensor
-    """The approximation of `weights` on which the workers compute."""
+    """What the workers compute on: an approximation of `predict_weights`."""
     weights_hash: str
     replica_hash: str
 
@@ -53,17 +59,18 @@ class StateUpdate:
 
 
 class _UpdateLog(msgspec.Struct):
-    format_version: Literal[1]
+    format_version: Literal[1, 2]
     version: int
     """The version of the resulting state, whose hashes follow."""
     weights_hash: str
     replica_hash: str
-    scalars: AdamScalars
-    gradient_type: Literal["float32", "bfloat16"]
+    scalars: StepScalars
+    gradient_type: ValueType
     gradient: memoryview
+    """A payload of `UpdateCodec`."""
     replica_codec: str
     replica_delta: memoryview
-    """Empty for the `float32` codec, whose replica is the weights."""
+    """Empty for the `float32` codec, whose replica is the predicted weights."""
 
 
 def create_state(
@@ -74,23 +81,6 @@ def create_state(
     return StageState(
         version, weights, first_moment, second_moment, replica, weights_hash, replica_hash
     )
-
-
-def _decode_record(data: Buffer, record_type: type[Record], description: str) -> Record:
-    try:
-        return msgspec.msgpack.decode(data, type=record_type)
-    except msgspec.DecodeError as error:
-        raise StateError(f"the {description} is malformed: {error}") from error
-
-
-def _run_optimizer(
-    state: StageState, scalars: AdamScalars, gradient: memoryview, gradient_type: str
-) -> list[Tensor]:
-    expected_size = len(state.weights) * FLOAT_TYPES[gradient_type].itemsize
-    if len(gradient) != expected_size:
-        raise StateError(f"the gradient has {len(gradient)} bytes, expected {expected_size}")
-    values = np.frombuffer(gradient, np.uint32 if gradient_type == "float32" else np.uint16)
-    return run_adam_step(scalars, values, (state.weights, state.first_moment, state.second_moment))
 
 
 def create_initial_state(layout: StageLayout, config: RunConfig) -> StageState:
@@ -111,48 +101,87 @@ def apply_gradient(
 ) -> StateUpdate:
     """Run one optimizer step. `global_norm` is the norm of the mean gradients of all stages.
 
-    Unless `compression.weight_gradient` is `float32`, the gradient is rounded to bfloat16 before
-    use, which halves the log.
+    `gradient_sum` is overwritten: its memory holds the new weights.
     """
     if not math.isfinite(global_norm):
         raise StateError(f"global_norm is {global_norm}, expected a finite value")
-    gradient_type: Literal["float32", "bfloat16"] = (
-        "float32" if config.compression.weight_gradient == "float32" else "bfloat16"
-    )
-    gradient = view_bytes(compute_mean(gradient_sum, microbatch_count, FLOAT_TYPES[gradient_type]))
-    scalars = compute_scalars(config.optimizer, state.version, float(global_norm))
-    weights, first_moment, second_moment = _run_optimizer(state, scalars, gradient, gradient_type)
+    scalars = compute_scalars(config, state.version, float(global_norm), microbatch_count)
+    value_type: ValueType = "float32" if config.compression.weight_gradient == "float32" else "int8"
+    weights = gradient_sum
+    payload, moments = _run_optimizer(state, layout, scalars, value_type, weights)
     codec = ReplicaCodec(layout, config.compression.weights)
-    delta = codec.encode_delta(weights, state.replica)
-    replica = weights if codec.name == "float32" else codec.apply_delta(state.replica, delta)
-    result = create_state(state.version + 1, weights, first_moment, second_moment, replica)
+    replica = predict_weights(scalars, state.weights, weights)
+    delta = codec.encode_delta(replica, state.replica)
+    if codec.name != "float32":
+        del replica  # The next allocation reuses its memory.
+        replica = codec.apply_delta(state.replica, delta)
+    result = create_state(state.version + 1, weights, *moments, replica)
     log = _UpdateLog(
-        format_version=1,
+        format_version=2,
         version=result.version,
         weights_hash=result.weights_hash,
         replica_hash=result.replica_hash,
         scalars=scalars,
-        gradient_type=gradient_type,
-        gradient=gradient,
+        gradient_type=value_type,
+        gradient=payload.data,
         replica_codec=codec.name,
-        replica_delta=memoryview(b"") if replica is weights else delta,
+        replica_delta=memoryview(b"") if codec.name == "float32" else delta,
     )
     return StateUpdate(result, concatenate_buffers(encode_parts(log)), delta)
 
 
 def replay_update(state: StageState, layout: StageLayout, log: Buffer) -> StageState:
     """Return the state that `log` produced from `state`, checked against the logged hashes."""
-    update = _decode_record(log, _UpdateLog, "update log")
+    try:
+        update = msgspec.msgpack.decode(log, type=_UpdateLog)
+    except msgspec.DecodeError as error:
+        raise StateError(f"the update log is malformed: {error}") from error
     if update.version != state.version + 1:
         raise StateError(f"the log has version {update.version}, expected {state.version + 1}")
-    weights, first_moment, second_moment = _run_optimizer(
-        state, update.scalars, update.gradient, update.gradient_type
+    weights = allocate_floats(len(state.weights))
+    _, moments = _run_optimizer(
+        state, layout, update.scalars, update.gradient_type, weights, update.gradient
     )
-    replica = weights
-    if update.replica_codec != "float32":
+    if update.replica_codec == "float32":
+        replica = predict_weights(update.scalars, state.weights, weights)
+    else:
         codec = ReplicaCodec(layout, update.replica_codec)
         replica = codec.apply_delta(state.replica, update.replica_delta)
-    result = create_state(update.version, weights, first_moment, second_moment, replica)
+    result = create_state(update.version, weights, *moments, replica)
     if (result.weights_hash, result.replica_hash) != (update.weights_hash, update.replica_hash):
         raise StateError(f"the replay of version {update.version} does not match the logged hashes")
     return result
+
+
+def _run_optimizer(
+    state: StageState,
+    layout: StageLayout,
+    scalars: StepScalars,
+    value_type: ValueType,
+    buffer: Tensor,
+    logged_payload: memoryview | None = None,
+) -> tuple[np.ndarray, tuple[Tensor, Tensor]]:
+    """Write the new weights to `buffer`, and return the payload for the log and the new moments.
+
+    Without `logged_payload`, `buffer` must hold the gradient.
+    """
+    mask = create_muon_mask(layout, scalars.uses_muon)
+    codec = UpdateCodec(value_type, mask, len(buffer))
+    if logged_payload is not None and len(logged_payload) != codec.payload_size:
+        raise StateError(
+            f"the gradient has {len(logged_payload)} bytes, expected {codec.payload_size}"
+        )
+    blocks = buffer.numpy().reshape(len(mask), -1)
+    if logged_payload is None:
+        codec.encode_field(GRADIENT_FIELD, blocks, payload := allocate_bytes(codec.payload_size))
+    else:
+        payload = np.frombuffer(logged_payload, np.uint8)
+    codec.decode_field(GRADIENT_FIELD, payload, blocks)
+    moments = update_moments(scalars, mask, blocks, state.first_moment, state.second_moment)
+    if scalars.uses_muon:
+        if logged_payload is None:
+            orthogonalize_matrices(layout, buffer.numpy(), allows_bfloat16=value_type != "float32")
+            codec.encode_field(DIRECTION_FIELD, blocks, payload)
+        codec.decode_field(DIRECTION_FIELD, payload, blocks)
+    update_weights(scalars, mask, blocks, state.weights)
+    return payload, moments

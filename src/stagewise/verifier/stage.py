@@ -93,6 +93,7 @@ class Stage:
         admitted, gradient_sum = attempt.reduction.admitted, attempt.reduction.gradient_sum
         if gradient_sum is None:
             raise RequestError("out_of_order", "Prepare needs a Reduce that rejected nothing")
+        attempt.reduction.gradient_sum = None  # `apply_gradient` overwrites it.
         arguments = (self.state, self._layout, self._config, gradient_sum, request.gradient_norm)
         update = await run_blocking(apply_gradient, *arguments, len(admitted))
         if divergence := await run_blocking(find_divergence, self.state, update.state):
