@@ -12,9 +12,10 @@ from msgspec.structs import replace
 from stagewise.codecs.replica import hash_weights
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
-from stagewise.deployment.run_file import read_settings
+from stagewise.deployment.run_file import load_config, read_settings
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.deployment.volunteer import KEY_FILE_NAME, read_invitation
+from stagewise.launcher.cluster import LocalCluster
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.model.huggingface import load_checkpoint_weights
 from stagewise.model.layout import create_layout
@@ -86,6 +87,19 @@ def test_stored_run_rolls_back_to_its_checkpoint(run_directory):
     repeated = read_json(run_directory.summary_file)
     assert repeated["losses"] == pytest.approx(stored["losses"], rel=1e-3)
     assert repeated["workers"] == stored["workers"]
+
+
+def test_stored_run_takes_another_verifier_after_its_first_start(run_directory):
+    arguments = ("local", "--run-dir", run_directory.path)
+    addition = "--set=local.verifier_count=3"
+    assert "Start it once" in run_command(*arguments, addition, expected_status=1).stderr
+    run_command(*arguments, "--steps=4")
+    config = load_config(
+        overrides=["local.verifier_count=3", "training.step_count=100000"],
+        base=run_directory.read_config(),
+    )
+    with LocalCluster(run_directory.path, config) as cluster:
+        cluster.wait_until(lambda status: status.stages[1].backup == "verifier-2")
 
 
 def test_stored_run_exports_its_committed_weights(run_directory, tmp_path):

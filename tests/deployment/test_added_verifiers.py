@@ -22,7 +22,10 @@ def test_added_verifier_replaces_a_lost_one_without_any_restart(tmp_path):
         removal = f"--verifier={machines.verifier_addresses[0]}"
         assert "has 2 verifiers" in invoke_command("init", operator, removal, expected_status=1)
 
-        invoke_command("init", operator, "--add-verifier", *reserve_addresses([], 1, machines))
+        (address,) = reserve_addresses([], 1, machines)
+        invoke_command("init", operator, "--add-verifier", address)
+        invoke_command("init", operator, f"--verifier={','.join(machines.verifier_addresses)}")
+        invoke_command("init", operator, "--add-verifier", address)
         output = invoke_command("configure", operator, expected_status=1)
         assert "verifier-2 does not answer" in output
         machines.replace_disk("verifier-2", operator / "bundles" / "verifier-2")

@@ -1,4 +1,6 @@
-"""Checks an edited run file against the bundles that `stagewise init` wrote before."""
+"""Checks an edited run file against the run that it must continue."""
+
+from msgspec.structs import replace
 
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
@@ -6,9 +8,12 @@ from stagewise.data.version import check_data_version
 from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import detect_start
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.protocol.settings import get_shared_settings
+from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.settings import assign_revision
+from stagewise.transport.peers import select_members
 
 
 def prepare_update(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
@@ -17,6 +22,10 @@ def prepare_update(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
     if not bundle.run_file.exists():
         return config
     previous = bundle.read_config()
+    if len(config.cluster.verifiers) < len(previous.cluster.verifiers) and detect_start(
+        run_directory
+    ):
+        previous = _remove_pending_verifiers(bundle, previous)
     try:
         check_continuation(previous, config)
         _check_data_change(previous, config)
@@ -24,6 +33,23 @@ def prepare_update(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
         if detect_start(run_directory):
             raise
     return assign_revision(config, get_shared_settings(previous))
+
+
+def check_verifier_addition(state: LedgerState, previous_count: int) -> None:
+    """Until an `Epoch` names the verifiers, a longer run file would change the quorum at once."""
+    if state.epoch and not state.verifiers:
+        raise DeploymentError(
+            f"an earlier release stored this run. Start it once with its {previous_count} "
+            "verifiers, and add the others afterwards."
+        )
+
+
+def _remove_pending_verifiers(bundle: RunDirectory, config: RunConfig) -> RunConfig:
+    """Return `config` without the verifiers that certainly have not joined the run."""
+    with open_ledger(bundle) as ledger:
+        if ledger.describe_uncertainty() is not None:
+            return config
+        return replace(config, cluster=select_members(config.cluster, ledger.state.verifiers))
 
 
 def _check_data_change(previous: RunConfig, config: RunConfig) -> None:

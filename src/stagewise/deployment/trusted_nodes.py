@@ -5,7 +5,6 @@ import contextlib
 import logging
 import signal
 from collections.abc import Coroutine
-from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -18,6 +17,7 @@ from stagewise.deployment.constraints import check_continuation, check_relations
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.provisioning import FIRST_COORDINATOR_NAME
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.run_update import check_verifier_addition
 from stagewise.files import sync_directory, write_json
 from stagewise.protocol.records import Genesis
 from stagewise.protocol.settings import apply_stored_settings, flatten_sections
@@ -191,14 +191,5 @@ def _check_origin(run_directory: RunDirectory, name: str, run_id: str, config: R
     check_continuation(first_config, config)
     first_count = len(first_config.cluster.verifiers)
     if name.startswith("coordinator") and len(config.cluster.verifiers) > first_count:
-        _check_recorded_verifiers(path.parent, first_count)
-
-
-def _check_recorded_verifiers(directory: Path, first_count: int) -> None:
-    """Until an `Epoch` names the verifiers, the quorum is that of the run file."""
-    with contextlib.suppress(LogDamagedError):
-        if (state := read_state(directory)).epoch and not state.verifiers:
-            raise DeploymentError(
-                f"an earlier release stored this run. Start it once with its {first_count} "
-                "verifiers, and add the others afterwards."
-            )
+        with contextlib.suppress(LogDamagedError):
+            check_verifier_addition(read_state(path.parent), first_count)

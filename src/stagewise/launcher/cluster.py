@@ -31,6 +31,7 @@ from stagewise.deployment.control import NoLeaderError, call_leader
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.provisioning import provision_run
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.run_update import check_verifier_addition
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.file_limit import raise_open_file_limit
 from stagewise.launcher.attackers import extend_attack_plan, read_attack_plan, write_attack_plan
@@ -194,6 +195,8 @@ class LocalCluster:
             check_continuation(existing, self.config)
             _, state = read_longest_ledger(run_directory)
             check_data_version(state.data, Sampler(config).version)
+            if len(cluster.verifiers) > len(existing.cluster.verifiers):
+                check_verifier_addition(state, len(existing.cluster.verifiers))
             predecessors = (get_shared_settings(existing), state.settings)
             self.config = assign_revision(self.config, *predecessors)
         if existing is None or existing.data != config.data:

@@ -7,7 +7,7 @@ from stagewise.audit.ledger import Replay
 from stagewise.audit.routes import find_route_violation
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Message
-from stagewise.protocol.records import Commit, Eviction, Record
+from stagewise.protocol.records import Commit, Eviction, Record, Settings
 from stagewise.protocol.trusted import VerifierReport
 from stagewise.storage.entry import create_entry
 from stagewise.testing.history.checker import find_violations
@@ -75,3 +75,5 @@ class RunChecker:
                 raise ViolationError("P1", f"in {record.attempt}, {violation}")
             sample_ids = list(timeline.steps[-1].samples.values())
             self._reference.check_step(record, sample_ids, self.durability.rebuild_states())
+        elif isinstance(record, Settings):
+            self._reference.change_settings(record.values)

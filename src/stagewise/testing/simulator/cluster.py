@@ -11,7 +11,8 @@ from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import Done, RequestError
 from stagewise.protocol.records import Genesis, Record
-from stagewise.protocol.status import EvictWorker, RunStatus
+from stagewise.protocol.settings import SettingValues
+from stagewise.protocol.status import Applied, ChangeSettings, EvictWorker, RunStatus
 from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import create_entry, decode_checked, parse_entries
 from stagewise.storage.errors import LogDamagedError
@@ -66,6 +67,10 @@ class Cluster:
             for index in range(config.model.stage_count)
         ]
         self.trusted_machines = [*self.coordinators, *self.verifiers]
+        self.file_configs = {machine.name: config for machine in self.trusted_machines}
+        """The run file that each node reads at its next start."""
+        self.requested_settings: SettingValues | None = None
+        """If set, the next process of `operator` sends these, and evicts no one."""
         self.workers = [machine for machines in self.stage_workers for machine in machines]
         self.machines = [*self.trusted_machines, *self.workers]
         self.operator = Machine(
@@ -101,20 +106,40 @@ class Cluster:
         host.local_log.on_write = report_stored_records
         name = host.process.name
         shared_log = FakeSharedLog(self.etcd, host.process) if self.etcd else None
-        node = Coordinator(host, self.config, name, self._sampler, host.local_log, shared_log)
+        node = Coordinator(
+            host, self.file_configs[name], name, self._sampler, host.local_log, shared_log
+        )
         self._nodes[name] = node
         await node.run(on_record=report_record)
 
     async def _run_verifier(self, host: FakeHost) -> None:
         self._record_messages(host.process)
         run_secret = self._credentials.run_secret
-        await run_verifier(host, self.config, host.process.name, run_secret, host.local_log)
+        await run_verifier(
+            host,
+            self.file_configs[host.process.name],
+            host.process.name,
+            run_secret,
+            host.local_log,
+        )
 
     def _record_messages(self, process: Process) -> None:
         recorder = MessageRecorder(process.name, self.events.append)
         self.network.observers[process] = recorder.record_message
 
     async def _run_operator(self, scenario: Scenario, host: FakeHost) -> None:
+        values, self.requested_settings = self.requested_settings, None
+        await (self._send_settings(values, host) if values else self._evict_worker(scenario, host))
+
+    async def _send_settings(self, values: SettingValues, host: FakeHost) -> None:
+        async def request_change(coordinator: Machine) -> None:
+            with contextlib.suppress(ConnectionError, RequestError):
+                await peers.call(coordinator.name, ChangeSettings(values), Applied)
+
+        peers = Peers(host, self.config.cluster)
+        await asyncio.gather(*map(request_change, self.coordinators))
+
+    async def _evict_worker(self, scenario: Scenario, host: FakeHost) -> None:
         """Ask every coordinator to evict the banned worker."""
 
         async def request_eviction(coordinator: Machine, worker_id: int) -> None:

@@ -4,6 +4,12 @@ import functools
 import logging
 from collections.abc import Callable, Sequence
 
+from stagewise.protocol.settings import (
+    REVISION_KEY,
+    SettingValues,
+    apply_stored_settings,
+    get_shared_settings,
+)
 from stagewise.testing.simulator.capacity import compute_required_memory
 from stagewise.testing.simulator.cluster import Cluster
 from stagewise.testing.simulator.disk import UNLIMITED_BYTES, DiskImage, LogImage
@@ -15,6 +21,14 @@ logger = logging.getLogger(__name__)
 
 Heal = Callable[[], None]
 Fault = Callable[[Machine], Heal]
+
+# The codecs stay float32, so that the reference can match each step.
+_SETTING_CHOICES: SettingValues = {
+    "optimizer.learning_rate": [5e-4, 1e-3, 2e-3],
+    "optimizer.beta1": [0.7, 0.9],
+    "training.microbatch_count": [8, 12],
+    "storage.snapshot_interval_steps": [1, 5],
+}
 
 
 class FaultInjector:
@@ -28,6 +42,7 @@ class FaultInjector:
         self._generator = self._world.random
         self._old_images: dict[str, list[DiskImage]] = {}
         self._slow_names: set[str] = set()
+        self._settings = get_shared_settings(cluster.config)
         self._old_etcd_images = [LogImage()]
         self.outages: list[Fault] = [
             self.kill_process,
@@ -56,6 +71,8 @@ class FaultInjector:
             self.reset_connections,
             self.slow_machine,
             self.evict_worker,
+            self.send_settings,
+            self.edit_run_files,
             self.violate_protocol,
         ]
         if cluster.etcd is not None:
@@ -191,6 +208,23 @@ class FaultInjector:
         self._cluster.operator.start_process()
         return _do_nothing
 
+    def send_settings(self, _: Machine) -> Heal:
+        """The operator runs `configure`, which makes every node's run file outdated."""
+        self._cluster.requested_settings = self._draw_settings()
+        self._cluster.operator.kill_process()
+        self._cluster.operator.start_process()
+        return _do_nothing
+
+    def edit_run_files(self, _: Machine) -> Heal:
+        """New settings reach only some run files, and only some of those nodes restart."""
+        config = apply_stored_settings(self._cluster.config, self._draw_settings())
+        for machine in self._cluster.trusted_machines:
+            if self._generator.random() < 0.7:
+                self._cluster.file_configs[machine.name] = config
+                if machine.process is not None and self._generator.random() < 0.7:
+                    self.kill_process(machine)()
+        return _do_nothing
+
     def violate_protocol(self, machine: Machine) -> Heal:
         if machine.is_trusted:
             machine = self._generator.choice(self._cluster.workers)
@@ -214,6 +248,11 @@ class FaultInjector:
         assert self._cluster.etcd is not None
         self._cluster.etcd.image = self._generator.choice(self._old_etcd_images)
         return _do_nothing
+
+    def _draw_settings(self) -> SettingValues:
+        values = {key: self._generator.choice(items) for key, items in _SETTING_CHOICES.items()}
+        self._settings = self._settings | values | {REVISION_KEY: self._settings[REVISION_KEY] + 1}
+        return self._settings
 
     def _begin_disk_loss(self, machine: Machine) -> bool:
         if not machine.is_trusted or not self._durability.is_repaired:

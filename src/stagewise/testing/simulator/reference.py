@@ -16,6 +16,7 @@ from stagewise.data.sampler import Sampler
 from stagewise.model.layout import create_layout
 from stagewise.model.reference import compute_token_losses
 from stagewise.protocol.records import Commit
+from stagewise.protocol.settings import SettingValues, apply_stored_settings
 from stagewise.testing.simulator.world import ViolationError
 from stagewise.training.schedule import compute_learning_rate
 from stagewise.training.state import StageState, create_initial_state
@@ -38,6 +39,9 @@ class ReferenceChecker:
         self._replicas: list[list[Tensor]] = []
         """By version and stage index."""
 
+    def change_settings(self, values: SettingValues) -> None:
+        self._config = apply_stored_settings(self._config, values)
+
     def check_step(
         self,
         commit: Commit,
@@ -46,7 +50,10 @@ class ReferenceChecker:
     ) -> None:
         """Check that `states` result from one step over exactly `sample_ids`."""
         self._replicas.append([state.replica for state in self._states])
-        replicas = [item.clone().requires_grad_() for item in self._replicas[commit.weight_version]]
+        # In float32, the reference's own rounding can use most of the tolerance.
+        replicas = [
+            item.double().requires_grad_() for item in self._replicas[commit.weight_version]
+        ]
         loss = self._compute_loss_sum(replicas, sample_ids) / len(sample_ids)
         loss.backward()
         if not math.isclose(commit.loss, loss.item(), rel_tol=_TOLERANCE):
@@ -77,7 +84,7 @@ class ReferenceChecker:
         tensors = {name: getattr(state, name).clone() for name in names}
         adamw(
             params=[tensors["weights"]],
-            grads=[gradient],
+            grads=[gradient.float()],
             exp_avgs=[tensors["first_moment"]],
             exp_avg_sqs=[tensors["second_moment"]],
             max_exp_avg_sqs=[],
