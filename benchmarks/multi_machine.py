@@ -35,6 +35,7 @@ from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.file_limit import raise_open_file_limit
 from stagewise.files import replace_file
 from stagewise.launcher.attackers import AttackPlan, extend_attack_plan, write_attack_plan
+from stagewise.launcher.heap import get_memory_limit
 from stagewise.launcher.messages import NodeSpec
 from stagewise.launcher.resources import lock_run_directory
 from stagewise.launcher.summary import create_summary
@@ -61,7 +62,8 @@ def assign_addresses(config: RunConfig, machines: list[str], first_port: int) ->
         ),
     )
     scheduling = replace(config.scheduling, min_workers_per_stage=config.local.workers_per_stage)
-    return replace(config, cluster=cluster, scheduling=scheduling)
+    local = replace(config.local, memory_limit_gib=len(machines) * get_memory_limit() // 2**30)
+    return replace(config, cluster=cluster, scheduling=scheduling, local=local)
 
 
 def get_machine_index(spec: NodeSpec, config: RunConfig, machine_count: int, spread: int) -> int:
