@@ -19,13 +19,18 @@ from stagewise.protocol.worker import (
 )
 
 BACKWARD_PASS_COUNT, WEIGHT_GRADIENT_PASS_COUNT = 2, 3
+AUDIT_PASS_COUNT = 3
 ENCODING_PASS_COUNT = 5
 """To encode an upload, or to apply a delta. Together they stand for 0.3 s at the `7b` preset."""
 
 
 def count_flops(layout: StageLayout, request: Message) -> int:
+    return count_pass_flops(layout) * _count_passes(request)
+
+
+def count_pass_flops(layout: StageLayout) -> int:
     matrix_size = layout.parameter_count - layout.is_first * layout.sizes[0]
-    return 2 * matrix_size * layout.model.sequence_length * _count_passes(request)
+    return 2 * matrix_size * layout.model.sequence_length
 
 
 def _count_passes(request: Message) -> int:

@@ -8,7 +8,8 @@ workers in advance, and never picks "the next free worker".
 import heapq
 import random
 import statistics
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Protocol, TypeVar
 
 # No worker's expected share exceeds this multiple of the median share, however fast its link is.
 MAX_SHARE_RATIO = 4.0
@@ -20,6 +21,15 @@ SELECTION_SLACK = 1.05
 # than speed. See journal/scheduler.md.
 HOP_TIME_EXPONENT = 0.5
 MIN_DELAY_FACTOR = 0.02
+# With overlapped steps, this fraction of the selected workers alternates with as many slower ones.
+ROTATION_FRACTION = 0.25
+
+
+class _Candidate(Protocol):
+    last_admitted_attempt: int
+
+
+Candidate = TypeVar("Candidate", bound=_Candidate)
 
 
 class Router:
@@ -57,6 +67,16 @@ class Router:
     def _schedule_task(self, worker_id: int, task_index: int) -> None:
         virtual_time = (task_index + self._generator.random()) / self._capacities[worker_id]
         heapq.heappush(self._schedule, (virtual_time, worker_id, task_index))
+
+
+def select_rotating(by_speed: Sequence[Candidate], count: int, rotates: bool) -> list[Candidate]:
+    """Select the fastest. A slow uplink cannot carry an upload in every step, so those alternate."""
+    margin = round(ROTATION_FRACTION * count) * rotates
+    slower = by_speed[count - margin : count + margin]
+    return [
+        *by_speed[: count - margin],
+        *sorted(slower, key=lambda worker: worker.last_admitted_attempt)[:margin],
+    ]
 
 
 def limit_capacities(capacities: Mapping[int, float]) -> dict[int, float]:
