@@ -188,7 +188,9 @@ async def run_attempt(stages: list[Stage], number: int, microbatch_count: int) -
             has_input = hop not in (0, len(stages))
             has_result = hop not in (len(stages) - 1, len(path) - 1)
             pass_count = 1 if hop < len(stages) else costs.BACKWARD_PASS_COUNT
-            await worker.call(has_input * stage.hand_off_size, pass_count, has_result * stage.result_size)
+            await worker.call(
+                has_input * stage.hand_off_size, pass_count, has_result * stage.result_size
+            )
             await stage.send_bytes(has_result * stage.hand_off_size)
             counts[stage] += 1
             if counts[stage] == 2 * microbatch_count:

@@ -21,10 +21,10 @@ MAX_BYTES_PER_SECOND = 125e6
 OVERHEAD_SMOOTHING = 0.1
 PEAK_DECAY = 0.8
 LATENCY_SAMPLE_COUNT = 32
-DOWNLINK_SAMPLE_COUNT = 9
+DOWNLINK_SAMPLE_COUNT = 3
 # Two bulk requests of one round trip each keep a resource busy, and a hand-off waits no longer.
 BULK_WINDOW = 2
-MIN_SLICE_SECONDS = 0.015
+MIN_SLICE_SECONDS = 0.03
 # A transfer may take this multiple of the time that the measured rate explains.
 MAX_TRANSFER_RATIO = 1.5
 # Shorter latencies count as equal: they are scheduling noise.
@@ -73,7 +73,6 @@ class PendingRequest:
     cost: RequestCost
     result: asyncio.Future[Any]
     resource: Resource | None
-    was_link_idle: bool = False
     is_abandoned: bool = False
 
     @property
@@ -174,8 +173,8 @@ class WorkerLink:
 
     def count_slice_microbatches(self) -> int:
         """Return how many microbatches' weight gradients one bulk request computes."""
-        seconds = self.overheads.get(RequestKind.HAND_OFF, 0.0)
-        return math.ceil(min(self.slice_seconds / seconds, MAX_SHARE_SIZE) if seconds else 1)
+        seconds = self.overheads.get(RequestKind.GRADIENT, math.inf)
+        return max(1, int(self.slice_seconds / max(seconds, self.slice_seconds / MAX_SHARE_SIZE)))
 
     def compute_transfer_seconds(self, cost: RequestCost) -> float:
         return cost.request_size / self.downlink + cost.reply_size / self.uplink
@@ -183,6 +182,12 @@ class WorkerLink:
     def record_latency(self, seconds: float, reply_size: int, microbatch_count: int) -> None:
         """Record the duration of a task that was sent while no other request was pending."""
         self._latencies.append((seconds - reply_size / self.uplink) / microbatch_count)
+
+    def record_download(self, size: int, start_time: float) -> None:
+        """Record weights that were sent without a pause. Other traffic can only slow them."""
+        seconds = asyncio.get_running_loop().time() - start_time
+        self._downlinks.append(size / max(seconds, size / MAX_BYTES_PER_SECOND))
+        self.downlink = max(self._downlinks)
 
     def send_request(
         self,
@@ -239,7 +244,6 @@ class WorkerLink:
         self, message: Message, reply_type: type[Message], pending: PendingRequest
     ) -> None:
         if not self.pending:
-            pending.was_link_idle = True
             self._restart_timers()
         self.pending.append(pending)
         call = self.connection.call(message, reply_type)
@@ -272,11 +276,6 @@ class WorkerLink:
 
     def _record_duration(self, pending: PendingRequest, seconds: float) -> None:
         cost = pending.cost
-        if cost.request_size and not pending.is_task:
-            min_seconds = cost.request_size / MAX_BYTES_PER_SECOND
-            transfer_seconds = seconds - pending.was_link_idle * self.latency_seconds
-            self._downlinks.append(cost.request_size / max(transfer_seconds, min_seconds))
-            self.downlink = statistics.median_high(self._downlinks)
         overhead = max(0.0, seconds - self.compute_transfer_seconds(cost))
         peak = ComputePeak(overhead, cost.microbatch_count)
         self.compute_peaks[cost.kind] = max(self.compute_peaks.get(cost.kind, peak), peak)

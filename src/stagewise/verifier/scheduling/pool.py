@@ -16,7 +16,7 @@ from stagewise.storage.footprint import MAX_AUTO_UPLOAD_BYTES
 from stagewise.verifier.scheduling.capacity import CapacityModel
 from stagewise.verifier.scheduling.delays import drain_delays
 from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
-from stagewise.verifier.scheduling.routing import compute_transfer_budget
+from stagewise.verifier.scheduling.routing import compute_transfer_budget, select_rotating
 
 logger = logging.getLogger(__name__)
 
@@ -27,8 +27,6 @@ FREE_DELTA_FLOW_FRACTION = 0.5
 # Nor does a delta that takes at most this many times as long as on the fastest downlinks.
 MAX_DELTA_RATIO = 8
 FLOW_SAMPLE_COUNT = 64
-# With overlapped steps, this fraction of the selected workers alternates with as many slower ones.
-ROTATION_FRACTION = 0.25
 # The self-test repeats a microbatch on the worker's CPU.
 SELF_TEST_COST = RequestCost(RequestKind.WEIGHTS, microbatch_count=8)
 
@@ -134,14 +132,8 @@ class WorkerPool:
         budget_seconds = compute_transfer_budget(uplinks, upload_size, min_count, free_seconds)
         count = sum(upload_size <= uplink * budget_seconds for uplink in uplinks)
         candidates = sorted(candidates, key=lambda link: -link.uplink)
-        if self.capacity.depth > 1:
-            # A slow uplink cannot carry an upload in every step, so the slower workers take turns.
-            margin = round(ROTATION_FRACTION * count)
-            turns = slice(count - margin, count + margin)
-            candidates[turns] = sorted(
-                candidates[turns], key=lambda link: link.last_admitted_attempt
-            )
-        self.selected = {link.worker_id: link for link in candidates[:count]}
+        selected = select_rotating(candidates, count, rotates=self.capacity.depth > 1)
+        self.selected = {link.worker_id: link for link in selected}
         self._cover_microbatches(candidates, prompt)
         self.capacity.set_upload_budget(self.selected.values(), free_seconds)
 

@@ -93,7 +93,8 @@ class ReplicaFeed:
 
     def _send_delta(self, link: WorkerLink, delta: WeightsDelta) -> asyncio.Future[Done | None]:
         link.replica_hashes = [delta.replica_hash, *link.replica_hashes][: delta.retained_count]
-        size = link.compute_slice_size(link.downlink)
+        # Only a worker with admitted work has hand-offs that must pass between the parts.
+        size = link.compute_slice_size(link.downlink) if link.planned_uplink else len(delta.delta)
         *offsets, last_offset = range(0, len(delta.delta), size)
         for offset in offsets:
             part = DeltaPart(offset, delta.delta[offset : offset + size])
@@ -102,7 +103,11 @@ class ReplicaFeed:
             )
         last = msgspec.structs.replace(delta, delta=delta.delta[last_offset:], offset=last_offset)
         cost = RequestCost(RequestKind.WEIGHTS, len(last.delta))
-        return link.send_request(last, Done, cost, Resource.DOWNLINK)
+        start_time = asyncio.get_running_loop().time()
+        reply = link.send_request(last, Done, cost, Resource.DOWNLINK)
+        if not offsets:
+            reply.add_done_callback(lambda _: link.record_download(len(last.delta), start_time))
+        return reply
 
     async def _send_replica(self, link: WorkerLink) -> bool:
         """All downloads are of one replica for as long as possible, so that they can resume."""
@@ -111,7 +116,7 @@ class ReplicaFeed:
         if link.declared.download_hash == replica.replica_hash:
             start = min(max(link.declared.download_size, 0), len(content) - 1)
         link.declared = msgspec.structs.replace(link.declared, download_hash=None)
-        replies = []
+        replies, start_time = [], asyncio.get_running_loop().time()
         for offset in range(start, len(content), CHUNK_SIZE):
             data = bytes(content[offset : offset + CHUNK_SIZE])
             cost = RequestCost(RequestKind.WEIGHTS, len(data))
@@ -121,6 +126,7 @@ class ReplicaFeed:
                 return False
         if await replies[-1] is None:
             return False
+        link.record_download(len(content) - start, start_time)
         link.replica_hashes = [replica.replica_hash]
         return True
 

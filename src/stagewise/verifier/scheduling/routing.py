@@ -70,7 +70,7 @@ class Router:
 
 
 def select_rotating(by_speed: Sequence[Candidate], count: int, rotates: bool) -> list[Candidate]:
-    """Select the fastest. A slow uplink cannot carry an upload in every step, so those alternate."""
+    """Select the fastest. Slow uplinks cannot carry an upload in every step, and alternate."""
     margin = round(ROTATION_FRACTION * count) * rotates
     slower = by_speed[count - margin : count + margin]
     return [
