@@ -1,7 +1,7 @@
 """Measure the goodput of a local cluster, and check the run that it was measured on.
 
-    python benchmarks/goodput.py --preset home --steps 30 --attack mixed,count=48
-    taskset -c 0-15 python benchmarks/goodput.py --steps 60 --workers-per-stage 1
+    python benchmarks/goodput/goodput.py --preset home --steps 30 --attack mixed,count=48
+    taskset -c 0-15 python benchmarks/goodput/goodput.py --steps 60 --workers-per-stage 1
 
 Unknown options go to `stagewise local`. Prints one JSON line. The figures leave out the first
 `--warmup-steps`, in which workers join and attackers are evicted; `goodput_whole_run` does not.

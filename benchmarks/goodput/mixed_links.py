@@ -1,7 +1,7 @@
 """A bimodal distribution of workers' links: symmetric fibre, and DSL.
 
-python benchmarks/multi_machine.py ... --hook mixed_links:use_mixed_link
-python benchmarks/roofline.py --mixed-links
+python benchmarks/goodput/multi_machine.py ... --hook mixed_links:use_mixed_link
+python benchmarks/goodput/roofline.py --mixed-links
 """
 
 import random

@@ -2,7 +2,7 @@
 
 Start it on every machine with the same options, apart from `--index`:
 
-    python benchmarks/multi_machine.py --machines a,b,c,d --index 0 --secret TEXT --new \\
+    python benchmarks/goodput/multi_machine.py --machines a,b,c,d --index 0 --secret TEXT --new \\
         --run-dir DIR --preset home --steps 50 --attack mixed,count=48
 
 Trusted node `i` runs on machine `i` modulo the machine count. A stage's workers run on its

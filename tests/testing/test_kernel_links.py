@@ -1,8 +1,8 @@
-"""The parts of benchmarks/kernel_links.py that need no root privileges."""
+"""The parts of benchmarks/goodput/kernel_links.py that need no root privileges."""
 
 import pytest
 
-from benchmarks.kernel_links import draw_link, get_class_round_trip, get_delay_class
+from benchmarks.goodput.kernel_links import draw_link, get_class_round_trip, get_delay_class
 from stagewise.deployment.run_directory import OPERATOR_NAME
 from stagewise.deployment.run_file import load_config
 from stagewise.launcher.topology import create_node_specs

@@ -4,7 +4,6 @@ import asyncio
 import enum
 import logging
 import math
-import statistics
 from collections import deque
 from dataclasses import dataclass
 from typing import Any, NamedTuple
