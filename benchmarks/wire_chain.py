@@ -4,7 +4,7 @@
 
 The nodes are those of `stagewise local`, with three changes that exist only in this benchmark:
 
-- A worker computes `y = x + x * w` in place of a layer.
+- A worker computes `y = x + x * w` in place of a layer. It has no peer that could audit it.
 - Each stage has about 4M parameters, because its attention is cut to one head.
 - Every check is computed, but the verdicts are ignored, since the workers' results are not real.
 
@@ -17,25 +17,24 @@ import json
 import os
 import statistics
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 from pathlib import Path
 
 import psutil
 import torch
-from stagewise.verification.detector import StageDetector
-from stagewise.verification.uploads import UploadVerdict
 from torch import Tensor
 from wire import read_peak_gigabytes
 
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_file import load_config
+from stagewise.detection.hand_offs.inspector import Inspector
+from stagewise.detection.uploads.checksum import UploadChecksum
 from stagewise.launcher import node_process
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.launcher.messages import NodeSpec
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout, create_layout
-from stagewise.verifier import hosting
 
 SETTINGS = (
     "model.hidden_size=4096",
@@ -46,6 +45,8 @@ SETTINGS = (
     "compression.weight_gradient=int2",
     "compression.weights=int1",
     "local.workers_per_stage=1",
+    "verification.min_live_workers=1",
+    "verification.audit_fraction=0",
     "cluster.failover_seconds=10",
 )
 WARMUP_STEP_COUNT = 3
@@ -61,6 +62,8 @@ class ElementwiseExecutor(StageExecutor):
         self._gains = 1 + 0.05 * torch.randn(model.hidden_size)
         self._table = torch.randn(model.vocabulary_size, model.hidden_size)
         self._weight_gradient = 1e-4 * torch.randn(layout.parameter_count)
+        if layout.is_first:
+            self._weight_gradient[: layout.sizes[0]] = 0
         self._labels: dict[int, Tensor] = {}
 
     def run_forward(self, keys: Sequence[int], inputs: Tensor, labels: Tensor | None) -> Tensor:
@@ -77,23 +80,16 @@ class ElementwiseExecutor(StageExecutor):
     def compute_weight_gradient(self, keys: Sequence[int]) -> Tensor:
         return self._weight_gradient
 
+    def add_weight_gradient(self, keys: Sequence[int]) -> None:
+        pass
 
-class PermissiveDetector(StageDetector):
-    """Computes every verdict, and reports none."""
+    def compute_group_gradients(self, groups: Sequence[Sequence[int]]) -> Iterator[Tensor]:
+        return map(self.compute_weight_gradient, groups)
 
-    def seal_forward(self, observations: list) -> set[int]:
-        super().seal_forward(observations)
-        return set()
 
-    def seal_backward(self, observations: list) -> set[int]:
-        super().seal_backward(observations)
-        return set()
-
-    def seal_uploads(self, uploads: list) -> list[UploadVerdict]:
-        return [UploadVerdict(True) for _ in super().seal_uploads(uploads)]
-
-    def get_convictions(self) -> list:
-        return []
+def ignore_verdict(owner: type, method_name: str, verdict: object) -> None:
+    method = getattr(owner, method_name)
+    setattr(owner, method_name, lambda *arguments: (method(*arguments), verdict)[1])
 
 
 def narrow_attention() -> None:
@@ -112,7 +108,8 @@ def narrow_attention() -> None:
 def instrument_node(run_directory: RunDirectory, spec: NodeSpec) -> None:
     narrow_attention()
     node_process.StageExecutor = ElementwiseExecutor
-    hosting.StageDetector = PermissiveDetector
+    ignore_verdict(Inspector, "find_flags", {})
+    ignore_verdict(UploadChecksum, "evaluate_upload", None)
 
 
 class ChainCluster(LocalCluster):

@@ -17,7 +17,9 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
+import torch
 from clean_stress_cases import SwitchingWorkload, draw_case
+from torch import Tensor
 
 from stagewise.detection.detector import StageDetector
 from stagewise.detection.hand_offs import rules
@@ -30,7 +32,7 @@ from stagewise.training.state import StateError
 WORKER_IDS = [0, 0, 1, 1, 2, 2, 3, 3]
 SHARE_SIZE = 2
 ATTACK_INTERVAL = 10
-COLUMNS = ("honest", *CORRUPTIONS, "stale")
+COLUMNS = ("honest", *CORRUPTIONS, "stale", "one token")
 
 
 def create_counts() -> dict[tuple[str, str], np.ndarray]:
@@ -38,9 +40,16 @@ def create_counts() -> dict[tuple[str, str], np.ndarray]:
     return collections.defaultdict(functools.partial(np.zeros, 3))
 
 
+def negate_last_token(values: Tensor) -> Tensor:
+    return torch.cat((values[:, :-1], -values[:, -1:]), 1)
+
+
 def measure_hand_offs(batch: StageBatch, detector: StageDetector, step: int, counts: dict) -> None:
     layout, inspector = batch.codecs.layout, detector.begin_attempt(step, step, batch.replica)
-    corruptions = CORRUPTIONS | {"stale": lambda values: values.roll(1, 0)}
+    corruptions = CORRUPTIONS | {
+        "stale": lambda values: values.roll(1, 0),
+        "one token": negate_last_token,
+    }
     size, flagged = len(WORKER_IDS), set()
     for is_forward in (True,) if layout.is_first else (True, False):
         name = ("loss" if layout.is_last else "activation") if is_forward else "input gradient"
@@ -116,6 +125,10 @@ def disable_feature(name: str) -> None:
                     del table[feature]
 
 
+def format_cell(counts: np.ndarray) -> str:
+    return "{:.3g} / {:.3g}".format(*100 * counts[:2] / counts[2]) if counts[2] else ""
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -139,8 +152,7 @@ def main() -> None:
                     print(f"{name}: {row}: violations in {values[1]:g} of {values[2]:g} cohorts")
     print(f"| Result | {' | '.join(COLUMNS)} |\n|---{'|--:' * len(COLUMNS)}|")
     for row in sorted({row for row, _ in totals}):
-        rates = (100 * totals[row, column][:2] / totals[row, column][2] for column in COLUMNS)
-        print(f"| {row} | {' | '.join('{:.3g} / {:.3g}'.format(*rate) for rate in rates)} |")
+        print(f"| {row} | {' | '.join(format_cell(totals[row, key]) for key in COLUMNS)} |")
 
 
 if __name__ == "__main__":

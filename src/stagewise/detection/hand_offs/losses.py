@@ -86,7 +86,7 @@ def compute_loss_widenings(features: np.ndarray, centers: np.ndarray) -> np.ndar
     # Large logits turn a small shift of the input into a large change of the losses.
     logit_deviations = np.exp(np.maximum(features, centers)[:, LossFeature.ALIGNMENT_DEVIATION])
     label_counts = np.minimum(features, centers)[:, LossFeature.LABEL_COUNT]
-    return (1.5 + 3 * logit_deviations) * distances + 10 / label_counts
+    return (1.5 + 3 * logit_deviations) * distances**2 + (10 / label_counts) ** 2
 
 
 def predict_untrained_loss_centers(medians: np.ndarray, model: ModelConfig) -> np.ndarray:
