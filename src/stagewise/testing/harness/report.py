@@ -93,6 +93,7 @@ class RunTotals:
             "identity_count": len(self.state.workers),
             "planned_count": self.planned_count,
             "flagged_count": self.flagged_count,
+            "audited_count": sum(self.state.audited_microbatch_counts.values()),
             "committed_by_kind": self.committed_by_kind,
             "dropped_by_kind": self.dropped_by_kind,
             "last_losses": self.losses[-3:],

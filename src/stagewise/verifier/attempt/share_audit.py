@@ -93,7 +93,7 @@ class ShareAudit:
         extra_count = (
             max(map(detector.count_extra_auditors, worker_ids))
             + count_norm_auditors(group.claim.log_norm, detector.state.claim_log_norm)
-            + (self._flag is not None or any(work.is_flagged for work in self.share))
+            + (self._flag is not None or any(work.is_flagged for work in group.work_items))
         )
         if not (extra_count or group.is_sampled or group.case or len(worker_ids) > 1):
             return []
