@@ -47,6 +47,7 @@ from tests.promises.proxy import ProxyNetwork
 TIMEOUT_SECONDS = 300.0
 UNLIMITED_STEP_COUNT = 10**6
 SMALL_MODEL = ("model.hidden_size=32", "model.intermediate_size=64", "monitoring.dashboard=false")
+OVERLAP = ("training.max_steps_in_flight=4", "training.overlap_ramp_steps=0")
 
 
 class RecordedCluster(LocalCluster):
@@ -63,7 +64,7 @@ class RecordedCluster(LocalCluster):
         steps: int = UNLIMITED_STEP_COUNT,
         **sizes: int,
     ) -> None:
-        config = create_config([*SMALL_MODEL, *overrides], steps=steps, **sizes)
+        config = create_config([*SMALL_MODEL, *OVERLAP, *overrides], steps=steps, **sizes)
         super().__init__(directory, config, attacks)
         self._uses_proxies = uses_proxies
 
