@@ -77,6 +77,7 @@ class StoredRun:
 @pytest.fixture(scope="module")
 def finished_run(tmp_path_factory):
     overrides = ["scheduling.participation=1.0", "scheduling.min_workers_per_stage=2"]
+    overrides += ["training.max_steps_in_flight=4", "training.overlap_ramp_steps=0"]
     directory = tmp_path_factory.mktemp("run")
     with start_cluster(directory, overrides=overrides, steps=STEP_COUNT, stage_count=2) as cluster:
         cluster.wait_until_finished()
@@ -193,6 +194,23 @@ def test_commit_with_an_evicted_contributor_fails(run, node_count):
     commit = run.replace_first_stage(auditors=(), audited_counts=())
     run.rewrite_ledgers(create_eviction(worker_id), commit, nodes=run.nodes[-node_count:])
     run.assert_audit(1, f"contributor {worker_id} was evicted at step {STEP_COUNT - 1}")
+
+
+def test_commit_with_an_evicted_auditor_fails(run):
+    evicted_id, other_id = run.commit.stages[0].auditors
+    commit = run.replace_first_stage(contributors=(other_id,), accepted_counts=())
+    run.rewrite_ledgers(create_eviction(evicted_id), commit)
+    run.assert_audit(1, "one of the auditors")
+
+
+def test_commit_that_names_another_weight_version_fails(run):
+    run.rewrite_ledgers(replace(run.commit, staleness=(run.commit.staleness + 1) % 4))
+    run.assert_audit(1, "the workers did not use the weights of version")
+
+
+def test_commit_on_weights_older_than_the_window_fails(run):
+    run.rewrite_ledgers(replace(run.commit, staleness=4))
+    run.assert_audit(1, "training.max_steps_in_flight")
 
 
 def test_evicted_worker_that_only_the_routes_name_fails(run):

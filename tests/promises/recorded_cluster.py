@@ -19,7 +19,7 @@ from stagewise.launcher.cluster import LocalCluster
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout
 from stagewise.protocol.base import Done
-from stagewise.protocol.status import EvictWorker, RunStatus, WorkerStatus
+from stagewise.protocol.status import EvictWorker, RunStatus, SetPaused, WorkerStatus
 from stagewise.storage.files import read_records
 from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.history.checker import find_violations
@@ -107,6 +107,12 @@ class RecordedCluster(LocalCluster):
             lambda status: find_worker(status, name).committed_step_count > count
         )
 
+    def pause_after_steps(self, step_count: int) -> None:
+        """End all attempts, so that stopping the cluster interrupts no commit."""
+        self.wait_for_more_steps(step_count)
+        call_leader(self.run_directory, SetPaused(is_paused=True), Done, config=self.config)
+        self.wait_until(lambda status: status.state == "paused")
+
     def evict_worker(self, worker_id: int) -> None:
         self.record_event(EvictionRequested(worker_id, node="operator"))
         call_leader(self.run_directory, EvictWorker(worker_id, "a test"), Done, config=self.config)
@@ -179,10 +185,11 @@ def check_history(cluster: LocalCluster) -> History:
 
 
 def check_single_process_equivalence(cluster: LocalCluster, history: History) -> None:
-    """Compare the weights and losses with one process that trains on the committed samples."""
+    """Compare the run with one process that uses the same samples and weight versions."""
     config, steps = cluster.config, history.timeline.steps
     batches = [history.get_samples(list(step.samples.values())) for step in steps]
-    expected_weights, losses = train_single_process(config, batches)
+    staleness = [step.commit.staleness for step in steps]
+    expected_weights, losses = train_single_process(config, batches, staleness)
     torch.testing.assert_close([step.commit.loss for step in steps], losses, rtol=1e-5, atol=0)
     with open_committed_model(cluster.run_directory) as model:
         assert model.step == len(steps)

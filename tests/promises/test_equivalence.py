@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.cluster import invoke_command
 from tests.promises.recorded_cluster import (
     RecordedCluster,
     check_history,
@@ -16,6 +17,30 @@ def test_weights_match_a_single_process(tmp_path, worker_count):
     overrides = [f"verification.min_live_workers={min(worker_count, 2)}"]
     with RecordedCluster(tmp_path, overrides=overrides, steps=8, **sizes) as cluster:
         cluster.wait_until_finished()
+    check_single_process_equivalence(cluster, check_history(cluster))
+
+
+@pytest.mark.parametrize("optimizer", ["adamw", "muon"])
+@pytest.mark.parametrize("depth", [1, 2, 3, 4])
+def test_weights_match_a_single_process_at_each_depth(tmp_path, depth, optimizer):
+    overrides = [f"training.max_steps_in_flight={depth}", f"optimizer.name={optimizer}"]
+    with RecordedCluster(tmp_path, overrides=overrides, steps=12) as cluster:
+        cluster.wait_until_finished()
+    history = check_history(cluster)
+    assert max(step.commit.staleness for step in history.timeline.steps) == depth - 1
+    check_single_process_equivalence(cluster, history)
+    invoke_command("audit", tmp_path)
+
+
+@pytest.mark.parametrize("victim", ["verifier-1", "coordinator-0"])
+def test_crash_with_open_attempts_loses_no_step_and_no_sample(tmp_path, victim):
+    overrides = ["optimizer.name=muon", "training.overlap_ramp_steps=3"]
+    with RecordedCluster(tmp_path, overrides=overrides) as cluster:
+        cluster.wait_for_steps(5)
+        with cluster.hold_in_phase(victim, "prepare"):
+            cluster.stop_node(victim)
+        cluster.start_node(victim)
+        cluster.pause_after_steps(8)
     check_single_process_equivalence(cluster, check_history(cluster))
 
 
@@ -41,7 +66,7 @@ def test_eviction_in_mid_step_removes_work_that_had_passed(tmp_path, phase):
         cluster.wait_for_contribution("worker-1-0")
         with cluster.hold_in_phase("verifier-0", phase):
             cluster.evict_worker(worker_id)
-        cluster.wait_for_more_steps(3)
+        cluster.pause_after_steps(3)
     history = check_history(cluster)
     assert list(history.timeline.evictions) == [worker_id]
     check_single_process_equivalence(cluster, history)
@@ -53,7 +78,7 @@ def test_share_of_a_worker_that_dies_before_its_upload_is_redone(tmp_path):
         for name in names:
             with cluster.hold_in_phase(name, "reduce"):
                 cluster.stop_node(name)
-        cluster.wait_for_more_steps(2)
+        cluster.pause_after_steps(2)
     history = check_history(cluster)
     assert any(
         all(result.kind != "upload" for result in history.results[step.commit.attempt, name])

@@ -13,10 +13,16 @@ from stagewise.protocol.records import AttemptId
 from stagewise.protocol.status import EvictWorker
 from stagewise.protocol.storage import RequestPromise
 from stagewise.protocol.trusted import Direction, Seal
-from stagewise.protocol.worker import PROTOCOL_VERSION, Audit, Drain, Forward, Hello, Ready, Tensors
+from stagewise.protocol.worker import PROTOCOL_VERSION, Drain, Forward, Hello, Ready, Tensors
 from stagewise.transport.identity import WorkerKey
 from tests.promises.recorded_cluster import RecordedCluster, check_history
-from tests.promises.worker_client import TASK_ERROR, WorkerClient, connect_client, invite_worker
+from tests.promises.worker_client import (
+    TASK_ERROR,
+    WorkerClient,
+    connect_client,
+    create_reply,
+    invite_worker,
+)
 
 STAGE_INDEX = 1
 VERIFIER = "verifier-1"
@@ -107,8 +113,7 @@ def test_reply_out_of_order_closes_the_connection(cluster):
                     next_call_id, _ = await client.read_message(FrameKind.REQUEST)
                 client.send_frame(FrameKind.REPLY, next_call_id, TASK_ERROR)
                 return await client.read_close_reason()
-            reply = TASK_ERROR if isinstance(request, Forward | Audit) else Done()
-            client.send_frame(FrameKind.REPLY, call_id, reply)
+            client.send_frame(FrameKind.REPLY, call_id, create_reply(request))
 
     assert "out of order" in run_client(cluster, skip_request)
 

@@ -17,11 +17,11 @@ from stagewise.protocol.framing import (
 )
 from stagewise.protocol.worker import (
     PROTOCOL_VERSION,
-    Audit,
     Forward,
     Hello,
     Join,
     LinkSample,
+    MeasureLink,
     Ready,
     create_join_statement,
 )
@@ -31,6 +31,13 @@ from stagewise.transport.peers import parse_address
 from stagewise.transport.tls import create_tls_context
 
 TASK_ERROR = Failure("task_error", "out of memory")
+
+
+def create_reply(request: Message) -> Message:
+    """Return the valid reply of a worker that cannot compute."""
+    if isinstance(request, MeasureLink):
+        return LinkSample(bytes(request.size))
+    return TASK_ERROR if hasattr(request, "attempt") else Done()
 
 
 class WorkerClient:
@@ -91,17 +98,15 @@ class WorkerClient:
         await self.join_run(WorkerKey.generate(), invitation)
         self.send_request(Ready([], None, 0))
         call_id, request = await self.read_message(FrameKind.REQUEST)
-        self.send_frame(FrameKind.REPLY, call_id, LinkSample(bytes(request.size)))
+        self.send_frame(FrameKind.REPLY, call_id, create_reply(request))
 
     async def wait_for_forward(self) -> tuple[int, Forward]:
-        """Decline audits and acknowledge all else, until a forward task arrives."""
+        """Answer every request until a forward task arrives."""
         while True:
             call_id, request = await self.read_message(FrameKind.REQUEST)
             if isinstance(request, Forward):
                 return call_id, request
-            self.send_frame(
-                FrameKind.REPLY, call_id, TASK_ERROR if isinstance(request, Audit) else Done()
-            )
+            self.send_frame(FrameKind.REPLY, call_id, create_reply(request))
 
 
 def invite_worker(cluster: LocalCluster, stage_index: int) -> Invitation:

@@ -146,6 +146,10 @@ def _validate_samples(state: LedgerState, record: Commit) -> None:
             raise RecordError(f"sample {sample_id} is already committed or dropped")
     if not 0 <= record.staleness <= record.attempt.step:
         raise RecordError(f"weight version {record.weight_version} does not exist")
+    if record.staleness >= (depth := state.settings.get("training.max_steps_in_flight", 1)):
+        raise RecordError(
+            f"staleness is {record.staleness}, and training.max_steps_in_flight is {depth}"
+        )
     excluded = [*record.requeued, *record.dropped]
     if _has_duplicates(excluded):
         raise RecordError(f"step {record.attempt.step} requeues or drops a sample twice")
