@@ -18,7 +18,8 @@ def create_requests(
         requested.append([work.microbatch for work in work_items])
         return requested[-1]
 
-    shares = mock.Mock()
+    shares = mock.MagicMock()
+    shares.pool.upload_budget = mock.AsyncMock()
     shares.pool.capacity.compute_upload_delay.return_value = upload_delay_seconds
     shares.tasks.request_upload = request_upload
     link = mock.Mock()

@@ -62,15 +62,21 @@ def _estimate_stage(
     sizes, storage = estimate_stage_sizes(config, stage_index), config.storage
     footprint = estimate_footprint(config, stage_index, worker_count, storage.checkpoint_count)
     replication = sizes.update + sizes.snapshot / storage.snapshot_interval_steps
+    layout = create_layout(config.model, stage_index)
+    hand_offs = sizes.hand_offs * (1 - (layout.is_first + layout.is_last) / 2)
+    audits = config.verification.audit_fraction * hand_offs
     verifier = Requirements(
         memory_bytes=footprint.memory_bytes,
         disk_bytes=2 * footprint.disk_bytes,  # As the owner, and as the backup of a neighbour.
-        sent_bytes=2 * sizes.hand_offs + worker_count * sizes.delta + replication,
-        received_bytes=2 * sizes.hand_offs + worker_count * sizes.upload + replication,
+        sent_bytes=2 * hand_offs + audits + worker_count * sizes.delta + replication,
+        received_bytes=2 * hand_offs + worker_count * sizes.upload + replication,
     )
-    share = sizes.hand_offs / worker_count
-    parameter_count = create_layout(config.model, stage_index).parameter_count
+    share = hand_offs / worker_count
+    parameter_count = layout.parameter_count
     worker_memory = PROCESS_BYTES + HOST_BYTES_PER_PARAMETER * parameter_count
     return verifier, Requirements(
-        worker_memory, 4 * parameter_count, share + sizes.upload, share + sizes.delta
+        worker_memory,
+        4 * parameter_count,
+        share + sizes.upload,
+        share + audits / worker_count + sizes.delta,
     )

@@ -143,7 +143,7 @@ class FrameParser:
             self._unfilled = self._unfilled[len(taken) :]
             if self._unfilled:
                 return
-            size, kind, call_id = self._parse_header(self._partial)
+            size, kind, call_id = self._parse_header(memoryview(self._partial))
             if len(self._partial) < HEADER.size + size:
                 self._begin_frame(memoryview(self._partial), HEADER.size + size)
             else:
@@ -177,7 +177,7 @@ class FrameParser:
         memoryview(self._partial)[: len(prefix)] = prefix
         self._unfilled = memoryview(self._partial)[len(prefix) :]
 
-    def _parse_header(self, data: bytearray | memoryview) -> tuple[int, int, int]:
+    def _parse_header(self, data: memoryview) -> tuple[int, int, int]:
         size, kind, call_id = HEADER.unpack_from(data)
         if not FrameKind.REQUEST <= kind <= FrameKind.CLOSE:
             raise FrameError(f"unknown frame kind {kind}")

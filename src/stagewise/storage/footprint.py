@@ -22,6 +22,12 @@ SCALE_OVERHEAD = 1 / 16
 """The size of an integer code's scales, relative to its values."""
 MAX_AUTO_UPLOAD_BYTES = 128 << 20
 """`auto` selects no larger upload, because a verifier holds all those of its open attempts."""
+MIN_LARGE_REPLICA_BYTES = 256 << 20
+"""From this size, a stage keeps only its newest replica in memory. The steps of a smaller stage are
+so short that a `Plan` can overtake one of an older version."""
+MIN_DELTA_COUNT = 8
+UPLOAD_BUDGET_BYTES = 2_500_000_000
+"""Beyond this total, only the oldest open attempt of a stage requests uploads."""
 FLOAT32_BYTES = 4
 STATE_TENSOR_COUNT = 4
 
@@ -53,10 +59,13 @@ def estimate_payload_bytes(codec_name: str, value_count: int) -> float:
 
 
 def estimate_stage_sizes(config: RunConfig, stage_index: int) -> StageSizes:
-    """With `compression.weight_gradient = "auto"`, an upload counts at the most precise code."""
+    """With `compression.weight_gradient = "auto"`, an upload counts at its largest size."""
     model, compression = config.model, config.compression
     parameter_count = create_layout(model, stage_index).parameter_count
-    codec_name = "int8" if compression.weight_gradient == "auto" else compression.weight_gradient
+    codec_name: str = compression.weight_gradient
+    if codec_name == "auto":
+        max_bits = 8 * MAX_AUTO_UPLOAD_BYTES / (1 + SCALE_OVERHEAD) / parameter_count
+        codec_name = next((f"int{bits}" for bits in (8, 4, 2) if bits <= max_bits), "int1")
     tensor = FLOAT32_BYTES * parameter_count
     delta = estimate_payload_bytes(compression.weights, parameter_count)
     gradient = estimate_payload_bytes("int8", parameter_count)
@@ -79,12 +88,32 @@ def estimate_footprint(
 ) -> Footprint:
     """Return the peak of a stage that has `worker_count` workers and retains `checkpoint_count`."""
     sizes = estimate_stage_sizes(config, stage_index)
-    # The current state, the prepared state, the state of a running snapshot, and the gradient sum.
-    memory = 3 * sizes.snapshot + sizes.tensor + 2 * sizes.hand_offs + worker_count * sizes.upload
+    memory = _estimate_memory(config, stage_index, worker_count)
     update_count = min(config.storage.snapshot_interval_steps, config.training.step_count)
     retained_step = sizes.snapshot + update_count * sizes.update
     # The next snapshot is complete before the previous one is deleted.
     return Footprint(round(memory), round((checkpoint_count + 1) * retained_step + sizes.snapshot))
+
+
+def _estimate_memory(config: RunConfig, stage_index: int, worker_count: int) -> float:
+    layout, training = create_layout(config.model, stage_index), config.training
+    sizes, depth = estimate_stage_sizes(config, stage_index), training.max_steps_in_flight
+    end_count = layout.is_first + layout.is_last
+    # An end stage copies its embedding or its head, and has hand-offs on one side only.
+    table = FLOAT32_BYTES * config.model.vocabulary_size * config.model.hidden_size
+    attempt = end_count * table + (2 - end_count) * sizes.hand_offs
+    if sizes.tensor < MIN_LARGE_REPLICA_BYTES:
+        attempt += sizes.tensor
+    uploads = worker_count * sizes.upload
+    delta_count = min(max(MIN_DELTA_COUNT, sizes.tensor // sizes.delta), training.step_count)
+    return (
+        2 * sizes.snapshot  # The committed state, and the prepared one.
+        + 2 * sizes.update
+        + (sizes.tensor / 2 if config.optimizer.name == "muon" else 0)
+        + depth * attempt
+        + min(depth * uploads, max(uploads, UPLOAD_BUDGET_BYTES))
+        + delta_count * sizes.delta
+    )
 
 
 def estimate_current_footprints(config: RunConfig, ledger: LedgerState) -> list[Footprint]:

@@ -60,7 +60,7 @@ class Stage:
         self._prepared: StateUpdate | None = None
         self._shadow_sources = ShadowSources()
         self.state = state
-        self.workers = StageWorkers(config, self._codecs, state, detector)
+        self.workers = StageWorkers(host.disk, config, self._codecs, state, detector)
 
     async def run_flow(
         self, plan: Plan, ledger: LedgerState, inbox: Inbox, send: Sender
@@ -93,6 +93,7 @@ class Stage:
         admitted, gradient_sum = attempt.reduction.admitted, attempt.reduction.gradient_sum
         if gradient_sum is None:
             raise RequestError("out_of_order", "Prepare needs a Reduce that rejected nothing")
+        attempt.release_uploads()
         attempt.reduction.gradient_sum = None  # `apply_gradient` overwrites it.
         arguments = (self.state, self._layout, self._config, gradient_sum, request.gradient_norm)
         update = await run_blocking(apply_gradient, *arguments, len(admitted))

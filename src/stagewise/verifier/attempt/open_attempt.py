@@ -1,6 +1,7 @@
 """All that a verifier holds for one attempt at one stage, from its `Plan` to its ledger record."""
 
 import asyncio
+import dataclasses
 from collections import Counter
 
 from stagewise.protocol.trusted import Direction, FlowReport, Plan, ReduceReport
@@ -24,6 +25,7 @@ class OpenAttempt:
         self.auditors = Auditors(tasks)
         self.reduction = Reduction(self.shares, self.auditors)
         self.flow = Flow(plan, self.shares, self.reduction.upload_requests, inbox, send)
+        tasks.pool.upload_budget.add_attempt(plan.attempt)
         self._has_updated_baselines = False
         self._flow_end_time = 0.0
 
@@ -46,6 +48,12 @@ class OpenAttempt:
             spare_seconds = asyncio.get_running_loop().time() - self._flow_end_time
             self.tasks.pool.capacity.spare_times.append(spare_seconds)
         return await self.reduction.run_round(admitted)
+
+    def release_uploads(self) -> None:
+        """Call it once no further round can follow."""
+        for audit in self.reduction.accepted:
+            audit.encoded = dataclasses.replace(audit.encoded, payload=memoryview(b""))
+        self.tasks.pool.upload_budget.release_attempt(self._plan.attempt)
 
     async def find_problem(self, timeout_seconds: float) -> str | None:
         """End the attempt. Return what its workers did wrong, or None if only the model can be."""
@@ -87,4 +95,5 @@ class OpenAttempt:
 
     def close(self) -> None:
         self.reduction.cancel()
+        self.release_uploads()
         self.tasks.pool.end_attempt(self.shares.active)

@@ -11,7 +11,7 @@ from stagewise.codecs.stage import StageCodecs
 from stagewise.config import VerificationConfig
 from stagewise.detection.hand_offs.observation import Flag, Observation
 from stagewise.detection.uploads.checksum import UploadChecksum, check_embedding_rows
-from stagewise.numerics.buffers import concatenate_buffers
+from stagewise.numerics.buffers import allocate_bytes
 from stagewise.protocol.base import Done
 from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import AttemptId
@@ -182,16 +182,14 @@ class StageTasks:
             )
             for index in range(1, len(sizes))
         ]
-        parts = [first.payload]
-        # Each part is checked on arrival, so that oversized ones cannot accumulate.
-        while self.check_sizes(link, parts[-1:], [sizes[len(parts) - 1]]):
-            if len(parts) == len(sizes):
-                payload = await self.host.run_blocking(concatenate_buffers, parts)
-                return EncodedGradient(codec, seed, payload)
-            if (reply := await fetches[len(parts) - 1]) is None:
-                break
-            parts.append(reply.payload)
-        return None
+        payload = allocate_bytes(size).data
+        # Each part is checked and released on arrival, so that parts cannot accumulate.
+        for index, part_size in enumerate(sizes):
+            reply = await fetches.pop(0) if index else first
+            if reply is None or not self.check_sizes(link, [reply.payload], [part_size]):
+                return None
+            payload[index * stride :][:part_size] = reply.payload
+        return EncodedGradient(codec, seed, payload)
 
     async def map_batches(
         self, function: Callable[[list[WorkItem]], list[Value]], work_items: list[WorkItem]

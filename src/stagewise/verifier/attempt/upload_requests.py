@@ -68,8 +68,9 @@ class UploadRequests:
                 self._requests[frozenset(share)] = asyncio.create_task(self._request_upload(share))
 
     async def _request_upload(self, work_items: list[WorkItem]) -> EncodedGradient | None:
-        link = work_items[0].link
+        link, tasks, pool = work_items[0].link, self._shares.tasks, self._shares.pool
+        codec = pool.capacity.choose_gradient_codec(link, self.is_early)
+        await pool.upload_budget.reserve_bytes(tasks.attempt, pool.upload_sizes[codec])
         if link not in self._shares.active:
             return None
-        codec = self._shares.pool.capacity.choose_gradient_codec(link, self.is_early)
-        return await self._shares.tasks.request_upload(work_items, codec)
+        return await tasks.request_upload(work_items, codec)

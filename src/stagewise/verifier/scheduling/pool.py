@@ -17,6 +17,7 @@ from stagewise.verifier.scheduling.capacity import CapacityModel
 from stagewise.verifier.scheduling.delays import drain_delays
 from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
 from stagewise.verifier.scheduling.routing import compute_transfer_budget, select_rotating
+from stagewise.verifier.scheduling.upload_budget import UploadBudget
 
 logger = logging.getLogger(__name__)
 
@@ -55,6 +56,7 @@ class WorkerPool:
         sizes = {name: codecs.get_gradient_codec(name).payload_size for name in names}
         max_size = max(MAX_AUTO_UPLOAD_BYTES, min(sizes.values()))
         self.upload_sizes = {name: size for name, size in sizes.items() if size <= max_size}
+        self.upload_budget = UploadBudget()
         self.detector = detector
         self.capacity = CapacityModel(config, codecs, self.upload_sizes)
         self.links: dict[int, WorkerLink] = {}

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import msgspec
@@ -10,14 +11,14 @@ from torch import Tensor
 from stagewise.codecs.replica import ReplicaCodec
 from stagewise.protocol.base import Done
 from stagewise.protocol.worker import DeltaPart, WeightsChunk, WeightsDelta
+from stagewise.storage.footprint import MIN_DELTA_COUNT, MIN_LARGE_REPLICA_BYTES
 from stagewise.training.state import StageState
+from stagewise.transport.host import Disk
 from stagewise.verifier.scheduling.link import RequestCost, RequestKind, Resource, WorkerLink
+from stagewise.verifier.scheduling.replica_download import ReplicaDownload
 
 CHUNK_SIZE = 256 * 1024
 CHUNK_WINDOW = 8
-MIN_DELTA_COUNT = 8
-MIN_RELEASED_REPLICA_BYTES = 256 << 20
-"""The steps of a smaller stage are so short that a `Plan` can overtake one of an older version."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -32,7 +33,17 @@ class Replica:
 class ReplicaFeed:
     """The recent replicas of one stage, and the deltas that lead to the newest."""
 
-    def __init__(self, codec: ReplicaCodec, state: StageState, max_steps_in_flight: int) -> None:
+    def __init__(
+        self,
+        disk: Disk,
+        codec: ReplicaCodec,
+        state: StageState,
+        max_steps_in_flight: int,
+        get_attempt_number: Callable[[], int],
+    ) -> None:
+        self._disk = disk
+        self._get_attempt_number = get_attempt_number
+        self._is_large = codec.full_size >= MIN_LARGE_REPLICA_BYTES
         self._codec = codec
         self._replicas = deque([_get_replica(state)], maxlen=max_steps_in_flight)
         # With one more, a shadow share can still be audited after its attempt has ended.
@@ -40,7 +51,7 @@ class ReplicaFeed:
         self._deltas: dict[str, WeightsDelta] = {}
         """By the hash of the replica that each applies to, oldest first."""
         self._max_delta_count = max(MIN_DELTA_COUNT, codec.full_size // codec.delta_size)
-        self._download: Replica | None = None
+        self._download: ReplicaDownload | None = None
 
     @property
     def replica_hash(self) -> str:
@@ -48,8 +59,7 @@ class ReplicaFeed:
 
     def find_replica(self, version: int) -> Replica | None:
         """A large stage also releases its older replicas. Open attempts need only their hashes."""
-        is_large = self._codec.full_size >= MIN_RELEASED_REPLICA_BYTES
-        while is_large and len(self._replicas) > 1 and self._replicas[0].version < version:
+        while self._is_large and len(self._replicas) > 1 and self._replicas[0].version < version:
             self._replicas.popleft()
         return next((replica for replica in self._replicas if replica.version == version), None)
 
@@ -109,24 +119,34 @@ class ReplicaFeed:
             reply.add_done_callback(lambda _: link.record_download(len(last.delta), start_time))
         return reply
 
+    def _create_download(self) -> ReplicaDownload:
+        content = self._codec.encode_full(self._replicas[-1].values)
+        download = ReplicaDownload(self._disk, self.replica_hash, content)
+        if self._is_large:
+            download.move_to_disk(expiry=self._get_attempt_number() + 2 * self._max_delta_count)
+        return download
+
     async def _send_replica(self, link: WorkerLink) -> bool:
         """All downloads are of one replica for as long as possible, so that they can resume."""
-        replica = self._download = self._download or self._replicas[-1]
-        content, start = self._codec.encode_full(replica.values), 0
+        replica = self._download = self._download or self._create_download()
+        start = 0
         if link.declared.download_hash == replica.replica_hash:
-            start = min(max(link.declared.download_size, 0), len(content) - 1)
+            start = min(max(link.declared.download_size, 0), replica.size - 1)
         link.declared = msgspec.structs.replace(link.declared, download_hash=None)
         replies, start_time = [], asyncio.get_running_loop().time()
-        for offset in range(start, len(content), CHUNK_SIZE):
-            data = bytes(content[offset : offset + CHUNK_SIZE])
+        for offset in range(start, replica.size, CHUNK_SIZE):
+            if (data := await replica.read_range(offset, CHUNK_SIZE)) is None:
+                if self._download is replica:
+                    self._download = None
+                return False
             cost = RequestCost(RequestKind.WEIGHTS, len(data))
-            chunk = WeightsChunk(replica.replica_hash, offset, data)
+            chunk = WeightsChunk(replica.replica_hash, offset, bytes(data))
             replies.append(link.send_request(chunk, Done, cost))
             if len(replies) >= CHUNK_WINDOW and await replies[-CHUNK_WINDOW] is None:
                 return False
         if await replies[-1] is None:
             return False
-        link.record_download(len(content) - start, start_time)
+        link.record_download(replica.size - start, start_time)
         link.replica_hashes = [replica.replica_hash]
         return True
 

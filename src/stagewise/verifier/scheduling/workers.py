@@ -12,6 +12,7 @@ from stagewise.protocol.trusted import WorkerReport
 from stagewise.protocol.worker import MAX_TASK_SIZE, Drain, Progress, Ready, ShareLimit
 from stagewise.training.state import StageState
 from stagewise.transport.connection import Connection
+from stagewise.transport.host import Disk
 from stagewise.verifier.scheduling.deadlines import Deadlines
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.maintenance import MAX_LINK_SAMPLE_SIZE, WorkerMaintenance
@@ -32,12 +33,23 @@ class StageWorkers:
     """Owns the pool, the replica feed and the background work for one stage's workers."""
 
     def __init__(
-        self, config: RunConfig, codecs: StageCodecs, state: StageState, detector: StageDetector
+        self,
+        disk: Disk,
+        config: RunConfig,
+        codecs: StageCodecs,
+        state: StageState,
+        detector: StageDetector,
     ) -> None:
         self._config = config
         self.pool = WorkerPool(config, codecs, detector)
         self.deadlines = Deadlines(config, codecs.layout, self.pool)
-        self.feed = ReplicaFeed(codecs.replica, state, config.training.max_steps_in_flight)
+        self.feed = ReplicaFeed(
+            disk,
+            codecs.replica,
+            state,
+            config.training.max_steps_in_flight,
+            lambda: detector.attempt_number,
+        )
         self.maintenance = WorkerMaintenance(self.pool, self.feed, codecs.hand_off_size)
         self.run_activity = ""
         self._version = state.version
