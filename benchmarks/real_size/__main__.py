@@ -24,6 +24,7 @@ from pathlib import Path
 
 import psutil
 
+from stagewise.config import MAX_STEPS_IN_FLIGHT
 from stagewise.deployment.requirements import estimate_requirements
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
@@ -33,13 +34,15 @@ WARM_UP_STEP_COUNT = 4
 SETTINGS = (
     *("model.stage_count=2", "model.layer_count=4", "scheduling.min_workers_per_stage=30"),
     *("compression.weight_gradient=int1", "storage.snapshot_interval_steps=8"),
-    *("storage.checkpoint_count=0", "monitoring.dashboard=false"),
+    *("storage.checkpoint_count=0", "training.overlap_ramp_steps=0", "monitoring.dashboard=false"),
 )
 
 
 def start_nodes(stack: contextlib.ExitStack, directory: Path, options: argparse.Namespace) -> dict:
     coordinator, *verifiers = reserve_addresses([], 3, stack)
-    settings = (*SETTINGS, f"training.step_count={options.steps}", *options.set)
+    # The last measured steps must overlap later ones.
+    step_count = options.steps + MAX_STEPS_IN_FLIGHT
+    settings = (*SETTINGS, f"training.step_count={step_count}", *options.set)
     command = [sys.executable, "-m", "stagewise", "init", directory, "--preset=7b"]
     command += [f"--coordinator={coordinator}", f"--verifier={','.join(verifiers)}"]
     subprocess.run(
