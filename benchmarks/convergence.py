@@ -1,23 +1,21 @@
-"""Measure the validation loss of stale gradients and compression, in one process.
+"""Measure the validation loss of stale gradients and compression, without a network.
 
-    python benchmarks/convergence.py --preset home --threads 8 --set training.max_steps_in_flight=3
+    python benchmarks/convergence.py --preset home --processes 8 --set optimizer.name=adamw
 
 The executors, all three codecs and the optimizer are the production code. Unlike in a cluster, all
 stages have the same shares, and every step has the full staleness of its depth.
 """
 
 import argparse
-import itertools
 import json
+import mmap
+import multiprocessing
 import time
-from collections import deque
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import torch
 from torch import Tensor
 
-from stagewise.codecs.gradient_decoder import GradientDecoder
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.data.sampler import Sampler
@@ -38,68 +36,120 @@ VALIDATION_INTERVAL_STEPS = 50
 FINAL_SAMPLE_COUNT = 4096
 
 
-class Simulation:
-    """The states of all stages, and the replicas on which the open steps compute."""
+def allocate_shared(*shape: int) -> Tensor:
+    """Return float32 values that forked processes share."""
+    buffer = mmap.mmap(-1, 4 * int(np.prod(shape)))
+    return torch.frombuffer(buffer, dtype=torch.float32).view(shape)
 
-    def __init__(self, config: RunConfig, uploads: list[str], thread_count: int) -> None:
+
+class Simulation:
+    """Each process is the worker of some shares at every stage, and the verifier of some stages."""
+
+    def __init__(self, config: RunConfig, uploads: list[str], process_count: int) -> None:
         layouts = [create_layout(config.model, index) for index in range(config.model.stage_count)]
         self._config, self._sampler = config, Sampler(config)
         self._codecs = [StageCodecs(layout, config.compression) for layout in layouts]
-        self._states = [create_initial_state(layout, config) for layout in layouts]
-        self._replicas = deque[list[Tensor]](maxlen=config.training.max_steps_in_flight)
         self._codec_names, shares = zip(*(upload.split(":") for upload in uploads), strict=True)
         ends = np.cumsum([int(share) for share in shares])
         self._share_ends = ends[:-1] * config.training.microbatch_count // ends[-1]
-        self._seeds = itertools.count(config.training.seed << 32, len(layouts))
-        self._threads = ThreadPoolExecutor(thread_count)
+        self._barrier = multiprocessing.Barrier(process_count)
+        depth = config.training.max_steps_in_flight
+        self._replicas = [allocate_shared(depth, layout.parameter_count) for layout in layouts]
+        """By stage index, and version modulo the depth."""
+        self._weights = [allocate_shared(layout.parameter_count) for layout in layouts]
+        self._payloads = {
+            (stage_index, share_index): mmap.mmap(-1, codecs.get_gradient_codec(name).payload_size)
+            for stage_index, codecs in enumerate(self._codecs)
+            for share_index, name in enumerate(self._codec_names)
+        }
+        self._summands = allocate_shared(process_count)
 
-    def run_step(self, step: int) -> None:
-        size = self._config.training.microbatch_count
-        samples = self._sampler.get_samples(range(step * size, (step + 1) * size))
-        self._replicas.appendleft([state.replica for state in self._states])
-        depth = min(compute_depth(self._config.training, step), len(self._replicas))
-        replicas = itertools.repeat(self._replicas[depth - 1])
-        shares = np.split(samples, self._share_ends)
-        uploads = self._threads.map(
-            self._run_share, shares, self._codec_names, replicas, self._seeds
-        )
-        layouts = [codecs.layout for codecs in self._codecs]
-        sums = list(self._threads.map(sum_uploads, layouts, zip(*uploads, strict=True)))
-        norm = sum(self._threads.map(compute_squared_norm, layouts, sums)) ** 0.5 / size
+    def run_process(self, rank: int) -> None:
+        try:
+            self._run_steps(rank)
+        except BaseException:
+            self._barrier.abort()
+            raise
 
-        def update_stage(index: int) -> StageState:
-            arguments = (layouts[index], self._config, sums[index], norm, size)
-            return apply_gradient(self._states[index], *arguments).state
+    def _run_steps(self, rank: int) -> None:
+        process_count, training = self._barrier.parties, self._config.training
+        states = {
+            index: create_initial_state(self._codecs[index].layout, self._config)
+            for index in range(rank, len(self._codecs), process_count)
+        }
+        start_time = time.monotonic()
+        for step in range(training.step_count):
+            for index, state in states.items():
+                self._replicas[index][step % training.max_steps_in_flight] = state.replica
+            self._barrier.wait()
+            for index in range(len(self._codec_names)):
+                # This pairs large shares with small ones.
+                if rank in (index % (2 * process_count), ~index % (2 * process_count)):
+                    self._run_share(step, index)
+            self._update_states(rank, step, states)
+            is_last = step + 1 == training.step_count
+            if is_last or (step + 1) % VALIDATION_INTERVAL_STEPS == 0:
+                counts = (DEFAULT_SAMPLE_COUNT, FINAL_SAMPLE_COUNT)[: 1 + is_last]
+                losses = {count: self._compute_loss(rank, states, count) for count in counts}
+                row = {"step": step + 1, "seconds": round(time.monotonic() - start_time)}
+                if rank == 0:
+                    print(json.dumps(row | {"validation_loss": losses}), flush=True)
 
-        self._states = list(self._threads.map(update_stage, range(len(layouts))))
-
-    def compute_loss(self, sample_count: int) -> float:
-        weights = [state.weights for state in self._states]
-        losses = self._threads.map(
-            lambda samples: compute_validation_loss(self._config.model, weights, samples),
-            np.split(self._sampler.get_validation_samples(sample_count), 8),
-        )
-        return float(np.mean(list(losses)))
-
-    def _run_share(
-        self, samples: np.ndarray, codec_name: str, replicas: list[Tensor], first_seed: int
-    ) -> list[GradientDecoder]:
-        """Return the upload of one worker at each stage."""
-        tokens, keys = torch.tensor(samples, dtype=torch.int64), range(len(samples))
+    def _run_share(self, step: int, share_index: int) -> None:
+        """Write the upload of one worker at each stage."""
+        training, size = self._config.training, self._config.training.microbatch_count
+        sample_ids = np.split(step * size + np.arange(size), self._share_ends)[share_index]
+        tokens = torch.tensor(self._sampler.get_samples(sample_ids.tolist()), dtype=torch.int64)
         hidden, labels = tokens[:, :-1].contiguous(), tokens[:, 1:].contiguous()
-        executors, uploads, gradient = [], [], None
-        for codecs, replica in zip(self._codecs, replicas, strict=True):
+        version = max(step + 1 - compute_depth(training, step), 0)
+        executors, keys, gradient = [], range(len(tokens)), None
+        for codecs, replicas in zip(self._codecs, self._replicas, strict=True):
             executors.append(executor := StageExecutor(codecs.layout))
-            executor.load_weights(replica)
+            executor.load_weights(replicas[version % len(replicas)])
             outputs = executor.run_forward(keys, hidden, labels)
             hidden = codecs.decode_outputs(codecs.encode_outputs(outputs))
-        for seed, codecs in enumerate(reversed(self._codecs), first_seed):
-            executor, codec = executors.pop(), codecs.get_gradient_codec(codec_name)
+        for codecs in reversed(self._codecs):
+            executor, key = executors.pop(), (codecs.layout.stage_index, share_index)
             if (gradient := executor.run_backward(keys, gradient)) is not None:
                 gradient = codecs.decode_input_gradients(codecs.encode_input_gradients(gradient))
-            payload = codec.encode(executor.compute_weight_gradient(keys), seed)
-            uploads.append(codec.create_decoder(payload, seed))
-        return uploads[::-1]
+            codec = codecs.get_gradient_codec(self._codec_names[share_index])
+            upload = executor.compute_weight_gradient(keys)
+            self._payloads[key][:] = codec.encode(upload, compute_seed(step, *key))
+
+    def _update_states(self, rank: int, step: int, states: dict[int, StageState]) -> None:
+        size, sums, squared_norm = self._config.training.microbatch_count, {}, 0.0
+        for stage_index in states:
+            codecs = self._codecs[stage_index]
+            decoders = [
+                codecs.get_gradient_codec(name).create_decoder(
+                    memoryview(self._payloads[stage_index, index]),
+                    compute_seed(step, stage_index, index),
+                )
+                for index, name in enumerate(self._codec_names)
+            ]
+            sums[stage_index] = sum_uploads(codecs.layout, decoders)
+            squared_norm += compute_squared_norm(codecs.layout, sums[stage_index])
+        norm = self._sum_over_processes(rank, squared_norm) ** 0.5 / size
+        for index, gradient_sum in sums.items():
+            arguments = (self._codecs[index].layout, self._config, gradient_sum, norm, size)
+            states[index] = apply_gradient(states[index], *arguments).state
+
+    def _compute_loss(self, rank: int, states: dict[int, StageState], sample_count: int) -> float:
+        for index, state in states.items():
+            self._weights[index].copy_(state.weights)
+        self._barrier.wait()
+        samples = self._sampler.get_validation_samples(sample_count)[rank :: self._barrier.parties]
+        loss = compute_validation_loss(self._config.model, self._weights, samples)
+        return self._sum_over_processes(rank, loss * len(samples) / sample_count)
+
+    def _sum_over_processes(self, rank: int, value: float) -> float:
+        self._summands[rank] = value
+        self._barrier.wait()
+        return self._summands.sum().item()
+
+
+def compute_seed(step: int, stage_index: int, share_index: int) -> int:
+    return step << 32 | stage_index << 16 | share_index
 
 
 def main() -> None:
@@ -107,19 +157,15 @@ def main() -> None:
     parser.add_argument("--preset", default="home")
     parser.add_argument("--set", action="append", default=[])
     parser.add_argument("--uploads", nargs="+", default=HOME_UPLOADS, metavar="CODEC:SHARE")
-    parser.add_argument("--threads", type=int, default=1)
+    parser.add_argument("--processes", type=int, default=1)
     options = parser.parse_args()
     torch.set_num_threads(1)
+    multiprocessing.set_start_method("fork")
     config = load_config(preset=options.preset, overrides=options.set)
-    simulation, start_time = Simulation(config, options.uploads, options.threads), time.monotonic()
-    for step in range(1, config.training.step_count + 1):
-        simulation.run_step(step - 1)
-        is_last = step == config.training.step_count
-        if is_last or step % VALIDATION_INTERVAL_STEPS == 0:
-            counts = (DEFAULT_SAMPLE_COUNT, FINAL_SAMPLE_COUNT)[: 1 + is_last]
-            losses = {count: simulation.compute_loss(count) for count in counts}
-            row = {"step": step, "seconds": round(time.monotonic() - start_time)}
-            print(json.dumps(row | {"validation_loss": losses}), flush=True)
+    simulation = Simulation(config, options.uploads, options.processes)
+    for rank in range(1, options.processes):
+        multiprocessing.Process(target=simulation.run_process, args=(rank,)).start()
+    simulation.run_process(0)
 
 
 if __name__ == "__main__":
