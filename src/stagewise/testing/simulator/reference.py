@@ -1,4 +1,4 @@
-"""Checks each committed step against autograd and `torch.optim.AdamW` on the whole model.
+"""Checks each committed step against autograd and the reference optimizer on the whole model.
 
 The reference starts each step from the previous committed state, so rounding does not accumulate.
 A corrupted tensor, a partly applied microbatch or a wrong divisor all change the first moment.
@@ -9,7 +9,6 @@ from collections.abc import Sequence
 
 import torch
 from torch import Tensor
-from torch.optim.adamw import adamw
 
 from stagewise.config import RunConfig
 from stagewise.data.sampler import Sampler
@@ -18,11 +17,11 @@ from stagewise.model.reference import compute_token_losses
 from stagewise.protocol.records import Commit
 from stagewise.protocol.settings import SettingValues, apply_stored_settings
 from stagewise.testing.simulator.world import ViolationError
-from stagewise.training.schedule import compute_learning_rate
+from stagewise.training.reference_optimizer import run_reference_step
 from stagewise.training.state import StageState, create_initial_state
 
 _TOLERANCE = 1e-4
-# AdamW divides by the root of the second moment, which amplifies rounding in small gradients.
+# Both optimizers normalize the gradient, which amplifies rounding in its small components.
 _WEIGHT_TOLERANCE = 1e-2
 
 
@@ -62,7 +61,7 @@ class ReferenceChecker:
             )
         torch.nn.utils.clip_grad_norm_(replicas, self._config.optimizer.max_gradient_norm)
         for index, (old, new) in enumerate(zip(self._states, states, strict=True)):
-            expected = self._run_optimizer(old, replicas[index].grad)
+            expected = self._run_optimizer(index, replicas[index].grad)
             for name, values in expected.items():
                 error = (getattr(new, name) - values).norm() / (getattr(old, name) - values).norm()
                 if not error <= (_WEIGHT_TOLERANCE if name == "weights" else _TOLERANCE):
@@ -77,24 +76,9 @@ class ReferenceChecker:
         samples = torch.tensor(self._sampler.get_samples(sample_ids))
         return compute_token_losses(self._config.model, replicas, samples).mean(1).sum()
 
-    def _run_optimizer(self, state: StageState, gradient: Tensor | None) -> dict[str, Tensor]:
+    def _run_optimizer(self, stage_index: int, gradient: Tensor | None) -> dict[str, Tensor]:
         assert gradient is not None
-        optimizer = self._config.optimizer
-        names = ("first_moment", "second_moment", "weights")
-        tensors = {name: getattr(state, name).clone() for name in names}
-        adamw(
-            params=[tensors["weights"]],
-            grads=[gradient.float()],
-            exp_avgs=[tensors["first_moment"]],
-            exp_avg_sqs=[tensors["second_moment"]],
-            max_exp_avg_sqs=[],
-            state_steps=[torch.tensor(float(state.version))],
-            amsgrad=False,
-            beta1=optimizer.beta1,
-            beta2=optimizer.beta2,
-            lr=compute_learning_rate(optimizer, state.version),
-            weight_decay=optimizer.weight_decay,
-            eps=optimizer.epsilon,
-            maximize=False,
-        )
-        return tensors
+        state, layout = self._states[stage_index], create_layout(self._config.model, stage_index)
+        tensors = state.weights.clone(), state.first_moment.clone(), state.second_moment.clone()
+        run_reference_step(layout, self._config.optimizer, state.version, gradient.float(), tensors)
+        return {"first_moment": tensors[1], "second_moment": tensors[2], "weights": tensors[0]}
