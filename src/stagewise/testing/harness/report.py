@@ -31,7 +31,7 @@ class WorkerRecord(msgspec.Struct):
         """Counts the attempt of the first attack, the attempt of the eviction and refusals."""
         if self.evicted_attempt is None or self.first_attack_attempt is None:
             return None
-        return self.evicted_attempt - self.first_attack_attempt + 1
+        return max(self.evicted_attempt - self.first_attack_attempt, 0) + 1
 
     @property
     def is_false_eviction(self) -> bool:

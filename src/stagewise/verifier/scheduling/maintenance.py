@@ -67,11 +67,14 @@ class WorkerMaintenance:
                 await self._shadow_shares_changed.wait()
                 continue
             link.last_share_attempt = self._pool.detector.attempt_number
+            delay_seconds = link.delay_seconds
             await self._newest_attempt[1](link)
             if not self._pool.detector.is_suspect(link.worker_id):
                 link.is_busy = True
                 await self._measure_uplink(link)
-                link.is_busy, link.delay_seconds = False, 0.0
+                link.is_busy = False
+            # No step waited for these requests.
+            link.delay_seconds = min(link.delay_seconds, delay_seconds)
 
     def _is_shadow_share_due(self, link: WorkerLink) -> bool:
         assert self._newest_attempt is not None
@@ -79,16 +82,16 @@ class WorkerMaintenance:
         if link.last_share_attempt is None:  # Spread the periodic shares over the interval.
             offset = 1 + link.worker_id % SHADOW_INTERVAL_ATTEMPTS
             link.last_share_attempt = detector.attempt_number - offset
-        is_urgent = (
-            detector.is_suspect(link.worker_id)
-            or detector.get_record(link.worker_id).needs_shadow_share
-        )
-        interval = 1 if is_urgent else SHADOW_INTERVAL_ATTEMPTS
-        return (
-            detector.attempt_number >= link.last_share_attempt + interval
-            and link not in self._newest_attempt[0].initial_links
-            and not (self._pool.is_active(link) or link.is_draining or link.is_overdue)
-        )
+        record = detector.get_record(link.worker_id)
+        if link in self._newest_attempt[0].initial_links or link.is_draining or link.is_overdue:
+            return False
+        if detector.is_suspect(link.worker_id):
+            # Only an attempt that opened after the last strike can give another.
+            last_attempt = max(link.last_share_attempt, record.strikes.attempt_number)
+            return detector.attempt_number > last_attempt
+        interval = 1 if record.needs_shadow_share else SHADOW_INTERVAL_ATTEMPTS
+        is_due = detector.attempt_number >= link.last_share_attempt + interval
+        return is_due and not self._pool.is_active(link)
 
 
 def _notify_waiters(event: asyncio.Event) -> None:
