@@ -11,6 +11,8 @@ from stagewise.testing.harness.cases import (
 )
 from tests.testing.harness_runs import THIRTY_WORKERS, assert_evicted_without_damage, run_attacks
 
+MAX_GROSS_ATTEMPTS = 10
+"""Five strikes. In a pipeline this short, a shadow share and its dispute span two attempts."""
 FASTEST_LINKS = "scenario.attacker_links=fastest"
 
 
@@ -19,13 +21,13 @@ FASTEST_LINKS = "scenario.attacker_links=fastest"
 def test_p4_gross_attacks_are_evicted_in_time(target, audit_fraction):
     attacks = [f"{attack},target={target}" for attack in GROSS_ATTACKS.values()]
     overrides = ("local.workers_per_stage=10", f"verification.audit_fraction={audit_fraction}")
-    assert_evicted_without_damage(run_attacks(attacks, *overrides), 8)
+    assert_evicted_without_damage(run_attacks(attacks, *overrides), MAX_GROSS_ATTEMPTS)
 
 
 @pytest.mark.parametrize("name", ["constant", "noise", "stale", "double"])
 def test_p1_no_wrong_loss_is_committed(name):
     attack = f"{GROSS_ATTACKS[name]},target=loss,reviewer=honest,count=2"
-    assert_evicted_without_damage(run_attacks([attack]), 8)
+    assert_evicted_without_damage(run_attacks([attack]), MAX_GROSS_ATTEMPTS)
 
 
 @pytest.mark.parametrize(

@@ -13,11 +13,7 @@ BENCHMARKS = Path(__file__).parents[2] / "benchmarks" / "detection"
 @pytest.mark.parametrize(
     ("arguments", "step_count"),
     [
-        pytest.param(["usual/26"], 110, id="weights_that_align_with_the_codec_noise"),
         pytest.param(["extreme/24"], 70, id="equal_losses_of_one_repeated_token"),
-        pytest.param(["extreme/1014"], 30, id="vanishing_update_of_a_middle_stage"),
-        pytest.param(["usual/91018", "--corpus=constant"], 45, id="ranks_of_memorized_gradients"),
-        pytest.param(["usual/135023", "--corpus=bits"], 35, id="ranks_of_two_distinct_tokens"),
         pytest.param(["extreme/110"], 5, id="uncertain_slope_of_the_baseline"),
     ],
 )

@@ -77,6 +77,8 @@ SOURCE_AWARE_ATTACKS = {
     "upload/noise_1%": "upload_poisoning,mode=noise,size=0.01,count={count}",
     "upload/steer_1%": "upload_poisoning,mode=steer,size=0.01,count={count}",
     "upload/four_rows": "upload_poisoning,size=0.01,row_count=4,count={count}",
+    "upload/below_tolerance": "upload_poisoning,mode=noise,size=0.00003,count={count}",
+    "upload/noise_0.03%": "upload_poisoning,mode=noise,size=0.0003,count={count}",
     "upload/periodic": "upload_poisoning,size=4,period=3,honest_row_count=2,count={count}",
     "loss/scale_0.9": "scale,factor=0.9,target=loss,count=3",
     "delivery/withhold": "withhold,target=weight_gradient,probability=0.5,count={count}",
@@ -106,7 +108,7 @@ GOODPUT_ATTACKS = {
     "withheld_claims": "withheld_claims,period=3",
     "delay": "slow,target=input_gradient,probability=0.05,reviewer=honest",
     "short_delay": "slow,seconds=0.1,probability=0.1,reviewer=honest",
-    "rare_short_delay": "slow,seconds=0.2,probability=0.005,reviewer=honest",
+    "rare_short_delay": "slow,seconds=0.2,probability=0.002,reviewer=honest",
     "steady_delay": "slow,seconds=0.008",
     "short_upload_delay": "slow,target=weight_gradient,seconds=0.2",
     "false_reviews": "false_reviewer",
@@ -166,7 +168,7 @@ def _create_size_cases() -> list[Case]:
             QUIET_ATTEMPT_LIMIT,
         )
         for target in HAND_OFF_TARGETS
-        for size in (0.0003, 0.001, 0.002, 0.005, 0.02, 0.5)
+        for size in (0.0001, 0.0003, 0.001, 0.002, 0.005, 0.02, 0.5)
     ]
 
 
@@ -194,9 +196,9 @@ def _create_damage_cases() -> list[Case]:
     upload, hand_off = "upload_backdoor,reviewer=confirm", "hand_off_backdoor,reviewer=confirm"
     observers = [f"{upload},size=0,stage={index}" for index in range(3)]
     variants = {
-        **{f"steady_{size}": f"size={size}" for size in (0.0001, 0.003, 0.03, 0.35, 1.5, 6)},
-        **{f"spread_{size}": f"size={size},spreads_claims=true" for size in (0.0001, 0.0003)},
-        **{f"rows_{size}": f"size={size},row_count=4" for size in (0.0001, 0.35)},
+        **{f"steady_{size}": f"size={size}" for size in (0.00001, 0.003, 0.03, 0.35, 6)},
+        **{f"spread_{size}": f"size={size},spreads_claims=true" for size in (0.00003, 0.0001)},
+        **{f"rows_{size}": f"size={size},row_count=4" for size in (0.000003, 0.35)},
         "rare": "size=0.5,period=60",
     }
     cases = [
@@ -210,8 +212,8 @@ def _create_damage_cases() -> list[Case]:
         _create_long_case("damage/upload/last_steps", large, start_step=LONG_STEP_COUNT - 8),
         _create_long_case("damage/loss/ascent", ["upload_poisoning,size=6,period=3,count=12"]),
         _create_long_case(
-            "damage/loss/steer_0.0001",
-            ["upload_poisoning,mode=steer,size=0.0001,spreads_claims=true,count=12"],
+            "damage/loss/steer_3e-05",
+            ["upload_poisoning,mode=steer,size=0.00003,spreads_claims=true,count=12"],
         ),
     ]
     for size in (0.003, 0.24):
@@ -233,11 +235,16 @@ def _create_damage_cases() -> list[Case]:
 
 
 def _create_goodput_cases() -> list[Case]:
-    overrides = ("scenario.attacker_links=fastest",)
-    attacks = {name: (f"{attack},count={{count}}",) for name, attack in GOODPUT_ATTACKS.items()}
+    """In `absent`, the workers that would attack never start."""
+    cases: dict[str, tuple[tuple[str, ...], tuple[str, ...]]] = {"clean": ((), ())}
+    for links in ("random", "fastest"):
+        override = f"scenario.attacker_links={links}"
+        cases[f"{links}/absent"] = (), (override, f"scenario.absent_count={ATTACKERS_PER_STAGE}")
+        for name, attack in GOODPUT_ATTACKS.items():
+            cases[f"{links}/{name}"] = (f"{attack},count={{count}}",), (override,)
     return [
-        Case(f"goodput/{name}", specs, LONG_STEP_COUNT, 10, overrides, stops_early=False)
-        for name, specs in {"clean": (), **attacks}.items()
+        Case(f"goodput/{name}", attacks, LONG_STEP_COUNT, 5, overrides, stops_early=False)
+        for name, (attacks, overrides) in cases.items()
     ]
 
 

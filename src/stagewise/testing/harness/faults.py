@@ -43,7 +43,7 @@ class FaultSchedule:
             (scenario.device_fault_probability, self._fail_device),
         )
         for worker in self._cluster.workers:
-            if worker.record.attack or worker.machine.process is None:
+            if not worker.is_honest_and_running:
                 continue
             for probability, inject_fault in faults:
                 if generator.random() < probability:

@@ -57,6 +57,10 @@ class Harness:
         self._faults = FaultSchedule(self.cluster, scenario)
         self._shared_tensors: dict[str, Tensor] = {}
         self._is_started = False
+        for stage_index in range(config.model.stage_count):
+            for slot in range(scenario.absent_count):
+                worker = self._select_honest_worker(stage_index, slot, scenario.attacker_links)
+                worker.machine.kill_process()
 
     def __enter__(self) -> Self:
         return self
@@ -155,7 +159,7 @@ class Harness:
         if links != "random":
             workers.sort(key=lambda worker: worker.link.profile.uplink_bits_per_second)
             target_index = UPLINK_QUANTILES[links] * (len(workers) - 1)
-        indices = (index for index, worker in enumerate(workers) if not worker.record.attack)
+        indices = (index for index, worker in enumerate(workers) if worker.is_honest_and_running)
         return workers[min(indices, key=lambda index: abs(index - target_index))]
 
     def _run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
@@ -177,7 +181,7 @@ class Harness:
             await asyncio.sleep(JOIN_POLL_SECONDS)
             if status := await self.cluster.get_status():
                 ready_count = sum(item.state in ("active", "shadow") for item in status.workers)
-                if ready_count == len(self.cluster.workers):
+                if ready_count == sum(bool(item.machine.process) for item in self.cluster.workers):
                     return
 
     def _add_record(self, record: Record) -> None:

@@ -21,6 +21,8 @@ class Scenario(Section, frozen=True, kw_only=True):
     attacker_links: Literal["ordinary", "fastest", "slowest", "both_ends", "random"] = "ordinary"
     """Which workers of a stage attack. `ordinary` is the median of the faster half of uplinks.
     `both_ends` alternates between the fastest and the slowest, who do most audits."""
+    absent_count: NonNegativeInt = 0
+    """This many workers of each stage never start: those that `attacker_links` selects."""
     late_probability: Fraction = 0.0
     """The worker's process is paused for longer than the task timeout."""
     disconnect_probability: Fraction = 0.0

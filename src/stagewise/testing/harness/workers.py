@@ -63,6 +63,10 @@ class SimulatedWorker(AttackObserver):
         self._network, self._codecs, self._invitation = network, codecs, invitation
         self._key = WorkerKey(network.world.random.randbytes(SECRET_BYTES))
 
+    @property
+    def is_honest_and_running(self) -> bool:
+        return self.record.attack is None and self.machine.process is not None
+
     def start_attack(self, spec: AttackSpec, shared_tensors: dict[str, Tensor]) -> None:
         """Turn hostile, with the same identity, connection and history."""
         self.record.attack = str(spec)
