@@ -12,8 +12,8 @@ MAX_COMPUTE_RATIO = 4
 """A worker may take this multiple of its peers' round trip and computation."""
 MIN_BUCKET_SECONDS = 0.75
 BUCKET_FLOW_FRACTION = 0.5
-DRAIN_FLOW_FRACTION = 0.005
-"""48 workers that take turns at this rate lengthen a step by a quarter of its flow."""
+DRAIN_STEP_FRACTION = 0.003
+"""48 workers that take turns at this rate lengthen a step by a seventh."""
 
 
 def compute_max_delay(active: Collection[WorkerLink], flow_seconds: float) -> float:
@@ -23,10 +23,10 @@ def compute_max_delay(active: Collection[WorkerLink], flow_seconds: float) -> fl
 
 
 def drain_delays(
-    links: Collection[WorkerLink], active: Collection[WorkerLink], flow_seconds: float
+    links: Collection[WorkerLink], active: Collection[WorkerLink], step_seconds: float
 ) -> None:
     """Start a new attempt: drain each bucket, and set how long each kind of request may take."""
-    drained_seconds = DRAIN_FLOW_FRACTION * flow_seconds + _compute_shared_delay(active)
+    drained_seconds = DRAIN_STEP_FRACTION * step_seconds + _compute_shared_delay(active)
     allowances = {
         kind: MAX_COMPUTE_RATIO * _select_upper_tercile(seconds)
         for kind in RequestKind

@@ -150,7 +150,8 @@ class WorkerPool:
 
     def begin_attempt(self) -> ActiveWorkers:
         self._attempts.append(ActiveWorkers(dict(self.selected), list(self.selected.values())))
-        drain_delays(self.links.values(), self.selected.values(), self.flow_seconds)
+        step_seconds = self.flow_seconds / len(self._attempts)
+        drain_delays(self.links.values(), self.selected.values(), step_seconds)
         for link in self.links.values():
             link.decay_peaks()
             if link.worker_id in self.selected:
