@@ -1,5 +1,7 @@
 import weakref
+from unittest import mock
 
+import numpy as np
 import pytest
 import torch
 
@@ -9,9 +11,19 @@ from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.model.executor import StageExecutor
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout
+from stagewise.model.passes import StagePasses
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import AttemptId
-from stagewise.protocol.worker import Backward, Forward, Upload, WeightsChunk, WeightsDelta
+from stagewise.protocol.worker import (
+    Audit,
+    Backward,
+    Forward,
+    GradientSample,
+    Operands,
+    Upload,
+    WeightsChunk,
+    WeightsDelta,
+)
 from stagewise.worker import replicas
 from stagewise.worker.engine import Engine
 from stagewise.worker.memory import MAX_MATERIALIZED_COUNT
@@ -90,3 +102,23 @@ def test_accelerator_delta_has_the_bits_of_the_cpu_kernel(name, device, monkeypa
     expected, actual = codec.apply_delta(replica, delta), replica.to(device)
     codec.apply_with_torch(actual, codec.import_delta(delta, actual.device), actual)
     assert hash_weights(actual) == hash_weights(expected)
+
+
+def test_audit_of_a_large_stage_repeats_no_pass(monkeypatch):
+    [download], results = create_versions(1), []
+    for max_saved_bytes in (2**30, 0):
+        monkeypatch.setattr("stagewise.model.executor.MAX_SAVED_BYTES", max_saved_bytes)
+        engine = Engine(LAYOUT, CompressionConfig(), StageExecutor(LAYOUT))
+        engine.execute_batch([download])
+        hand_offs = torch.randn(3, 8, 64, generator=torch.Generator().manual_seed(0))
+        payloads = engine.codecs.encode_outputs(hand_offs)
+        sample = GradientSample("int1", 0, np.arange(0, 90_000, 900, "<u4").tobytes(), bytes(100))
+        operands = Operands(payloads, [b""] * 3, payloads[::-1])
+        request = Audit(AttemptId(1, 0, 0), download.replica_hash, operands, 0, sample, b"key")
+        original = StagePasses.run_forward
+        with mock.patch.object(
+            StagePasses, "run_forward", autospec=True, side_effect=original
+        ) as spy:
+            results.append(np.frombuffer(engine.execute_batch([request])[0].payload, "<f4"))
+        assert [key for call in spy.call_args_list for key in call.args[2]] == [0, 1, 2]
+    np.testing.assert_allclose(*results, atol=1e-5)

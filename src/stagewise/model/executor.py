@@ -62,7 +62,7 @@ class StageExecutor:
         )
         chunk_row_count = CHUNK_ROWS_PER_CHANNEL * layout.model.hidden_size
         self._chunk_size = -(-chunk_row_count // layout.model.sequence_length)
-        self._max_saved_count = MAX_SAVED_BYTES // estimate_saved_bytes(layout)
+        self.max_saved_count = MAX_SAVED_BYTES // estimate_saved_bytes(layout)
         self.clear()
 
     def load_weights(self, flat: Tensor) -> None:
@@ -85,7 +85,7 @@ class StageExecutor:
         """Return the executor that repeats a peer's work."""
         reviewer = self.create_sibling()
         # No other pass runs between a reviewer's passes, so it can afford one saved microbatch.
-        reviewer._max_saved_count = max(self._max_saved_count, 1)
+        reviewer.max_saved_count = max(self.max_saved_count, 1)
         return reviewer
 
     def begin_attempt(self, step: int, attempt_number: int) -> None:
@@ -94,11 +94,23 @@ class StageExecutor:
         self.clear()
 
     def clear(self) -> None:
-        """Release the saved tensors of all keys."""
-        self._saved, self._saved_count = StagePasses(self.layout, self._operations), 0
+        """Forget all keys."""
+        self.release_intermediates()
         self._forward_arguments = TensorStore("forward", torch.cat)
         self._backward_arguments = TensorStore("backward", torch.cat)
         self._partial_sum: tuple[set[int], Tensor] | None = None
+
+    def release_intermediates(self) -> None:
+        """Keep only the arguments of each key, so that its next pass repeats the earlier ones."""
+        self._saved, self._saved_keys = StagePasses(self.layout, self._operations), set[int]()
+
+    def has_partial_sum(self) -> bool:
+        return self._partial_sum is not None
+
+    def offload_partial_sum(self) -> None:
+        """Keep the sum of `add_weight_gradient` on the CPU until it is extended."""
+        if self._partial_sum is not None:
+            self._partial_sum = self._partial_sum[0], copy_to_host(self._partial_sum[1])
 
     def run_forward(self, keys: Sequence[int], inputs: Tensor, labels: Tensor | None) -> Tensor:
         """Return activations [batch, tokens, hidden], or losses [batch, tokens] at the last stage.
@@ -109,12 +121,13 @@ class StageExecutor:
         arguments = [self._check_shape("inputs", inputs, keys, not self.layout.is_first)]
         if self.layout.is_last:
             arguments.append(self._check_shape("labels", labels, keys, has_channels=False))
-        self._forward_arguments.discard_keys(keys)
-        if self._saved_count + len(keys) <= self._max_saved_count:
-            self._saved_count += len(keys)
-            return copy_to_host(self._saved.run_forward(weights, keys, *arguments))
         self._forward_arguments.save_tensors(keys, arguments)
         self._backward_arguments.discard_keys(keys)
+        self._outdate_partial_sum(keys)
+        if len(self._saved_keys) + len(keys) <= self.max_saved_count:
+            self._saved_keys.update(keys)
+            return copy_to_host(self._saved.run_forward(weights, keys, *arguments))
+        self._saved_keys.difference_update(keys)
         parts = self._partition_keys(keys, len(keys))
         return _concatenate([copy_to_host(self._repeat_forward(keys[part])[1]) for part in parts])
 
@@ -129,13 +142,8 @@ class StageExecutor:
             arguments.append(self._check_shape("output_gradients", output_gradients, keys))
         for part in self._partition_keys(keys, len(keys)):
             part_keys, rows = keys[part], [argument[part] for argument in arguments]
-            if part_keys[0] in self._forward_arguments:
-                gradient = self._repeat_forward(part_keys)[0].run_backward(
-                    weights, part_keys, *rows
-                )
-                self._backward_arguments.save_tensors(part_keys, rows)
-            else:
-                gradient = self._saved.run_backward(weights, part_keys, *rows)
+            gradient = self._restore_forward(part_keys).run_backward(weights, part_keys, *rows)
+            self._backward_arguments.save_tensors(part_keys, rows)
             if not self.layout.is_first:
                 results.append(copy_to_host(gradient))
         return _concatenate(results) if results else None
@@ -164,6 +172,7 @@ class StageExecutor:
     def _sum_weight_gradients(self, keys: Sequence[int], flat: Tensor | None) -> Tensor:
         if flat is None:
             flat = allocate_on_device(self.layout.parameter_count, self.device).zero_()
+        flat = flat.to(self.device)
         totals = import_stage(self.layout, self._operations, flat)
         for part in self._partition_keys(keys, self._chunk_size):
             self._restore_passes(keys[part]).add_weight_gradient(keys[part], totals)
@@ -176,9 +185,9 @@ class StageExecutor:
     def _partition_keys(self, keys: Sequence[int], max_size: int) -> Iterator[slice]:
         """Yield ranges of `keys` that are all saved, or that one repeated pass can hold."""
         stop = 0
-        for is_repeated, group in itertools.groupby(key in self._forward_arguments for key in keys):
+        for is_repeated, group in itertools.groupby(key not in self._saved_keys for key in keys):
             start, stop = stop, stop + len(list(group))
-            size = min(max_size, max(self._max_saved_count, 1)) if is_repeated else max_size
+            size = min(max_size, max(self.max_saved_count, 1)) if is_repeated else max_size
             yield from (slice(first, min(first + size, stop)) for first in range(start, stop, size))
 
     def _repeat_forward(self, keys: Sequence[int]) -> tuple[StagePasses, Tensor]:
@@ -186,9 +195,12 @@ class StageExecutor:
         arguments = self._forward_arguments.gather_tensors(keys)
         return passes, passes.run_forward(self._get_weights(), keys, *arguments)
 
+    def _restore_forward(self, keys: Sequence[int]) -> StagePasses:
+        return self._saved if keys[0] in self._saved_keys else self._repeat_forward(keys)[0]
+
     def _restore_passes(self, keys: Sequence[int]) -> StagePasses:
         """Return the saved tensors of both passes of `keys`."""
-        if keys[0] not in self._forward_arguments:
+        if keys[0] in self._saved_keys:
             return self._saved
         arguments = self._backward_arguments.gather_tensors(keys)
         passes, _ = self._repeat_forward(keys)

@@ -62,9 +62,6 @@ class TensorStore:
         for key in keys:
             self._positions.pop(key, None)
 
-    def __contains__(self, key: int) -> bool:
-        return key in self._positions
-
     def _find_ranges(self, keys: Sequence[int]) -> list[_Range]:
         if len(keys) == 0:
             raise ValueError("keys must not be empty")

@@ -2,7 +2,8 @@
 
 On such matrices MKL and OpenBLAS spend a third of their time on copies, and neither uses AVX-512
 on AMD processors. Here only the right operand is copied, one panel of columns at a time. That copy
-also transposes it and pads it.
+also transposes it and pads it. Weights are rarely in the cache, so a product prefetches the values
+of a later panel.
 """
 
 from typing import Any
@@ -21,12 +22,18 @@ from stagewise.numerics.vectors import (
     emit_address,
     emit_broadcast,
     emit_load,
+    emit_prefetch,
     emit_store,
     emit_transposition,
     load_vector,
     store_vector,
 )
 
+_BAND_ROW_COUNT = 128
+_STRIP_WIDTH = 48
+"""A multiple of `LANE_COUNT` and of the rows of a tile."""
+_PREFETCH_STEP_BYTES = 32
+"""A tile advances its prefetch by this much for each term of its sums."""
 MAX_SUM_LENGTH = 1024
 """A longer dot product is a sum of partial sums. In one float32 accumulator, the terms of a whole
 vocabulary lose more accuracy than audits tolerate. See journal/float32-agreement.md."""
@@ -50,12 +57,18 @@ def _create_tile_product(row_count: int, vector_count: int) -> Any:
     result_type = types.UniTuple(VECTOR, row_count * vector_count)
 
     def emit(context: Any, builder: ir.IRBuilder, signature: Any, arguments: Any) -> ir.Value:
-        left, right, first_row, first_column, start, stop = arguments
+        left, right, first_row, first_column, start, stop, prefetch_address = arguments
         left_type, right_type = signature.args[:2]
         shape = context.make_array(left_type)(context, builder, left).shape
         rows = _emit_row_indices(builder, first_row, builder.extract_value(shape, 0), row_count)
         sums = [cgutils.alloca_once_value(builder, FLOATS(0.0)) for _ in result_type]
         with cgutils.for_range(builder, stop, start) as loop:
+            if isinstance(signature.args[-1], types.Integer):
+                offset = builder.mul(
+                    builder.sub(loop.index, start), start.type(_PREFETCH_STEP_BYTES)
+                )
+                address = builder.add(prefetch_address, offset)
+                emit_prefetch(builder, builder.inttoptr(address, cgutils.voidptr_t))
             address = emit_address(context, builder, right_type, right, loop.index, first_column)
             addresses = [cgutils.gep(builder, address, LANE_COUNT * i) for i in range(vector_count)]
             vectors = [emit_load(builder, item, start.type(LANE_COUNT)) for item in addresses]
@@ -70,9 +83,18 @@ def _create_tile_product(row_count: int, vector_count: int) -> Any:
         return context.make_tuple(builder, result_type, [builder.load(total) for total in sums])
 
     def infer_type(
-        _: Any, left: Any, right: Any, row: Any, column: Any, start: Any, stop: Any
+        _: Any,
+        left: Any,
+        right: Any,
+        row: Any,
+        column: Any,
+        start: Any,
+        stop: Any,
+        prefetch_address: Any = None,
     ) -> Any:
-        return result_type(left, right, *[types.intp] * 4), emit
+        return result_type(
+            left, right, *[types.intp] * 4, prefetch_address or types.Omitted(None)
+        ), emit
 
     return define_intrinsic(infer_type)
 
@@ -170,13 +192,24 @@ def multiply_panel(
     start: int,
     stop: int,
     accumulates: bool,
+    prefetch_address: int = 0,
 ) -> None:
     """Assign or add `left[:, start:stop] @ panel[start:stop, panel_column:][:, :PANEL_WIDTH]` to
-    the columns of `output` from `first_column` on."""
+    the columns of `output` from `first_column` on.
+
+    Meanwhile, as many values as that part of `panel` has are prefetched from `prefetch_address`.
+    """
     row_count, column_count = output.shape
+    prefetch_stop = prefetch_address and prefetch_address + 4 * PANEL_WIDTH * (stop - start)
     has_whole_rows = first_column + PANEL_WIDTH <= column_count
     for first_row in range(0, row_count, _PANEL_TILE_ROW_COUNT):
-        tile = _multiply_panel_tile(left, panel, first_row, panel_column, start, stop)
+        if prefetch_address < prefetch_stop:
+            tile = _multiply_panel_tile(
+                left, panel, first_row, panel_column, start, stop, prefetch_address
+            )
+            prefetch_address += _PREFETCH_STEP_BYTES * (stop - start)
+        else:
+            tile = _multiply_panel_tile(left, panel, first_row, panel_column, start, stop)
         if first_row + _PANEL_TILE_ROW_COUNT <= row_count and has_whole_rows:
             _store_whole_tile(output, first_row, first_column, tile, accumulates)
             continue
@@ -188,6 +221,59 @@ def multiply_panel(
                 if accumulates:
                     vector += load_vector(output, row, column, count)
                 store_vector(output, row, column, count, vector)
+
+
+@compile_kernel()
+def _multiply_by_transposed(
+    output: np.ndarray, left: np.ndarray, right: np.ndarray, accumulates: bool
+) -> None:
+    depth = right.shape[1]
+    panel = allocate_padded(depth, PANEL_WIDTH)
+    for column in range(0, len(right), PANEL_WIDTH):
+        copy_transposed(panel, right, column)
+        next_panel = np.intp(right.ctypes.data) + (column + PANEL_WIDTH) * right.strides[0]
+        for start in range(0, depth, MAX_SUM_LENGTH):
+            stop, adds = min(start + MAX_SUM_LENGTH, depth), accumulates or start > 0
+            address = next_panel + 4 * PANEL_WIDTH * start
+            multiply_panel(output, left, panel, column, 0, start, stop, adds, address)
+
+
+@compile_kernel()
+def _multiply_in_bands(
+    output: np.ndarray, left: np.ndarray, right: np.ndarray, accumulates: bool
+) -> None:
+    """A band of rows of `right` is contiguous, and its panels together prefetch the next band."""
+    panel = allocate_padded(min(len(right), _BAND_ROW_COUNT), PANEL_WIDTH)
+    for start in range(0, len(right), _BAND_ROW_COUNT):
+        stop, adds = start + _BAND_ROW_COUNT, accumulates or start > 0
+        factors, band = left[:, start:stop], right[start:stop]
+        next_band = np.intp(right.ctypes.data) + stop * right.strides[0]
+        for column in range(0, right.shape[1], PANEL_WIDTH):
+            copy_columns(panel, band, column)
+            address = next_band + 4 * _BAND_ROW_COUNT * column if stop < len(right) else 0
+            multiply_panel(output, factors, panel, column, 0, 0, len(band), adds, address)
+
+
+@compile_kernel()
+def _sum_outer_products(
+    output: np.ndarray, left: np.ndarray, right: np.ndarray, accumulates: bool
+) -> None:
+    """Compute `left.T @ right`. `output` is the large operand, so it is visited in row order."""
+    band_size, panel_count = 2 * _BAND_ROW_COUNT, -(-right.shape[1] // PANEL_WIDTH)
+    panel_size = min(len(right), band_size)
+    panels = allocate_padded(panel_count * panel_size, PANEL_WIDTH)
+    strip = allocate_padded(panel_size, _STRIP_WIDTH)
+    for start in range(0, len(right), band_size):
+        stop, adds = min(start + band_size, len(right)), accumulates or start > 0
+        for index in range(panel_count):
+            copy_columns(panels[index * panel_size :], right[start:stop], index * PANEL_WIDTH)
+        for row in range(0, len(output), _STRIP_WIDTH):
+            copy_columns(strip, left[start:stop], row)
+            rows = output[row : row + _STRIP_WIDTH]
+            for index in range(panel_count):
+                panel, column = panels[index * panel_size :], index * PANEL_WIDTH
+                address = np.intp(rows.ctypes.data) + rows.nbytes + 4 * _STRIP_WIDTH * column
+                multiply_panel(rows, strip.T, panel, column, 0, 0, stop - start, adds, address)
 
 
 @compile_kernel()
@@ -206,12 +292,9 @@ def multiply_into(
     right_shape = (column_count, depth) if is_right_transposed else (depth, column_count)
     if len(factors) != row_count or right.shape != right_shape:
         raise ValueError("the shapes of output, left and right do not match")
-    panel = allocate_padded(depth, PANEL_WIDTH)
-    for first_column in range(0, column_count, PANEL_WIDTH):
-        if is_right_transposed:
-            copy_transposed(panel, right, first_column)
-        else:
-            copy_columns(panel, right, first_column)
-        for start in range(0, depth, MAX_SUM_LENGTH):
-            stop, adds = min(start + MAX_SUM_LENGTH, depth), accumulates or start > 0
-            multiply_panel(output, factors, panel, first_column, 0, start, stop, adds)
+    if is_right_transposed:
+        _multiply_by_transposed(output, factors, right, accumulates)
+    elif is_left_transposed:
+        _sum_outer_products(output, left, right, accumulates)
+    else:
+        _multiply_in_bands(output, left, right, accumulates)

@@ -226,6 +226,13 @@ def emit_store(builder: ir.IRBuilder, address: ir.Value, count: ir.Value, value:
             _emit_partial_store(builder, pointer, count, value)
 
 
+def emit_prefetch(builder: ir.IRBuilder, address: ir.Value) -> None:
+    """Start to load `address` into the L2 cache. It need not be valid."""
+    pointer = builder.bitcast(address, cgutils.voidptr_t)
+    is_write, locality, is_data = map(cgutils.int32_t, (0, 2, 1))
+    emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, is_write, locality, is_data)
+
+
 @define_intrinsic
 def load_vector(_: Any, array: Any, row: Any, column: Any, count: Any) -> Any:
     """Return `array[row, column : column + min(count, LANE_COUNT)]`, padded with zeros."""
@@ -253,10 +260,7 @@ def prefetch_vector(_: Any, array: Any, row: Any, column: Any) -> Any:
     """Start to load `array[row, column]` into the L2 cache. The indices may be out of bounds."""
 
     def emit(context: Any, builder: ir.IRBuilder, _: Any, arguments: Any) -> ir.Value:
-        address = emit_address(context, builder, array, *arguments)
-        pointer = builder.bitcast(address, cgutils.voidptr_t)
-        is_write, locality, is_data = map(cgutils.int32_t, (0, 2, 1))
-        emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, is_write, locality, is_data)
+        emit_prefetch(builder, emit_address(context, builder, array, *arguments))
         return context.get_dummy_value()
 
     return types.none(array, types.intp, types.intp), emit

@@ -78,6 +78,11 @@ class WorkerAttempt:
         self._payloads[request.seed] = memoryview(payload)
         return WeightGradient(self._payloads[request.seed][: request.max_size])
 
+    def release_if_challenged(self) -> None:
+        """A second upload is rare, and can repeat the passes."""
+        if self._challenge is not None and not self._unchallenged:
+            self.executor.release_intermediates()
+
     def fetch_upload(self, request: FetchUpload) -> WeightGradient:
         return WeightGradient(self._payloads[request.seed][request.offset :][: request.size])
 

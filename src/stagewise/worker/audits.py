@@ -36,13 +36,18 @@ def run_audit(
 
 
 def run_passes(
-    executor: StageExecutor, codecs: StageCodecs, keys: list[int], operands: Operands
+    executor: StageExecutor,
+    codecs: StageCodecs,
+    keys: list[int],
+    operands: Operands,
+    rows: slice = slice(None),
 ) -> list[Tensor]:
-    """Return the outputs, followed by the input gradients if there are any."""
-    inputs, labels = codecs.decode_inputs(operands.inputs), codecs.decode_labels(operands.labels)
+    """Return the outputs of `rows`, followed by their input gradients if there are any."""
+    keys, inputs = keys[rows], codecs.decode_inputs(operands.inputs[rows])
+    labels = codecs.decode_labels(operands.labels[rows])
     outputs, gradients = executor.run_forward(keys, inputs, labels), None
     if operands.output_gradients is not None:
-        output_gradients = codecs.decode_output_gradients(operands.output_gradients)
+        output_gradients = codecs.decode_output_gradients(operands.output_gradients[rows])
         gradients = executor.run_backward(keys, output_gradients)
     return [outputs] if gradients is None else [outputs, gradients]
 
@@ -58,14 +63,24 @@ def _perturb_weights(weights: Tensor, seed: int, sign: int) -> Tensor:
     return noise.mul_(sign * PERTURBATION_SIZE).add_(1).mul_(weights)
 
 
+def _measure_hand_offs(result: Tensor, seed: int, first_row: int) -> np.ndarray:
+    values = result.numpy().reshape(*result.shape[:2], -1)
+    return HandOffProbe(seed, values.shape, first_row).measure_values(values).ravel()
+
+
 def _measure_repetition(reviewer: StageExecutor, codecs: StageCodecs, request: Audit) -> np.ndarray:
     keys = list(range(len(request.operands.inputs)))
     reviewer.begin_attempt(request.attempt.step, request.attempt.number)
-    parts = []
-    for result in run_passes(reviewer, codecs, keys, request.operands):
-        values = result.numpy().reshape(*result.shape[:2], -1)
-        probe = HandOffProbe(request.hand_off_seed, values.shape)
-        parts.append(probe.measure_values(values).ravel())
+    batches = []
+    # Each batch fits the saved tensors, so no pass is repeated.
+    for start in range(0, len(keys), reviewer.max_saved_count):
+        rows = slice(start, start + reviewer.max_saved_count)
+        results = run_passes(reviewer, codecs, keys, request.operands, rows)
+        batches.append([_measure_hand_offs(item, request.hand_off_seed, start) for item in results])
+        if request.gradient_sample is not None:
+            reviewer.add_weight_gradient(keys[rows])
+        reviewer.release_intermediates()
+    parts = [part for direction in zip(*batches, strict=True) for part in direction]
     if (sample := request.gradient_sample) is not None:
         values = sample_gradient(codecs, reviewer.compute_weight_gradient(keys), sample)
         parts.append(project_coordinates(values, sample, request.projection_key))

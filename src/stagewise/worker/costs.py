@@ -47,10 +47,11 @@ def _count_passes(request: Message) -> int:
             return WEIGHT_GRADIENT_PASS_COUNT * count + ENCODING_PASS_COUNT
         case ChallengeUpload():
             return WEIGHT_GRADIENT_PASS_COUNT * sum(map(len, request.groups))
-        case TakeOver() | Audit():
-            count = 1 + BACKWARD_PASS_COUNT * (request.operands.output_gradients is not None)
-            if isinstance(request, Audit):
-                count += WEIGHT_GRADIENT_PASS_COUNT * (request.gradient_sample is not None)
-                count *= 1 + len(PERTURBATION_SIGNS) * (request.perturbation_seed is not None)
-            return count * len(request.operands.inputs)
+        case TakeOver(operands=operands):
+            count = 1 + BACKWARD_PASS_COUNT * (operands.output_gradients is not None)
+            return count * len(operands.inputs)
+        case Audit(operands=operands, gradient_sample=sample):
+            count = 1 + (operands.output_gradients is not None) + (sample is not None)
+            count *= 1 + len(PERTURBATION_SIGNS) * (request.perturbation_seed is not None)
+            return count * len(operands.inputs)
     return ENCODING_PASS_COUNT * isinstance(request, WeightsDelta)

@@ -118,6 +118,8 @@ class Engine:
         return [self._execute_request(request) or Done()]
 
     def _execute_request(self, request: Message) -> Message | None:
+        if self._replicas.is_large:
+            self._offload_other_gradients(request)
         match request:
             case TakeOver():
                 self._open_attempt(request).take_over(request)
@@ -135,7 +137,8 @@ class Engine:
                 return self._get_attempt(request.attempt).answer_challenge(request)
             case Audit():
                 replica = self._replicas.get_replica(request.replica_hash)
-                if request.perturbation_seed is not None:
+                has_sum = any(item.executor.has_partial_sum() for item in self._attempts.values())
+                if has_sum or request.perturbation_seed is not None:
                     self._replicas.reserve_copy(request.replica_hash)
                 return run_audit(self._executor.create_reviewer(), self.codecs, replica, request)
             case WeightsDelta():
@@ -154,6 +157,14 @@ class Engine:
                 )
         return None
 
+    def _offload_other_gradients(self, request: Message) -> None:
+        """The device has room for one weight gradient, and for an audit's in place of a replica."""
+        is_dispute = isinstance(request, Audit) and request.perturbation_seed is not None
+        continued = request.attempt if isinstance(request, AddGradient | Upload) else None
+        if is_dispute or continued is not None or isinstance(request, ChallengeUpload):
+            for key in self._attempts.keys() - {continued}:
+                self._attempts[key].executor.offload_partial_sum()
+
     def _open_attempt(self, request: Forward | TakeOver) -> WorkerAttempt:
         if request.attempt not in self._attempts:
             self._attempts = {
@@ -162,6 +173,8 @@ class Engine:
                 if key.epoch == request.attempt.epoch
                 and key.number >= request.oldest_attempt_number
             }
+            for attempt in self._attempts.values():
+                attempt.release_if_challenged()
             self._health.record_attempt()
             executor = self._executor.create_sibling()
             executor.load_weights(self._replicas.get_replica(request.replica_hash))

@@ -17,7 +17,7 @@ def estimate_device_bytes(layout: StageLayout) -> int:
     saved_bytes = MAX_SAVED_BYTES // microbatch_bytes * microbatch_bytes
     deltas_bytes = PLANNED_ATTEMPT_COUNT * layout.parameter_count // 4
     flat_bytes = 4 * (MAX_MATERIALIZED_COUNT + 1) * layout.parameter_count
-    return flat_bytes + deltas_bytes + saved_bytes + 3 * microbatch_bytes
+    return flat_bytes + deltas_bytes + saved_bytes + 2 * microbatch_bytes
 
 
 def estimate_host_bytes(layout: StageLayout, has_device_memory: bool) -> int:
