@@ -7,8 +7,10 @@ import torch
 from stagewise.config import ModelConfig
 from stagewise.model.cpu_operations import CpuOperations
 from stagewise.model.cpu_rows import compute_cross_entropy, run_swiglu
+from stagewise.model.executor import StageExecutor
+from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout
-from stagewise.model.operations import TorchOperations
+from stagewise.model.operations import BlockSelection, TorchOperations
 
 
 def test_swiglu_is_accurate_over_the_range_of_exp():
@@ -44,3 +46,19 @@ def test_loss_and_gradient_of_a_memorized_token_keep_their_relative_accuracy():
         losses, gradient = operations.compute_losses(*arguments)
         np.testing.assert_allclose(losses.reshape(-1), exact_losses.detach(), 1e-5)
         np.testing.assert_allclose(gradient, exact_logits.grad, 1e-5)
+
+
+@pytest.mark.parametrize("block_size", [24, 72, 128])
+def test_selected_blocks_equal_those_of_the_whole_gradient(block_size):
+    model = ModelConfig(stage_count=1, layer_count=2, hidden_size=block_size, intermediate_size=203)
+    layout, tokens = create_layout(model, 0), torch.arange(128).view(2, 64)
+    executor = StageExecutor(layout)
+    executor.load_weights(create_initial_weights(layout, 0))
+    executor.run_forward([0, 1], tokens, tokens.flip(0))
+    executor.run_backward([0, 1], None)
+    starts = np.arange(0, layout.parameter_count, 7 * block_size)
+    with executor.select_blocks(BlockSelection(starts, block_size)):
+        actual = executor.compute_weight_gradient([0, 1]).view(-1, block_size)
+    expected = executor.compute_weight_gradient([0, 1]).view(-1, block_size)
+    torch.testing.assert_close(actual[::7], expected[::7], rtol=1e-5, atol=1e-7)
+    assert actual.count_nonzero() < expected.count_nonzero() / 3

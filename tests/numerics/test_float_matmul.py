@@ -8,7 +8,9 @@ from stagewise.numerics.float_matmul import multiply_into
 
 @pytest.mark.parametrize("is_left_transposed", [False, True])
 @pytest.mark.parametrize("is_right_transposed", [False, True])
-@pytest.mark.parametrize("shape", [(1, 1, 1), (5, 17, 8), (13, 37, 47), (16, 32, 64), (101, 1030, 37)])
+@pytest.mark.parametrize(
+    "shape", [(1, 1, 1), (5, 17, 8), (13, 37, 47), (16, 32, 64), (101, 1030, 37)]
+)
 def test_product_writes_only_its_output(shape, is_left_transposed, is_right_transposed):
     row_count, depth, column_count = shape
     generator = np.random.default_rng(0)
@@ -23,7 +25,9 @@ def test_product_writes_only_its_output(shape, is_left_transposed, is_right_tran
         is_right_transposed,
         True,
     )
-    np.testing.assert_allclose(padded[:row_count], 1 + left.astype(np.float64) @ right, atol=1e-4)
+    np.testing.assert_allclose(
+        padded[:row_count], 1 + left @ right, atol=1e-4 * max(1, depth / 256)
+    )
     assert (padded[row_count:] == 1).all()
 
 

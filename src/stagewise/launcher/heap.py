@@ -15,8 +15,8 @@ from stagewise.model.layout import create_layout
 MEBIBYTE = 2**20
 CGROUP_LIMIT_FILES = ("/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes")
 # The size of a worker that never returns freed memory, fitted to the `tiny` and `home` presets.
-WORKER_BASE_BYTES = 22 * MEBIBYTE
-WORKER_BYTES_PER_PARAMETER = 22
+WORKER_BASE_BYTES = 26 * MEBIBYTE
+WORKER_BYTES_PER_PARAMETER = 42
 MAX_WORKER_MEMORY_FRACTION = 0.6
 TRIM_INTERVAL_SECONDS = 2.0
 

@@ -9,6 +9,7 @@ are kept, on the CPU, and each pass repeats the earlier ones. That doubles their
 makes the device's memory independent of the share.
 """
 
+import contextlib
 import copy
 import itertools
 from collections.abc import Iterator, Sequence
@@ -20,7 +21,7 @@ from torch import Tensor
 from stagewise.model.cpu_operations import CpuOperations, is_model_small
 from stagewise.model.layout import StageLayout
 from stagewise.model.memory import MAX_SAVED_BYTES, estimate_saved_bytes
-from stagewise.model.operations import Operations, TorchOperations
+from stagewise.model.operations import BlockSelection, Operations, TorchOperations
 from stagewise.model.passes import StageArrays, StagePasses, import_stage
 from stagewise.model.tensor_store import Array, TensorStore
 from stagewise.numerics.devices import allocate_on_device, copy_to_host
@@ -55,6 +56,7 @@ class StageExecutor:
         self.step = 0
         self.attempt_number = 0
         self._weights: StageArrays | None = None
+        self._blocks: BlockSelection | None = None
         is_cpu = self.device.type == "cpu"
         self.uses_torch = not is_cpu or is_model_small(layout.model) == uses_alternate_kernels
         self._operations: Operations[Array] = (
@@ -163,6 +165,15 @@ class StageExecutor:
         for keys in groups:
             yield self._sum_weight_gradients(keys, None)
 
+    @contextlib.contextmanager
+    def select_blocks(self, blocks: BlockSelection | None) -> Iterator[None]:
+        """Within this context, weight gradients are valid only in `blocks`, which is faster."""
+        self._blocks = blocks
+        try:
+            yield
+        finally:
+            self._blocks = None
+
     def _extend_partial_sum(self, keys: Sequence[int]) -> tuple[set[int], Tensor]:
         """Take the stored sum, so that an error cannot leave a part of a microbatch in it."""
         (summed, flat), self._partial_sum = self._partial_sum or (set(), None), None
@@ -175,7 +186,7 @@ class StageExecutor:
         flat = flat.to(self.device)
         totals = import_stage(self.layout, self._operations, flat)
         for part in self._partition_keys(keys, self._chunk_size):
-            self._restore_passes(keys[part]).add_weight_gradient(keys[part], totals)
+            self._restore_passes(keys[part]).add_weight_gradient(keys[part], totals, self._blocks)
         return flat
 
     def _outdate_partial_sum(self, keys: Sequence[int]) -> None:

@@ -1,8 +1,9 @@
 """The operations of which the executor composes a stage, and their implementation in PyTorch."""
 
 from collections.abc import Iterator, Sequence
-from typing import Protocol, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
+import numpy as np
 import torch
 from torch import Tensor
 from torch.nn import functional
@@ -14,6 +15,19 @@ from stagewise.numerics.torch_matmul import add_matrix_product, multiply_matrice
 Array = TypeVar("Array")
 
 _run_silu_backward = torch.ops.aten.silu_backward.grad_input
+
+
+class BlockSelection(NamedTuple):
+    """The blocks of `size` values at the ascending flat indices `starts`."""
+
+    starts: np.ndarray
+    size: int
+
+    def select_range(self, start: int, stop: int) -> "BlockSelection":
+        """Return the blocks in [start, stop), with indices relative to `start`."""
+        return BlockSelection(
+            self.starts[slice(*self.starts.searchsorted([start, stop]))] - start, self.size
+        )
 
 
 class Operations(Protocol[Array]):
@@ -39,8 +53,10 @@ class Operations(Protocol[Array]):
 
     def run_linear_backward(self, gradient: Array, matrix: Array) -> Array: ...
 
-    def add_matrix_gradient(self, total: Array, gradient: Array, inputs: Array) -> None:
-        """Add `gradient.T @ inputs` to `total`."""
+    def add_matrix_gradient(
+        self, total: Array, gradient: Array, inputs: Array, blocks: BlockSelection | None
+    ) -> None:
+        """Add `gradient.T @ inputs` to `total`. Values outside `blocks` may be left out."""
 
     def run_norm_forward(self, hidden: Array, gain: Array, saved: list[Array]) -> Array:
         """May save `hidden` by reference."""
@@ -101,7 +117,9 @@ class TorchOperations:
     def run_linear_backward(self, gradient: Tensor, matrix: Tensor) -> Tensor:
         return multiply_matrices(gradient, matrix)
 
-    def add_matrix_gradient(self, total: Tensor, gradient: Tensor, inputs: Tensor) -> None:
+    def add_matrix_gradient(
+        self, total: Tensor, gradient: Tensor, inputs: Tensor, blocks: BlockSelection | None
+    ) -> None:
         # These products avoid multiply_matrices, which would cache a kernel for each share size.
         add_matrix_product(total, gradient.t(), inputs)
 

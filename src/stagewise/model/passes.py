@@ -4,13 +4,14 @@ The derivatives are written out, without autograd. Saved tensors are plain rows,
 batch their keys differently.
 """
 
+import math
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from torch import Tensor
 
 from stagewise.model.layout import LayerTensors, StageLayout
-from stagewise.model.operations import Operations
+from stagewise.model.operations import BlockSelection, Operations
 from stagewise.model.tensor_store import Array, TensorStore
 
 
@@ -93,18 +94,25 @@ class StagePasses:
         self._gradients.save_tensors(keys, gradients)
         return self._operations.export_tensor(gradient.reshape(len(keys), -1, gradient.shape[1]))
 
-    def add_weight_gradient(self, keys: Sequence[int], totals: StageArrays) -> None:
+    def add_weight_gradient(
+        self, keys: Sequence[int], totals: StageArrays, blocks: BlockSelection | None
+    ) -> None:
         operations = self._operations
         gradients = self._gradients.gather_tensors(keys)
         matrix_inputs = self._matrix_inputs.gather_tensors(keys)
         targets: list[Array] = [array for layer in totals.layers for array in layer]
         if self._layout.is_last:
             targets += (totals.final_norm, totals.head)
+        start = self._layout.parameter_count
         for target in reversed(targets):
+            start, stop = start - math.prod(target.shape), start
             if target.ndim == 1:
                 target += next(gradients).sum(0)
             else:
-                operations.add_matrix_gradient(target, next(gradients), next(matrix_inputs))
+                selected = blocks and blocks.select_range(start, stop)
+                operations.add_matrix_gradient(
+                    target, next(gradients), next(matrix_inputs), selected
+                )
         if self._layout.is_first:
             operands = (totals.embedding, next(matrix_inputs), next(gradients))
             embedding, token_ids, gradient = map(operations.export_tensor, operands)

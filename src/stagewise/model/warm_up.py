@@ -1,10 +1,12 @@
 """Compiles the executor's kernels, which numba would otherwise do within a task's deadline."""
 
+import numpy as np
 import torch
 
 from stagewise.config import ModelConfig
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import create_layout
+from stagewise.model.operations import BlockSelection
 
 
 def warm_up_cpu_kernels() -> None:
@@ -16,3 +18,5 @@ def warm_up_cpu_kernels() -> None:
     executor.run_forward([0], tokens, tokens)
     executor.run_backward([0], None)
     executor.compute_weight_gradient([0])
+    with executor.select_blocks(BlockSelection(np.arange(1), 1)):
+        executor.compute_weight_gradient([0])

@@ -29,6 +29,7 @@ from stagewise.numerics.vectors import (
     store_vector,
 )
 
+_ROW_TILE_WIDTH = 4 * LANE_COUNT
 _BAND_ROW_COUNT = 128
 _STRIP_WIDTH = 48
 """A multiple of `LANE_COUNT` and of the rows of a tile."""
@@ -103,6 +104,7 @@ multiply_tile = _create_tile_product(TILE_ROW_COUNT, 1)
 """`multiply_tile(left, right, row, column, start, stop)` returns, as one vector for each row,
 `left[row : row + TILE_ROW_COUNT, start:stop] @ right[start:stop, column : column + LANE_COUNT]`.
 `left` is float32 with any strides. `right` must have all these columns."""
+_multiply_row_tile = _create_tile_product(1, _ROW_TILE_WIDTH // LANE_COUNT)
 _multiply_panel_tile = _create_tile_product(_PANEL_TILE_ROW_COUNT, PANEL_WIDTH // LANE_COUNT)
 
 
@@ -298,3 +300,28 @@ def multiply_into(
         _sum_outer_products(output, left, right, accumulates)
     else:
         _multiply_in_bands(output, left, right, accumulates)
+
+
+@compile_kernel()
+def add_product_blocks(
+    output: np.ndarray, left: np.ndarray, right: np.ndarray, starts: np.ndarray, size: int
+) -> None:
+    """Add `left.T @ right` only to `size` values of `output` from each flat index in `starts`."""
+    width = output.shape[1]
+    for start in starts:
+        offset = start
+        while offset < start + size:
+            row, column = divmod(offset, width)
+            count = min(start + size - offset, width - column, _ROW_TILE_WIDTH)
+            if count < _ROW_TILE_WIDTH:
+                count = min(count, LANE_COUNT)
+                total = load_vector(output, row, column, count)
+                for index in range(len(right)):
+                    total += left[index, row] * load_vector(right, index, column, count)
+                store_vector(output, row, column, count, total)
+            else:
+                for total in _multiply_row_tile(left.T, right, row, column, 0, len(right)):
+                    total += load_vector(output, row, column, LANE_COUNT)
+                    store_vector(output, row, column, LANE_COUNT, total)
+                    column += LANE_COUNT
+            offset += count

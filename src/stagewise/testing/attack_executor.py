@@ -4,6 +4,7 @@ The worker treats it as any other executor, so no product code knows of attacks.
 self-consistent: its answer to a challenge describes the weight gradient that it uploaded.
 """
 
+import contextlib
 import copy
 import functools
 import time
@@ -17,6 +18,7 @@ from torch import Tensor
 from stagewise.codecs.rotation import BlockRotation
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
+from stagewise.model.operations import BlockSelection
 from stagewise.testing.adversaries.base import (
     AttackContext,
     ReviewerMode,
@@ -154,6 +156,11 @@ class AttackingExecutor(StageExecutor):
                 is_altered = True
             self._collude("weight_gradient", gradient, group, is_altered)
         return iter(gradients[:-1])
+
+    @contextlib.contextmanager
+    def select_blocks(self, blocks: BlockSelection | None) -> Iterator[None]:
+        """An adversary's hooks need whole gradients."""
+        yield
 
     def _load_adversary(self, spec: AttackSpec) -> None:
         self.spec, self._adversary = spec, create_adversary(spec, self._seed)

@@ -22,7 +22,7 @@ from stagewise.protocol.worker import (
     Upload,
     WeightGradient,
 )
-from stagewise.worker.audits import run_passes, sample_gradient
+from stagewise.worker.audits import get_sampled_blocks, run_passes, sample_gradient
 
 
 class WorkerAttempt:
@@ -99,7 +99,8 @@ class WorkerAttempt:
         gradients = self.executor.compute_group_gradients(request.groups)
         # A loop variable would keep one gradient on the device while the next is computed.
         samples = (sample_gradient(self._codecs, next(gradients), sample) for _ in request.groups)
-        projections = [project_coordinates(row, sample, key) for row in samples]
+        with self.executor.select_blocks(get_sampled_blocks(self.executor, self._codecs, sample)):
+            projections = [project_coordinates(row, sample, key) for row in samples]
         return Claims(values, b"".join(row.astype("<f4").tobytes() for row in projections))
 
     def _decline_non_finite(

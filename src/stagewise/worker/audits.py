@@ -11,6 +11,7 @@ from stagewise.detection.audits.measurements import (
     project_coordinates,
 )
 from stagewise.model.executor import StageExecutor
+from stagewise.model.operations import BlockSelection
 from stagewise.protocol.worker import (
     PERTURBATION_SIGNS,
     Audit,
@@ -52,6 +53,16 @@ def run_passes(
     return [outputs] if gradients is None else [outputs, gradients]
 
 
+def get_sampled_blocks(
+    executor: StageExecutor, codecs: StageCodecs, sample: GradientSample | None
+) -> BlockSelection | None:
+    """Return None unless the kernels of `executor` gain from a selection."""
+    if sample is None or executor.uses_torch:
+        return None
+    size = codecs.get_gradient_codec(sample.codec).block_size
+    return BlockSelection(np.unique(get_sample_indices(sample) // size) * size, size)
+
+
 def sample_gradient(codecs: StageCodecs, gradient: Tensor, sample: GradientSample) -> np.ndarray:
     codec = codecs.get_gradient_codec(sample.codec)
     return codec.sample_coordinates(gradient, sample.codec_seed, get_sample_indices(sample))
@@ -71,14 +82,15 @@ def _measure_hand_offs(result: Tensor, seed: int, first_row: int) -> np.ndarray:
 def _measure_repetition(reviewer: StageExecutor, codecs: StageCodecs, request: Audit) -> np.ndarray:
     keys = list(range(len(request.operands.inputs)))
     reviewer.begin_attempt(request.attempt.step, request.attempt.number)
-    batches = []
+    batches, blocks = [], get_sampled_blocks(reviewer, codecs, request.gradient_sample)
     # Each batch fits the saved tensors, so no pass is repeated.
     for start in range(0, len(keys), reviewer.max_saved_count):
         rows = slice(start, start + reviewer.max_saved_count)
         results = run_passes(reviewer, codecs, keys, request.operands, rows)
         batches.append([_measure_hand_offs(item, request.hand_off_seed, start) for item in results])
         if request.gradient_sample is not None:
-            reviewer.add_weight_gradient(keys[rows])
+            with reviewer.select_blocks(blocks):
+                reviewer.add_weight_gradient(keys[rows])
         reviewer.release_intermediates()
     parts = [part for direction in zip(*batches, strict=True) for part in direction]
     if (sample := request.gradient_sample) is not None:

@@ -8,10 +8,11 @@ import torch
 
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
+from stagewise.model.warm_up import warm_up_cpu_kernels
 from stagewise.numerics.devices import set_current_device
 from stagewise.worker.errors import MEMORY_REMEDY, WorkerError
 from stagewise.worker.memory import estimate_device_bytes, estimate_host_bytes
-from stagewise.worker.self_test import run_self_test, run_short_self_test
+from stagewise.worker.self_test import run_self_test
 
 GIBIBYTE = 2**30
 INSTALLATION_URL = "https://pytorch.org/get-started/locally/"
@@ -47,7 +48,8 @@ def create_tested_executor(layout: StageLayout, device_name: str = "auto") -> St
     _check_memory(layout, device)
     executor = StageExecutor(layout, device)
     run_self_test(executor)
-    run_short_self_test(executor)  # Compiles the kernels that later tests need.
+    if not executor.uses_torch:
+        warm_up_cpu_kernels()
     return executor
 
 
