@@ -15,10 +15,11 @@ from stagewise.detection.audits.claims import Claim
 from stagewise.detection.hand_offs.inspector import Inspector
 from stagewise.detection.uploads.checksum import UploadChecksum
 from stagewise.transport.system import run_event_loop
+from stagewise.verifier.attempt import tasks
 from stagewise.verifier.durability import StageStorage
 
 
-def replace_result(owner: type, method_name: str, result: object) -> None:
+def replace_result(owner: object, method_name: str, result: object) -> None:
     """The method still runs, so its time and its memory count."""
     method = getattr(owner, method_name)
 
@@ -42,6 +43,7 @@ def install_verifier(directory: Path) -> None:
     replace_result(Inspector, "find_flags", {})
     replace_result(UploadChecksum, "evaluate_upload", None)
     replace_result(GradientCodec, "find_mismatch", None)
+    replace_result(tasks, "check_embedding_rows", None)
     replace_result(Claim, "compute_deviation", 0.0)
     replace_result(StageStorage, "_compute_snapshot_offset", 0)  # As on a machine of its own.
     store_snapshot = StageStorage.store_background_snapshot
