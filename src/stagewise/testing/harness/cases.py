@@ -49,7 +49,7 @@ HAND_OFF_ATTACKS = {
     "ramped_scale": "scale,factor=2,ramp_steps=1000",
     "moving_drift": "drift,size=0.02,hold_steps=1",
     "alternating_drift": "alternating_drift,size=0.02",
-    "late_rows_drift": "drift,size=0.02,honest_row_count=8",
+    "intermittent_drift": "drift,size=0.02,probability=0.1",
     "colluding_drift": "drift,size=0.01,group=1",
 }
 """Each runs with 48 attackers on activations, and again on input gradients."""
@@ -226,7 +226,8 @@ def _create_damage_cases() -> list[Case]:
         links = "scenario.attacker_links=both_ends"
         cases.append(_create_long_case(f"damage/upload/auditors_{name}", attacks, links))
     for size in (0.0001, 0.01, 1):
-        first, last = ([f"{hand_off},size={size},count=8,stage={index}"] for index in (0, 3))
+        first = [f"{hand_off},size={size},count=8,stage=0"]
+        last = [f"{hand_off},size={size},count=8,stage=3,trigger={COMMON_TRIGGER}"]
         cases += [
             _create_long_case(f"damage/activation/{size}", first),
             _create_long_case(f"damage/input_gradient/{size}", last, trigger=COMMON_TRIGGER),
