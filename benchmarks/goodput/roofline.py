@@ -29,7 +29,7 @@ from stagewise.testing.simulator.world import World
 from stagewise.transport.link import LinkProfile
 from stagewise.verifier.attempt.audit_cases import MAX_GROUP_SIZE
 from stagewise.verifier.attempt.auditors import RESERVE_WEIGHT
-from stagewise.verifier.scheduling.link import BULK_WINDOW, MIN_SLICE_SECONDS, RequestKind
+from stagewise.verifier.scheduling.link import BULK_WINDOW, MIN_SLICE_SECONDS
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.routing import Router, select_rotating
 from stagewise.worker import costs
@@ -60,8 +60,8 @@ class Worker:
         self.latency_seconds = (
             link.round_trip_seconds + stage.hand_off_size / self.downlink + stage.pass_seconds
         )
-        gradient_seconds = costs.WEIGHT_GRADIENT_PASS_COUNT * stage.pass_seconds
-        self.overheads = {RequestKind.GRADIENT: gradient_seconds}
+        self.gradient_seconds = costs.WEIGHT_GRADIENT_PASS_COUNT * stage.pass_seconds
+        self.overheads = {}
         self.last_admitted_attempt = -1
         self.audit_count = 0
         self._stage, self._round_trip_seconds = stage, link.round_trip_seconds

@@ -24,7 +24,7 @@ from stagewise.verifier.attempt.audit_cases import AuditCase
 from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
 
-RESERVE_WEIGHT = 3
+RESERVE_WEIGHT = 4
 """Workers without admitted work are drawn more often, but not always: they may be the colluders."""
 MIN_AUDIT_SECONDS = 0.01
 """Shorter transfers count as equal."""

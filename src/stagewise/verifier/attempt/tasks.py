@@ -293,14 +293,10 @@ class StageTasks:
         payload_size: int,
     ) -> list[WorkItem] | None:
         link, count = work_items[0].link, len(work_items)
-        loop = asyncio.get_running_loop()
-        was_idle, start_time = not link.pending, loop.time()
         sizes = request.get_payload_size(), count * payload_size
         cost = RequestCost(RequestKind.HAND_OFF, *sizes, count)
         if (reply := await link.send_request(request, Tensors, cost)) is None:
             return None
-        if was_idle:
-            link.record_latency(loop.time() - start_time, reply.get_payload_size(), count)
         payloads = reply.payloads
         if request.compress_results and self.codecs.residual is not None:
             try:

@@ -26,8 +26,8 @@ OVERHEAD_TOLERANCE = 3.0
 MIN_OVERHEAD_SECONDS = 0.002
 # Shorter transfers count as equal: the worker's computation takes as long.
 MIN_BUSY_SECONDS = 0.003
-# All work on a microbatch takes as long as three weight gradients, and it has two hand-offs.
-GRADIENTS_PER_HAND_OFF = 1.5
+# All work on a microbatch takes as long as 2.5 weight gradients, and it has two hand-offs.
+GRADIENTS_PER_HAND_OFF = 1.25
 # An upload may end one budget after the start of Reduce. At a stage with spare time it gets only
 # this fraction, so that the checks of all stages do not coincide.
 LATER_STAGE_BUDGET_RATIO = 0.75
@@ -69,7 +69,8 @@ class CapacityModel:
 
     def choose_gradient_codec(self, link: WorkerLink, is_early: bool) -> str:
         """An early upload starts when this stage's flow ends, before the Reduce phase."""
-        target_seconds = self._get_upload_target(is_early)
+        # Other steps need the uplink for their hand-offs in the meantime.
+        target_seconds = self._get_upload_target(is_early) / self.depth
         return choose_gradient_codec(self._upload_sizes, link.uplink, target_seconds)
 
     def compute_upload_delay(self, link: WorkerLink) -> float:
@@ -100,10 +101,11 @@ class CapacityModel:
         }
         pass_seconds = self._estimate_pass_seconds(capacities, busy_times)
         lead_seconds = max(min(self.lead_times, default=math.inf), min_delta_seconds)
+        max_delta_delay = self.depth * pass_seconds
         max_upload_delay = self.depth * self._upload_budget_seconds
         return {
             worker_id: capacities[worker_id]
-            * compute_delay_factor(delta_size / link.downlink - lead_seconds, pass_seconds)
+            * compute_delay_factor(delta_size / link.downlink - lead_seconds, max_delta_delay)
             * compute_delay_factor(self.compute_upload_delay(link), max_upload_delay)
             for worker_id, link in links.items()
         }
@@ -122,11 +124,11 @@ class CapacityModel:
         return max(
             self.compression_ratio * size / link.uplink,
             size / link.downlink,
-            GRADIENTS_PER_HAND_OFF * link.overheads.get(RequestKind.GRADIENT, 0.0),
+            GRADIENTS_PER_HAND_OFF * link.gradient_seconds,
             MIN_BUSY_SECONDS,
         )
 
     def _get_upload_target(self, is_early: bool) -> float:
         budget_seconds = self._upload_budget_seconds
-        spare_seconds = min(self.spare_times, default=0.0) / self.depth if is_early else 0.0
+        spare_seconds = min(self.spare_times, default=0.0) if is_early else 0.0
         return max(budget_seconds, spare_seconds + LATER_STAGE_BUDGET_RATIO * budget_seconds)

@@ -72,6 +72,7 @@ class PendingRequest:
     cost: RequestCost
     result: asyncio.Future[Any]
     resource: Resource | None
+    send_time: float = 0.0
     is_abandoned: bool = False
 
     @property
@@ -121,7 +122,8 @@ class WorkerLink:
         self._sampled_kinds: set[RequestKind] = set()
         self._head_start_time = 0.0
         self._head_start_byte_count = 0
-        self._latencies: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
+        self._latencies = {kind: deque[float](maxlen=LATENCY_SAMPLE_COUNT) for kind in RequestKind}
+        """The times from request to reply for one microbatch, without the reply's transfer."""
         self._downlinks: deque[float] = deque(maxlen=DOWNLINK_SAMPLE_COUNT)
 
     @property
@@ -146,10 +148,12 @@ class WorkerLink:
     @property
     def latency_seconds(self) -> float:
         """The round trip, download and computation of one microbatch, without queueing."""
-        lower_quartile = (
-            sorted(self._latencies)[len(self._latencies) // 4] if self._latencies else 0
-        )
-        return max(lower_quartile, MIN_LATENCY_SECONDS)
+        return max(self._estimate_unqueued_latency(RequestKind.HAND_OFF), MIN_LATENCY_SECONDS)
+
+    @property
+    def gradient_seconds(self) -> float:
+        """The computation of one microbatch's weight gradient, or 0 if it is unknown."""
+        return self._estimate_unqueued_latency(RequestKind.GRADIENT)
 
     @property
     def reply_byte_count(self) -> int:
@@ -172,15 +176,11 @@ class WorkerLink:
 
     def count_slice_microbatches(self) -> int:
         """Return how many microbatches' weight gradients one bulk request computes."""
-        seconds = self.overheads.get(RequestKind.GRADIENT, math.inf)
+        seconds = self.gradient_seconds or math.inf
         return max(1, int(self.slice_seconds / max(seconds, self.slice_seconds / MAX_SHARE_SIZE)))
 
     def compute_transfer_seconds(self, cost: RequestCost) -> float:
         return cost.request_size / self.downlink + cost.reply_size / self.uplink
-
-    def record_latency(self, seconds: float, reply_size: int, microbatch_count: int) -> None:
-        """Record the duration of a task that was sent while no other request was pending."""
-        self._latencies.append((seconds - reply_size / self.uplink) / microbatch_count)
 
     def record_download(self, size: int, start_time: float) -> None:
         """Record weights that were sent without a pause. Other traffic can only slow them."""
@@ -244,9 +244,14 @@ class WorkerLink:
     ) -> None:
         if not self.pending:
             self._restart_timers()
+        pending.send_time = asyncio.get_running_loop().time()
         self.pending.append(pending)
         call = self.connection.call(message, reply_type)
         call.add_done_callback(lambda call: self._finish_request(pending, call))
+
+    def _estimate_unqueued_latency(self, kind: RequestKind) -> float:
+        samples = sorted(self._latencies[kind])
+        return samples[len(samples) // 8] if samples else 0.0
 
     def _restart_timers(self) -> None:
         self._head_start_time = asyncio.get_running_loop().time()
@@ -263,7 +268,7 @@ class WorkerLink:
         error = call.exception()
         self.last_error_code = error.code if isinstance(error, RequestError) else None
         if error is None:
-            self._record_duration(pending, seconds)
+            self._record_duration(pending, seconds, call.result().get_payload_size())
         elif isinstance(error, RequestError):
             logger.info("worker %d failed a task: %.200r", self.worker_id, error.detail)
             if error.code in ("old_weights", "hash_mismatch"):
@@ -273,8 +278,10 @@ class WorkerLink:
         if pending.resource is not None:
             self._send_deferred(pending.resource)
 
-    def _record_duration(self, pending: PendingRequest, seconds: float) -> None:
+    def _record_duration(self, pending: PendingRequest, seconds: float, reply_size: int) -> None:
         cost = pending.cost
+        latency = self._head_start_time - pending.send_time - reply_size / self.uplink
+        self._latencies[cost.kind].append(max(0.0, latency) / cost.microbatch_count)
         overhead = max(0.0, seconds - self.compute_transfer_seconds(cost))
         peak = ComputePeak(overhead, cost.microbatch_count)
         self.compute_peaks[cost.kind] = max(self.compute_peaks.get(cost.kind, peak), peak)
