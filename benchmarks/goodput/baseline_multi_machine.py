@@ -1,6 +1,6 @@
 """Run `multi_machine.py`, with the same options, on the source of the baseline commit.
 
-    PYTHONPATH=BASELINE_CHECKOUT/src python benchmarks/goodput/baseline_multi_machine.py --machines ...
+    PYTHONPATH=BASELINE_CHECKOUT/src python benchmarks/goodput/baseline_multi_machine.py ...
 
 Two helper functions have moved since that commit. The nodes run its code unchanged.
 """

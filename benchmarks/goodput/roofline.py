@@ -34,10 +34,9 @@ from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.routing import Router, select_rotating
 from stagewise.worker import costs
 
-UPDATE_LOG_BYTES_PER_PARAMETER = 1
+UPDATE_LOG_BYTES_PER_PARAMETER = 1.07
 STEP_COUNT, WARMUP_STEP_COUNT = 32, 12
 SPACING_FRACTION = 0.8
-SCALES_FRACTION = 0.11
 
 
 class Queue:
@@ -131,12 +130,7 @@ class Stage:
             pass_count = costs.WEIGHT_GRADIENT_PASS_COUNT * size
             await worker.call_in_slices(0, pass_count + costs.ENCODING_PASS_COUNT, 0)
             codec = self.capacity.choose_gradient_codec(worker, is_early=True)
-            upload_size = self.upload_sizes[codec]
-            await worker.call_in_slices(0, 0, SCALES_FRACTION * upload_size)
-            transfer = worker.call_in_slices(0, 0, (1 - SCALES_FRACTION) * upload_size)
-            await asyncio.gather(transfer, audit_share(worker, size, pass_count))
-
-        async def audit_share(worker: Worker, size: int, pass_count: int) -> None:
+            await worker.call_in_slices(0, 0, self.upload_sizes[codec])
             group_count = min(size, max(2, math.ceil(size / MAX_GROUP_SIZE)))
             await worker.call_in_slices(0, pass_count * (1 - 1 / group_count), self.result_size)
             await asyncio.gather(*(audit_group(size / group_count) for _ in range(group_count)))

@@ -17,7 +17,9 @@ CODECS = StageCodecs(create_layout(CONFIG.model, 1), CONFIG.compression)
 
 def create_link(uplink=4e5, delta_seconds=0.1):
     downlink = CODECS.replica.delta_size / delta_seconds
-    return SimpleNamespace(uplink=uplink, downlink=downlink, latency_seconds=0.02, overheads={})
+    return SimpleNamespace(
+        uplink=uplink, downlink=downlink, latency_seconds=0.02, overheads={}, gradient_seconds=0
+    )
 
 
 def create_links(**last_link: float) -> dict[int, SimpleNamespace]:

@@ -81,10 +81,10 @@ def check_embedding_rows(
 
 
 def _get_channel_count(layout: StageLayout) -> int:
-    """The count doubles where noise is high: at the last stage, and under massive activations."""
+    """The count doubles in a wide model, whose codecs are coarser, and again at the last stage."""
     hidden_size = layout.model.hidden_size
-    is_noisy = layout.is_last or hidden_size >= 8 * CHANNEL_COUNT
-    return min(CHANNEL_COUNT * (2 if is_noisy else 1), hidden_size)
+    count = CHANNEL_COUNT * 2 ** ((hidden_size >= 4 * CHANNEL_COUNT) + layout.is_last)
+    return min(count, hidden_size)
 
 
 class UploadChecksum:

@@ -21,6 +21,7 @@ from stagewise.verifier.scheduling.routing import (
 )
 
 TIME_SAMPLE_COUNT = 4
+BUDGET_CODEC = "int0.5"
 # Overheads below this multiple of the stage's median are scheduling noise.
 OVERHEAD_TOLERANCE = 3.0
 MIN_OVERHEAD_SECONDS = 0.002
@@ -48,6 +49,7 @@ class CapacityModel:
         self._codecs = codecs
         self._upload_sizes = upload_sizes
         self._min_upload_size = min(upload_sizes.values())
+        self._budget_size = upload_sizes.get(BUDGET_CODEC, self._min_upload_size)
         self._upload_budget_seconds = 0.0
         self.depth = 1
         """The number of open attempts, with the next one."""
@@ -59,23 +61,22 @@ class CapacityModel:
         """Recent times from the end of this stage's flow to the start of Reduce."""
 
     def set_upload_budget(self, selected: Collection[WorkerLink], free_seconds: float) -> None:
-        """The budget is the smallest upload on the median uplink, or `free_seconds` if longer."""
+        """The budget is an upload in `BUDGET_CODEC` on the median uplink, or `free_seconds`."""
         self._upload_budget_seconds = compute_transfer_budget(
             [link.uplink for link in selected],
-            self._min_upload_size,
+            self._budget_size,
             math.ceil(len(selected) / 2),
             free_seconds,
         )
 
     def choose_gradient_codec(self, link: WorkerLink, is_early: bool) -> str:
         """An early upload starts when this stage's flow ends, before the Reduce phase."""
-        # Other steps need the uplink for their hand-offs in the meantime.
-        target_seconds = self._get_upload_target(is_early) / self.depth
+        target_seconds = self._get_upload_target(is_early)
         return choose_gradient_codec(self._upload_sizes, link.uplink, target_seconds)
 
     def compute_upload_delay(self, link: WorkerLink) -> float:
-        """Return by how many seconds the worker's smallest upload exceeds the target."""
-        return self._min_upload_size / link.uplink - self._get_upload_target(is_early=True)
+        """Return by how many seconds the worker's upload in `BUDGET_CODEC` exceeds the target."""
+        return self._budget_size / link.uplink - self._get_upload_target(is_early=True)
 
     def can_upload_shadow_share(self, link: WorkerLink) -> bool:
         max_seconds = MAX_SHADOW_BUDGET_RATIO * self._upload_budget_seconds
@@ -130,5 +131,7 @@ class CapacityModel:
 
     def _get_upload_target(self, is_early: bool) -> float:
         budget_seconds = self._upload_budget_seconds
-        spare_seconds = min(self.spare_times, default=0.0) if is_early else 0.0
+        # With overlapped steps, the others need the uplink for their hand-offs in that time.
+        has_spare_time = is_early and self.depth == 1
+        spare_seconds = min(self.spare_times, default=0.0) if has_spare_time else 0.0
         return max(budget_seconds, spare_seconds + LATER_STAGE_BUDGET_RATIO * budget_seconds)

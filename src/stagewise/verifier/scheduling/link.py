@@ -21,9 +21,10 @@ OVERHEAD_SMOOTHING = 0.1
 PEAK_DECAY = 0.8
 LATENCY_SAMPLE_COUNT = 32
 DOWNLINK_SAMPLE_COUNT = 3
-# Two bulk requests of one round trip each keep a resource busy, and a hand-off waits no longer.
+# Two bulk requests of one round trip each keep a resource busy. Shorter ones gain nothing in the
+# queue model, and cost the verifier processor time.
 BULK_WINDOW = 2
-MIN_SLICE_SECONDS = 0.03
+MIN_SLICE_SECONDS = 0.06
 # A transfer may take this multiple of the time that the measured rate explains.
 MAX_TRANSFER_RATIO = 1.5
 # Shorter latencies count as equal: they are scheduling noise.
@@ -185,7 +186,9 @@ class WorkerLink:
     def record_download(self, size: int, start_time: float) -> None:
         """Record weights that were sent without a pause. Other traffic can only slow them."""
         seconds = asyncio.get_running_loop().time() - start_time
-        self._downlinks.append(size / max(seconds, size / MAX_BYTES_PER_SECOND))
+        rate = size / max(seconds, size / MAX_BYTES_PER_SECOND)
+        # A short download is mostly latency, so it gives only a lower bound.
+        self._downlinks.append(rate if seconds > MIN_SLICE_SECONDS else max(rate, self.downlink))
         self.downlink = max(self._downlinks)
 
     def send_request(

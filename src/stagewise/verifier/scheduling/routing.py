@@ -22,7 +22,7 @@ SELECTION_SLACK = 1.05
 HOP_TIME_EXPONENT = 0.5
 MIN_DELAY_FACTOR = 0.02
 # With overlapped steps, this fraction of the selected workers alternates with as many slower ones.
-ROTATION_FRACTION = 0.25
+ROTATION_FRACTION = 0.2
 
 
 class _Candidate(Protocol):
