@@ -26,6 +26,7 @@ from stagewise.verifier.attempt.reduction import Reduction
 from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict
 from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.durability import StageStorage
+from tests.simulator.attacks import force_attack
 
 pytestmark = pytest.mark.usefixtures("single_thread")
 
@@ -101,6 +102,7 @@ def count_empty_mirrors_in_elections(monkeypatch):
 
 
 def accept_refuted_uploads(monkeypatch):
+    force_attack(monkeypatch, "noise,target=weight_gradient")
     decide_verdict = ShareAudit.decide_verdict
 
     async def accept_upload(audit):
@@ -115,6 +117,7 @@ def skip_audits(monkeypatch):
 
 
 def ignore_lost_disputes(monkeypatch):
+    force_attack(monkeypatch, "stale,target=loss")
     monkeypatch.setattr(StageTasks, "flag_results", lambda *arguments: None)
     monkeypatch.setattr(StageTasks, "_evaluate_checksum", lambda *arguments: None)
     monkeypatch.setattr(Auditors, "_settle_dispute", mock.AsyncMock(return_value=[]))

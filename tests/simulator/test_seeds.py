@@ -8,6 +8,7 @@ import sys
 import pytest
 
 from stagewise.testing.simulator.simulation import Simulation, run_seed
+from tests.simulator.attacks import force_attack
 
 pytestmark = pytest.mark.usefixtures("single_thread")
 
@@ -17,13 +18,12 @@ def test_guarantees_hold_under_faults(seed):
     assert run_seed(seed).counts["Commit"] >= 2
 
 
-@pytest.mark.parametrize("seed", [4412, 6339, 8214])
-def test_false_losses_neither_commit_nor_block_a_stage_with_few_active_workers(seed):
-    assert run_seed(seed).counts["Commit"] >= 2
-
-
-@pytest.mark.parametrize("seed", [3194, 8843])
-def test_tensor_repeated_for_its_own_requeued_sample_is_not_committed(seed):
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    "attack", ["noise,target=loss", "constant,target=loss", "stale,target=input_gradient"]
+)
+def test_last_stage_attacker_neither_commits_nor_blocks_its_few_peers(monkeypatch, attack, seed):
+    force_attack(monkeypatch, attack)
     assert run_seed(seed).counts["Commit"] >= 2
 
 

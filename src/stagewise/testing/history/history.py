@@ -104,7 +104,12 @@ class History:
 
     def get_min_attempt_count(self, attempt: AttemptId) -> int:
         """Return the number of attempts that had certainly ended when `attempt` opened."""
-        return attempt.number - self.config.training.max_steps_in_flight + 1
+        start, depth = [
+            (attempt_count, depth)
+            for epoch, attempt_count, depth in self.timeline.depths
+            if epoch <= attempt.epoch and attempt_count <= attempt.number
+        ][-1]
+        return max(start, attempt.number - depth + 1)
 
     def get_recorded_id(self, attempt: AttemptId) -> AttemptId:
         """A task has the expected step number, and a record the assigned one."""
@@ -119,7 +124,7 @@ class History:
         attack = self.attacks[result.node]
         return (
             attack.name in GROSS_ATTACKS
-            and not attack.options
+            and attack.options.keys() <= {"reviewer"}
             and result.attempt.step >= attack.start_step
             and result.kind == _TASK_KINDS.get(attack.target or "")
         )

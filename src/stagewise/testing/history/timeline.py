@@ -15,6 +15,7 @@ from stagewise.protocol.records import (
     Record,
     Refusal,
     Rollback,
+    Settings,
     WorkerIdentity,
 )
 
@@ -47,6 +48,8 @@ class Timeline:
         """By worker ID, the count of ended attempts and the evidence."""
         self.detector_hashes: list[dict[int, str]] = [{}]
         """By the count of ended attempts, the hash of each stage's stored detector state."""
+        self.depths: list[tuple[int, int, int]] = []
+        """For each `Settings`: its epoch, the count of ended attempts and the steps in flight."""
         self._discarded_branches: list[tuple[int, list[CommittedStep]]] = []
         """For each rollback, the count of ended attempts and `steps` before it."""
         self._placements: tuple[Placement, ...] = ()
@@ -58,6 +61,9 @@ class Timeline:
         match record:
             case Epoch():
                 self.epoch, self.leader = record.epoch, record.coordinator
+            case Settings():
+                depth = record.values["training.max_steps_in_flight"]
+                self.depths.append((self.epoch, self.attempt_count, depth))
             case Assignment():
                 self._placements = record.placements
             case Enrolment():

@@ -27,7 +27,7 @@ class RunChecker:
 
     def __init__(self, cluster: Cluster, sampler: Sampler) -> None:
         self.timeline = Timeline()
-        self.durability = DurabilityChecker(cluster)
+        self.durability = DurabilityChecker(cluster, self.timeline)
         self._cluster = cluster
         self._sampler = sampler
         self._reference = ReferenceChecker(cluster.config, sampler)

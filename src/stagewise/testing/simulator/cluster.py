@@ -9,10 +9,9 @@ from stagewise.coordinator.node import Coordinator
 from stagewise.data.sampler import Sampler
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
-from stagewise.protocol.base import Done, RequestError
+from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import Genesis, Record
-from stagewise.protocol.settings import SettingValues
-from stagewise.protocol.status import Applied, ChangeSettings, EvictWorker, RunStatus
+from stagewise.protocol.status import Applied, EvictWorker, RunStatus
 from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import create_entry, decode_checked, parse_entries
 from stagewise.storage.errors import LogDamagedError
@@ -69,8 +68,7 @@ class Cluster:
         self.trusted_machines = [*self.coordinators, *self.verifiers]
         self.file_configs = {machine.name: config for machine in self.trusted_machines}
         """The run file that each node reads at its next start."""
-        self.requested_settings: SettingValues | None = None
-        """If set, the next process of `operator` sends these, and evicts no one."""
+        self._operator_request: Message | None = None
         self.workers = [machine for machines in self.stage_workers for machine in machines]
         self.machines = [*self.trusted_machines, *self.workers]
         self.operator = Machine(
@@ -87,6 +85,11 @@ class Cluster:
             if machine.process is not None and machine.name in self._nodes
         ]
         return [status for status in statuses if status is not None]
+
+    def start_operator(self, request: Message | None = None) -> None:
+        self._operator_request = request
+        self.operator.kill_process()
+        self.operator.start_process()
 
     async def _run_coordinator(self, host: FakeHost) -> None:
         def report_record(record: Record) -> None:
@@ -128,34 +131,24 @@ class Cluster:
         self.network.observers[process] = recorder.record_message
 
     async def _run_operator(self, scenario: Scenario, host: FakeHost) -> None:
-        values, self.requested_settings = self.requested_settings, None
-        await (self._send_settings(values, host) if values else self._evict_worker(scenario, host))
+        """Send one request to every coordinator. By default, it evicts the banned worker."""
 
-    async def _send_settings(self, values: SettingValues, host: FakeHost) -> None:
-        async def request_change(coordinator: Machine) -> None:
+        async def call_coordinator(coordinator: Machine, request: Message) -> None:
+            reply_type = Done if isinstance(request, EvictWorker) else Applied
             with contextlib.suppress(ConnectionError, RequestError):
-                await peers.call(coordinator.name, ChangeSettings(values), Applied)
+                await peers.call(coordinator.name, request, reply_type)
 
         peers = Peers(host, self.config.cluster)
-        await asyncio.gather(*map(request_change, self.coordinators))
+        if request := self._operator_request or self._create_eviction_request(scenario):
+            await asyncio.gather(*(call_coordinator(item, request) for item in self.coordinators))
 
-    async def _evict_worker(self, scenario: Scenario, host: FakeHost) -> None:
-        """Ask every coordinator to evict the banned worker."""
-
-        async def request_eviction(coordinator: Machine, worker_id: int) -> None:
-            with contextlib.suppress(ConnectionError, RequestError):
-                await peers.call(coordinator.name, EvictWorker(worker_id, "banned"), Done)
-
-        peers = Peers(host, self.config.cluster)
-        name = scenario.operator_eviction_slot and _format_worker_name(
-            *scenario.operator_eviction_slot
-        )
-        workers = [worker for status in self.get_statuses() for worker in status.workers]
-        if (worker := next((item for item in workers if item.name == name), None)) is not None:
-            self.events.append(EvictionRequested(worker.worker_id, node=host.process.name))
-            await asyncio.gather(
-                *(request_eviction(item, worker.worker_id) for item in self.coordinators)
-            )
+    def _create_eviction_request(self, scenario: Scenario) -> EvictWorker | None:
+        slot = scenario.operator_eviction_slot
+        for worker in (item for status in self.get_statuses() for item in status.workers):
+            if slot is not None and worker.name == _format_worker_name(*slot):
+                self.events.append(EvictionRequested(worker.worker_id, node=self.operator.name))
+                return EvictWorker(worker.worker_id, "banned")
+        return None
 
     def _create_worker(self, scenario: Scenario, stage_index: int, slot: int) -> Machine:
         name, attack = (

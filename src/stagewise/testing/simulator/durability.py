@@ -8,6 +8,7 @@ from blake3 import blake3
 from stagewise.model.layout import create_layout
 from stagewise.protocol.records import BlobId, Commit, Record, Refusal
 from stagewise.storage.blob_id import get_blob_path
+from stagewise.testing.history.timeline import Timeline
 from stagewise.testing.simulator.cluster import Cluster
 from stagewise.testing.simulator.machine import Machine
 from stagewise.testing.simulator.world import ViolationError
@@ -18,9 +19,10 @@ from stagewise.training.state import StageState
 class DurabilityChecker:
     """Requires two durable copies of everything, or one between a disk loss and its repair."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, timeline: Timeline) -> None:
         self.detector_ids: list[BlobId | None] = [None] * cluster.config.model.stage_count
         self._cluster = cluster
+        self._timeline = timeline
         self._commits: list[Commit] = []
         self._encoded_records: list[bytes] = []
         self._lost_machine: Machine | None = None
@@ -65,7 +67,7 @@ class DurabilityChecker:
             layout = create_layout(self._cluster.config.model, stage_index)
             state = rebuild_state(layout, snapshot, logs)
             weights_hash = blake3(state.weights.numpy().tobytes()).hexdigest()
-            if (state.version, weights_hash) != (len(self._commits), stage.weights_hash):
+            if (state.version, weights_hash) != (len(self._timeline.steps), stage.weights_hash):
                 raise ViolationError(
                     "P2", f"the files of stage {stage_index} rebuild other weights"
                 )
@@ -73,12 +75,10 @@ class DurabilityChecker:
         return states
 
     def _list_state_blobs(self, stage_index: int) -> list[BlobId]:
-        if not self._commits:
+        if not (stages := [step.commit.stages[stage_index] for step in self._timeline.steps]):
             return []
-        stage = self._commits[-1].stages[stage_index]
-        updates = [
-            item.stages[stage_index].update for item in self._commits[stage.snapshot_version :]
-        ]
+        stage = stages[-1]
+        updates = [item.update for item in stages[stage.snapshot_version :]]
         return [stage.snapshot, *filter(None, updates)]
 
     def _find_shortage(self, required_count: int) -> str | None:

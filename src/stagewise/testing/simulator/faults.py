@@ -10,6 +10,7 @@ from stagewise.protocol.settings import (
     apply_stored_settings,
     get_shared_settings,
 )
+from stagewise.protocol.status import ChangeSettings, RequestRollback
 from stagewise.testing.simulator.capacity import compute_required_memory
 from stagewise.testing.simulator.cluster import Cluster
 from stagewise.testing.simulator.disk import UNLIMITED_BYTES, DiskImage, LogImage
@@ -25,6 +26,8 @@ Fault = Callable[[Machine], Heal]
 # The codecs stay float32, so that the reference can match each step.
 _SETTING_CHOICES: SettingValues = {
     "optimizer.learning_rate": [5e-4, 1e-3, 2e-3],
+    "optimizer.name": ["adamw", "muon"],
+    "training.max_steps_in_flight": [1, 2, 3, 4],
     "optimizer.beta1": [0.7, 0.9],
     "training.microbatch_count": [8, 12],
     "storage.snapshot_interval_steps": [1, 5],
@@ -72,6 +75,7 @@ class FaultInjector:
             self.slow_machine,
             self.evict_worker,
             self.send_settings,
+            self.roll_back_run,
             self.edit_run_files,
             self.violate_protocol,
         ]
@@ -205,14 +209,18 @@ class FaultInjector:
 
     def evict_worker(self, _: Machine) -> Heal:
         """The operator evicts an honest worker, whose work in this step may have passed."""
-        self._cluster.operator.start_process()
+        self._cluster.start_operator()
         return _do_nothing
 
     def send_settings(self, _: Machine) -> Heal:
         """The operator runs `configure`, which makes every node's run file outdated."""
-        self._cluster.requested_settings = self._draw_settings()
-        self._cluster.operator.kill_process()
-        self._cluster.operator.start_process()
+        self._cluster.start_operator(ChangeSettings(self._draw_settings()))
+        return _do_nothing
+
+    def roll_back_run(self, _: Machine) -> Heal:
+        """The operator returns the run to its newest checkpoint, or to the initial weights."""
+        steps = [step for status in self._cluster.get_statuses() for step in status.retained_steps]
+        self._cluster.start_operator(RequestRollback(max(steps, default=0)))
         return _do_nothing
 
     def edit_run_files(self, _: Machine) -> Heal:

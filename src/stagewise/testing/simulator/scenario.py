@@ -7,7 +7,8 @@ from stagewise import config as sections
 from stagewise.testing.attack import AttackSpec, parse_attack_spec, place_attacks
 
 # No attack here is below the published detection limits, so none may reach a commit.
-_ATTACKS = ("zeros", "constant", "noise", "non_finite", "scale", "withhold")
+_ATTACKS = ("zeros", "constant", "noise", "non_finite", "scale", "stale", "withhold", "unchecked_scale")
+_REVIEWER_MODES = ("honest", "honest", "attack", "contradict", "withhold")
 # With these values, a short run of a small model takes the code paths of a long run of a large one.
 _SMALL_CONSTANTS = {
     "transport.inline.MAX_INLINE_MULTIPLICATIONS": 0,
@@ -43,6 +44,7 @@ class Scenario:
             f"{len(cluster.verifiers)} verifiers, {len(cluster.coordinators)} coordinators, "
             f"{'etcd' if cluster.etcd_endpoints else 'SQLite'}, "
             f"{self.config.training.max_steps_in_flight} steps in flight, "
+            f"{self.config.optimizer.name}, "
             f"attacks { {slot: str(spec) for slot, spec in self.attacks.items()} }, "
             f"constants {self.constants}"
         )
@@ -72,7 +74,7 @@ def create_scenario(generator: random.Random) -> Scenario:
             max_steps_in_flight=generator.choice([1, 2, 3, 4, 4]),
             overlap_ramp_steps=generator.choice([0, 0, 6]),
         ),
-        optimizer=sections.OptimizerConfig(warmup_steps=4),
+        optimizer=sections.OptimizerConfig(name=generator.choice(["adamw", "muon"]), warmup_steps=4),
         compression=sections.CompressionConfig(
             hand_off="float32",
             weight_gradient="float32",
@@ -112,5 +114,6 @@ def _draw_attack(generator: random.Random, stage_index: int, stage_count: int) -
     if stage_index > 0:
         targets.append("input_gradient")
     target, start_step = generator.choice(targets), generator.randint(0, 5)
-    name = generator.choice(_ATTACKS)
-    return parse_attack_spec(f"{name},stage={stage_index},target={target},start_step={start_step}")
+    name, reviewer = generator.choice(_ATTACKS), generator.choice(_REVIEWER_MODES)
+    text = f"{name},stage={stage_index},start_step={start_step},reviewer={reviewer}"
+    return parse_attack_spec(text if name == "unchecked_scale" else f"{text},target={target}")

@@ -122,12 +122,16 @@ class Simulation:
 
         If `count` exceeds 1, the last of them must be of an attempt that is not open yet.
         """
-        steps, target_count = self.timeline.steps, len(self.timeline.steps) + count
-        min_version = len(steps) + 1 if count > 1 else 0
+        timeline, steps = self.timeline, self.timeline.all_steps
+        target_count = len(steps) + count
+        min_number = timeline.attempt_count + self._get_depth() if count > 1 else 0
         await self._wait_for_progress(
-            lambda: len(steps) >= target_count and steps[-1].commit.weight_version >= min_version,
+            lambda: len(steps) >= target_count and steps[-1].commit.attempt.number >= min_number,
             f"{target_count} steps are committed",
         )
+
+    def _get_depth(self) -> int:
+        return self.timeline.depths[-1][-1] if self.timeline.depths else 0
 
     async def _overlap_faults(self) -> None:
         """Any faults, each during the recovery from the last. Only safety is required."""
@@ -218,8 +222,7 @@ class Simulation:
         self._counts["empty_stage"] += 1
         heals = [self.injector.cut_power(item) for item in self.cluster.stage_workers[stage_index]]
         # The open attempts may already have all the results of this stage.
-        depth = self.scenario.config.training.max_steps_in_flight
-        max_commit_count = len(self.timeline.steps) + depth
+        max_commit_count = len(self.timeline.all_steps) + self._get_depth()
 
         def is_stall_reported() -> bool:
             stalls = [stall for status in self.cluster.get_statuses() for stall in status.stalls]
@@ -230,7 +233,7 @@ class Simulation:
                 "P6", f"no stall names stage {stage_index}: {self._describe_stalls()}"
             )
         await asyncio.sleep(1.0)
-        if len(self.timeline.steps) > max_commit_count:
+        if len(self.timeline.all_steps) > max_commit_count:
             raise ViolationError("P6", f"a step commits while stage {stage_index} has no worker")
         for heal in heals:
             heal()
@@ -278,8 +281,8 @@ class Simulation:
 
     async def _hold_faults(self, seconds: float) -> None:
         """Wait, but not while steps commit: those cost CPU time and explore little."""
-        target_count = len(self.timeline.steps) + 1
-        await self._wait_until(lambda: len(self.timeline.steps) >= target_count, seconds)
+        target_count = len(self.timeline.all_steps) + 1
+        await self._wait_until(lambda: len(self.timeline.all_steps) >= target_count, seconds)
 
     def _have_machines_rejoined(self) -> bool:
         """A restarted verifier is still out until a leader has accepted its mirror."""
