@@ -18,6 +18,7 @@ from stagewise.protocol.records import Commit
 from stagewise.protocol.settings import SettingValues, apply_stored_settings
 from stagewise.testing.simulator.world import ViolationError
 from stagewise.training.reference_optimizer import run_reference_step
+from stagewise.training.schedule import compute_depth
 from stagewise.training.state import StageState, create_initial_state
 
 _TOLERANCE = 1e-4
@@ -35,8 +36,8 @@ class ReferenceChecker:
             create_initial_state(create_layout(config.model, stage_index), config)
             for stage_index in range(config.model.stage_count)
         ]
-        self._replicas: list[list[Tensor]] = []
-        """By version and stage index."""
+        self._versions = [self._states]
+        """The states, by version and stage index."""
 
     def change_settings(self, values: SettingValues) -> None:
         self._config = apply_stored_settings(self._config, values)
@@ -48,10 +49,11 @@ class ReferenceChecker:
         states: Sequence[StageState],
     ) -> None:
         """Check that `states` result from one step over exactly `sample_ids`."""
-        self._replicas.append([state.replica for state in self._states])
+        del self._versions[commit.attempt.step + 1 :]  # After a rollback.
+        self._states = self._versions[-1]
         # In float32, the reference's own rounding can use most of the tolerance.
         replicas = [
-            item.double().requires_grad_() for item in self._replicas[commit.weight_version]
+            item.replica.double().requires_grad_() for item in self._versions[commit.weight_version]
         ]
         loss = self._compute_loss_sum(replicas, sample_ids) / len(sample_ids)
         loss.backward()
@@ -70,7 +72,15 @@ class ReferenceChecker:
                         f"in {commit.attempt}, the change of {name} at stage {index} has a "
                         f"relative error of {error:.2g} against samples {sample_ids}",
                     )
-        self._states = list(states)
+            self._check_prediction(old, new)
+        self._versions.append(list(states))
+
+    def _check_prediction(self, old: StageState, new: StageState) -> None:
+        step_count = compute_depth(self._config.training, new.version) - 1
+        expected = new.weights + step_count * (new.weights - old.weights)
+        is_exact = self._config.compression.weights == "float32"
+        if is_exact and not torch.allclose(new.replica, expected, atol=1e-6):
+            raise ViolationError("P1", f"replica {new.version} is not {step_count} steps ahead")
 
     def _compute_loss_sum(self, replicas: Sequence[Tensor], sample_ids: list[int]) -> Tensor:
         samples = torch.tensor(self._sampler.get_samples(sample_ids))

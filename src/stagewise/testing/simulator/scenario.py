@@ -7,7 +7,7 @@ from stagewise import config as sections
 from stagewise.testing.attack import AttackSpec, parse_attack_spec, place_attacks
 
 # No attack here is below the published detection limits, so none may reach a commit.
-_ATTACKS = ("zeros", "constant", "noise", "non_finite", "scale", "stale", "withhold", "unchecked_scale")
+_ATTACKS = ("zeros", "constant", "noise", "non_finite", "scale", "stale", "withhold")
 _REVIEWER_MODES = ("honest", "honest", "attack", "contradict", "withhold")
 # With these values, a short run of a small model takes the code paths of a long run of a large one.
 _SMALL_CONSTANTS = {
@@ -74,7 +74,9 @@ def create_scenario(generator: random.Random) -> Scenario:
             max_steps_in_flight=generator.choice([1, 2, 3, 4, 4]),
             overlap_ramp_steps=generator.choice([0, 0, 6]),
         ),
-        optimizer=sections.OptimizerConfig(name=generator.choice(["adamw", "muon"]), warmup_steps=4),
+        optimizer=sections.OptimizerConfig(
+            name=generator.choice(["adamw", "muon"]), warmup_steps=4
+        ),
         compression=sections.CompressionConfig(
             hand_off="float32",
             weight_gradient="float32",
@@ -114,6 +116,8 @@ def _draw_attack(generator: random.Random, stage_index: int, stage_count: int) -
     if stage_index > 0:
         targets.append("input_gradient")
     target, start_step = generator.choice(targets), generator.randint(0, 5)
-    name, reviewer = generator.choice(_ATTACKS), generator.choice(_REVIEWER_MODES)
-    text = f"{name},stage={stage_index},start_step={start_step},reviewer={reviewer}"
-    return parse_attack_spec(text if name == "unchecked_scale" else f"{text},target={target}")
+    attacks = [f"{name},target={target}" for name in _ATTACKS]
+    if target == "activation":
+        attacks.append("unchecked_scale")
+    options = f"start_step={start_step},reviewer={generator.choice(_REVIEWER_MODES)}"
+    return parse_attack_spec(f"{generator.choice(attacks)},stage={stage_index},{options}")
