@@ -1,7 +1,7 @@
 """Flag rates of the statistical checks alone, for honest and for grossly corrupted results.
 
     python benchmarks/detection/statistical_checks.py usual --seeds 0 100 --processes 4
-    python benchmarks/detection/statistical_checks.py extreme --without slope
+    python benchmarks/detection/statistical_checks.py extreme --without worst_error
 
 Each seed trains one configuration of `clean_stress.py`, without nodes or audits. A cell has two
 percentages: the results that are flagged if a quarter of the workers sends them, and those that

@@ -42,7 +42,6 @@ def compute_expected_features(reference, output, predictor):
         Feature.SLOPE: slope,
         Feature.GAIN: np.log(energies[1] / energies[0]).mean() / 2,
         Feature.UPDATE_SIZE: np.log(update_energy) / 2,
-        Feature.ERROR: np.log(error_energies.mean()) / 2,
         Feature.WORST_ERROR: np.log(error_energies.max()) / 2,
         Feature.SLOPE_ERROR: np.linalg.norm(cross - slope * gram) / size**0.5 / energy,
         Feature.INVERSE_RANK: (np.square(gram).sum() / energy + noise_energy) / energy,

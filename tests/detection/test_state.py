@@ -32,8 +32,8 @@ def test_migration_keeps_the_baselines(released_state):
     loss_centers, centers = (
         np.frombuffer(old[key][1][0][1], "<f4") for key in ("forward", "backward")
     )
-    assert len(loss_centers) == len(LossFeature)
-    np.testing.assert_array_equal(losses.statistics.centers, loss_centers)
+    assert len(losses.statistics.centers) == len(LossFeature)
+    np.testing.assert_array_equal(losses.statistics.centers, loss_centers[2:])
     assert gradients.statistics.spreads.shape == (len(Feature),)
     features = [Feature.SLOPE, Feature.SLOPE_ERROR, Feature.INVERSE_RANK, Feature.INPUT_SIZE]
     np.testing.assert_array_equal(gradients.statistics.centers[features], centers[[0, 7, 8, 10]])

@@ -149,17 +149,13 @@ def view_hand_offs(hand_offs: HandOffs | np.ndarray) -> EncodedHandOffs:
     return EncodedHandOffs(_freeze(data), token_count, hidden_size, values.itemsize)
 
 
-def decode_hand_offs(hand_offs: EncodedHandOffs, first_token: int = 0) -> np.ndarray:
-    """Return [batch, tokens, hidden], without the tokens before `first_token`.
-
-    The result is a read-only view if the payloads are `float32`.
-    """
+def decode_hand_offs(hand_offs: EncodedHandOffs) -> np.ndarray:
+    """Return [batch, tokens, hidden]. It is a read-only view if the payloads are `float32`."""
+    shape = (len(hand_offs.payloads), hand_offs.token_count, hand_offs.hidden_size)
     if hand_offs.value_size == 4:
-        shape = (len(hand_offs.payloads), hand_offs.token_count, hand_offs.hidden_size)
-        return np.ndarray(shape, np.float32, hand_offs.payloads)[:, first_token:]
-    shape = (len(hand_offs.payloads), hand_offs.token_count - first_token, hand_offs.hidden_size)
+        return np.ndarray(shape, np.float32, hand_offs.payloads)
     output = np.empty(shape, np.float32)
-    kernels.decode_batch(hand_offs, first_token, output)
+    kernels.decode_batch(hand_offs, output)
     return output
 
 

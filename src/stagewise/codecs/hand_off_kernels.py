@@ -229,10 +229,10 @@ def decode_tile(hand_offs: EncodedHandOffs, index: int, first_token: int, tile: 
             values[indices[outlier] - start] = outliers[outlier]
 
 
-@compile_kernel(types.void(Encoded, types.intp, float32[:, :, ::1]))
-def decode_batch(hand_offs: EncodedHandOffs, first_token: int, output: np.ndarray) -> None:
+@compile_kernel(types.void(Encoded, float32[:, :, ::1]))
+def decode_batch(hand_offs: EncodedHandOffs, output: np.ndarray) -> None:
     for index in range(len(output)):
-        decode_tile(hand_offs, index, first_token, output[index])
+        decode_tile(hand_offs, index, 0, output[index])
 
 
 @compile_kernel(types.void(Encoded, float32[:, :, ::1], float32[:, :, ::1]))

@@ -7,11 +7,12 @@ import numpy as np
 
 from stagewise.detection.eviction_policy import MAX_STRIKE_SCORE, DecayingScore, WorkerRecord
 from stagewise.detection.hand_offs.baseline import Baseline, Moments, Statistics
-from stagewise.detection.hand_offs.losses import LossFeature
 from stagewise.protocol.records import Evidence
 
 FORMAT_VERSION = 4
 VERSION_3_THRESHOLD = 20.0
+VERSION_3_COLUMNS = {11: [0, 1, 2, 4, 7, 8, 10], 8: [2, 3, 4, 5, 6, 7]}
+"""By the stored feature count, the columns of each `Feature` or of each `LossFeature`."""
 
 
 class DetectorState(msgspec.Struct):
@@ -97,10 +98,9 @@ def _migrate_version_3(data: bytes) -> DetectorState:
 
 
 def _migrate_baseline(old: _Version3Direction) -> Baseline:
-    """Delete the total gain, the radial component and the novelty from a hand-off's features."""
-    statistics = old.statistics
-    if statistics is not None and len(statistics.centers) > len(LossFeature):
-        statistics = Statistics(*np.delete([statistics.centers, statistics.spreads], [5, 6, 9], 1))
+    if (statistics := old.statistics) is not None:
+        columns = VERSION_3_COLUMNS[len(statistics.centers)]
+        statistics = Statistics(statistics.centers[columns], statistics.spreads[columns])
     return Baseline(old.moments, statistics, old.weight_sample)
 
 

@@ -40,15 +40,13 @@ class Feature(IntEnum):
     """The mean over tokens of the log ratio of the output's norm to the reference's."""
     UPDATE_SIZE = 2
     """The log RMS of the output minus the reference."""
-    ERROR = 3
-    """The log RMS of the whitened error of the baseline's linear prediction."""
-    WORST_ERROR = 4
-    """As `ERROR`, for the worst token."""
-    SLOPE_ERROR = 5
+    WORST_ERROR = 3
+    """The log norm of the whitened error of the baseline's prediction, for the worst token."""
+    SLOPE_ERROR = 4
     """The standard error of `SLOPE`."""
-    INVERSE_RANK = 6
+    INVERSE_RANK = 5
     """The reciprocal of the number of directions that the reference's tokens span."""
-    INPUT_SIZE = 7
+    INPUT_SIZE = 6
     """The mean log norm of the forward input's tokens. The relative update falls as it grows."""
 
 
@@ -151,25 +149,23 @@ def _normalize_tokens(
 
 
 @compile_kernel(types.void(Matrix, Matrix, Vector, float64, float32[::1]), fastmath=VECTOR_MATH)
-def _measure_errors(
+def _measure_worst_error(
     rows: np.ndarray,
     error_matrix: np.ndarray,
     error_offset: np.ndarray,
     error_floor: float,
     features: np.ndarray,
 ) -> None:
-    """Fill `ERROR` and `WORST_ERROR`."""
+    """Fill `WORST_ERROR`."""
     token_count, size = len(rows), len(error_offset)
     errors = compute_triangular_product(rows, error_matrix)
-    energy_sum = max_energy = 0.0
+    max_energy = 0.0
     for token in range(token_count):
         energy = np.float32(0)
         for channel in range(size):
             error = errors[token, channel] - error_offset[channel]
             energy += error * error
-        energy_sum += float(energy)
         max_energy = max(max_energy, float(energy))
-    features[Feature.ERROR.value] = 0.5 * np.log(energy_sum / token_count + error_floor)
     features[Feature.WORST_ERROR.value] = 0.5 * np.log(max_energy + error_floor)
 
 
@@ -250,5 +246,5 @@ def _measure_batch(
     for index in range(len(rows)):
         reference, output, row = references[index], outputs[index], features[index]
         _normalize_tokens(reference, output, token_floor, rounding_energy, rows[index], row)
-        _measure_errors(rows[index], error_matrix, error_offset, error_floor, row)
+        _measure_worst_error(rows[index], error_matrix, error_offset, error_floor, row)
         _measure_slope(rows[index], update_whitener, error_floor, row)

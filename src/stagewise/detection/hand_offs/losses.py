@@ -14,8 +14,8 @@ from stagewise.config import ModelConfig
 from stagewise.detection.hand_offs.features import ENERGY_EPSILON
 
 ROUNDING_VARIANCE = 1e-4
-LOSS_OFFSET = 0.1
-"""Added to a mean loss before its logarithm is taken."""
+LOSS_MARGIN = 0.1
+"""In nats, around the bounds of the gate."""
 MIN_LABEL_COUNT = 7
 """The losses of a sample with fewer distinct labels can all be equal."""
 
@@ -23,20 +23,16 @@ MIN_LABEL_COUNT = 7
 class LossFeature(IntEnum):
     """The columns of a feature row. The last four do not depend on the worker."""
 
-    MEAN = 0
-    """The log of the mean loss."""
-    DEVIATION = 1
-    """The log standard deviation of the losses over that of the alignments."""
-    CORRELATION = 2
+    CORRELATION = 0
     """Of the losses with the negated alignments."""
-    NORMALIZER = 3
+    NORMALIZER = 1
     """The mean loss plus the mean alignment, which estimates the mean log-sum-exp."""
-    MEAN_ALIGNMENT = 4
-    ALIGNMENT_DEVIATION = 5
+    MEAN_ALIGNMENT = 2
+    ALIGNMENT_DEVIATION = 3
     """The log standard deviation of the alignments."""
-    LABEL_COUNT = 6
+    LABEL_COUNT = 4
     """The number of distinct labels."""
-    INPUT_SIZE = 7
+    INPUT_SIZE = 5
     """The mean log norm of the input's tokens."""
 
 
@@ -52,8 +48,6 @@ def measure_losses(
     alignment_variances = covariances[:, 1, 1] + ROUNDING_VARIANCE
     ordered_labels = np.sort(labels)
     columns = (
-        np.log(means[:, 0] + LOSS_OFFSET),
-        0.5 * np.log(loss_variances / alignment_variances),
         -covariances[:, 0, 1] / np.sqrt(loss_variances * alignment_variances),
         means[:, 0] + means[:, 1],
         means[:, 1],
@@ -69,8 +63,8 @@ def find_impossible_losses(
 ) -> np.ndarray:
     """Return whether each row is out of range, or a positive constant although its labels vary."""
     minima, maxima = losses.min(1), losses.max(1)
-    is_out_of_range = (minima < -LOSS_OFFSET) | (maxima > 1.1 * max_loss + LOSS_OFFSET)
-    is_constant = (minima == maxima) & (minima > LOSS_OFFSET)
+    is_out_of_range = (minima < -LOSS_MARGIN) | (maxima > 1.1 * max_loss + LOSS_MARGIN)
+    is_constant = (minima == maxima) & (minima > LOSS_MARGIN)
     is_constant &= features[:, LossFeature.LABEL_COUNT] >= MIN_LABEL_COUNT
     return is_out_of_range | (is_constant & (np.ptp(alignments, axis=1) > 0.1))
 

@@ -40,7 +40,6 @@ ACTIVATION_THRESHOLDS = Thresholds(
         Feature.SLOPE: 0.1,
         Feature.GAIN: 0.2,
         Feature.UPDATE_SIZE: 0.6,
-        Feature.ERROR: 0.4,
         Feature.WORST_ERROR: 0.8,
     },
     baseline={Feature.SLOPE: (0.32, 0.32), Feature.UPDATE_SIZE: (1.3, inf)},
@@ -50,7 +49,7 @@ GRADIENT_THRESHOLDS = ACTIVATION_THRESHOLDS._replace(baseline={Feature.SLOPE: (0
 LAST_STAGE_THRESHOLDS = Thresholds(ACTIVATION_THRESHOLDS.cohort, {Feature.SLOPE: (0.42, 0.42)})
 FIRST_STAGE_THRESHOLDS = GRADIENT_THRESHOLDS._replace(invariant=None)
 LOSS_THRESHOLDS = Thresholds(
-    cohort={LossFeature.DEVIATION: 0.2, LossFeature.CORRELATION: 0.2, LossFeature.NORMALIZER: 0.3},
+    cohort={LossFeature.CORRELATION: 0.2, LossFeature.NORMALIZER: 0.3},
     baseline={LossFeature.CORRELATION: (0.24, inf), LossFeature.NORMALIZER: (0.7, 0.7)},
 )
 
