@@ -48,7 +48,7 @@ for staleness and repeats. It takes 0.23 core-seconds for 440M parameters and a 
 
 | Tried | Result |
 |---|---|
-| All tokens' rounding errors counted as coherent | 26% of honest middle-stage uploads were outliers. Giving each token a phase that depends on its value leaves only equal tokens coherent: 10%. Counting the rounding as a bias of its squared size: 1%. |
+| All tokens' rounding errors counted as coherent | 26% of honest middle-stage uploads were outliers. Giving each token a phase that depends on its value leaves only equal tokens coherent: 10%. Counting the rounding as a bias of its squared size: 1 to 4%. |
 | A standard error from the residual alone | 6 violations in 12,792 honest uploads, all in diverged runs. If one block dominates, its noise changes the slope and leaves no residual. With the codec's noise as a floor, none in 15,288, and the largest excess over 5 errors was 0.03. |
 | A violation at a distance of 0.5 | Doubled hand-offs give a slope of exactly 0.5, and a hostile first stage committed them for ever. Now 0.1. |
 | A violation for a large residual | Honest residuals reached 13 times the noise's energy, and 10 times on SmolLM2. I expect more with larger massive activations, so it is only an outlier. |
