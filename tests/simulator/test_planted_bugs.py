@@ -6,6 +6,7 @@ import re
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from stagewise.coordinator import health, leader
 from stagewise.coordinator.placement import PlacementPlan
@@ -13,6 +14,7 @@ from stagewise.detection.eviction_policy import DecayingScore, WorkerRecord
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import Commit, Evidence
 from stagewise.protocol.storage import AppendEntries, AppendResult
+from stagewise.protocol.trusted import Prepare
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import STALE_EPOCH_CODE, LedgerMirror
@@ -26,6 +28,7 @@ from stagewise.verifier.attempt.reduction import Reduction
 from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict
 from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.durability import StageStorage
+from stagewise.verifier.node import Verifier
 from tests.simulator.attacks import force_attack
 
 pytestmark = pytest.mark.usefixtures("single_thread")
@@ -47,6 +50,16 @@ def skip_ledger_fsync(monkeypatch):
 
 def skip_backup(monkeypatch):
     monkeypatch.setattr(BlobStore, "_send_to_backup", return_nothing)
+
+
+def prepare_on_an_outdated_state(monkeypatch):
+    run_phase = Verifier._run_phase
+
+    def run_without_waiting(verifier, request):
+        is_prepare = isinstance(request, Prepare)
+        return run_phase(verifier, replace(request, ledger_length=0) if is_prepare else request)
+
+    monkeypatch.setattr(Verifier, "_run_phase", run_without_waiting)
 
 
 def forget_evictions(monkeypatch):
@@ -158,6 +171,7 @@ def ignore_failed_links(monkeypatch):
         (skip_file_fsync, "P2: blob .* is durable only on"),
         (skip_ledger_fsync, "P2: the last reported record is durable only on"),
         (skip_backup, "P2: blob .* is durable only on"),
+        (prepare_on_an_outdated_state, "P2: the files of stage . cannot be replayed"),
         (forget_evictions, "P3: the evicted worker"),
         (keep_uploads_of_dropped_microbatches, "P1: .* the change of first_moment"),
         (accept_refuted_uploads, "P1: .* no honest upload"),

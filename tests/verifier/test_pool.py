@@ -8,8 +8,11 @@ from stagewise.config import ModelConfig, RunConfig
 from stagewise.detection.detector import StageDetector
 from stagewise.model.layout import create_layout
 from stagewise.protocol.base import Done
-from stagewise.protocol.worker import Ready
+from stagewise.protocol.records import AttemptId
+from stagewise.protocol.worker import Audit, Operands, Ready
 from stagewise.testing.simulator.loop import run_in_virtual_time
+from stagewise.verifier.attempt.audit_cases import AuditCase
+from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.scheduling.deadlines import Deadlines
 from stagewise.verifier.scheduling.link import ComputePeak, RequestCost, RequestKind, WorkerLink
 from stagewise.verifier.scheduling.pool import WorkerPool
@@ -58,6 +61,26 @@ def test_backoff_excludes_no_more_workers_than_can_be_hostile():
         pool.detector.pass_shadow_share(worker_id)
     pool.select_workers("replica")
     assert len(pool.selected) == 6 and pool.selected.keys() >= {6, 7, 8}
+
+
+def test_confirmation_by_a_suspect_does_not_end_the_search_for_an_auditor():
+    pool = OpenPool(worker_count=3)
+    pool.detector.add_strike(1, AttemptId(1, 0, 0), "audit", "a wrong result")
+    pool.detector.add_failure(2)
+    request = Audit(AttemptId(1, 0, 0), "replica", Operands([b""], [b""], None), 0, None, b"")
+    claims = [mock.Mock(worker_id=0, indices=[0])]
+    case = AuditCase(request, claims, reviews={1: mock.Mock()}, asked_ids={1})
+    auditors = Auditors(mock.Mock(pool=pool))
+    assert auditors._draw_auditors(case, 1) == [pool.links[2]]
+
+
+def test_share_of_a_deposed_leader_gives_at_most_one_strike():
+    detector = OpenPool(worker_count=2).detector
+    with mock.patch("stagewise.detection.detector.Inspector"):
+        for attempt_number in (8, 5):
+            detector.begin_attempt(attempt_number, 5, replica=None)
+    added = [detector.add_strike(0, AttemptId(1, 8, 8), "audit", name) for name in ("a", "b")]
+    assert added == [True, False]
 
 
 def test_worker_cannot_extend_its_deadline_by_trickling_earlier_replies():

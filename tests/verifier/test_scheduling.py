@@ -11,6 +11,7 @@ from stagewise.detection.eviction_policy import (
     add_failure,
     pass_shadow_share,
 )
+from stagewise.protocol.status import DIVERGENCE_PREFIX
 from stagewise.protocol.worker import ChallengeUpload
 from stagewise.testing.harness.options import create_settings
 from stagewise.testing.harness.run import Harness
@@ -102,6 +103,20 @@ def test_reloading_a_stage_gives_its_workers_no_failure(monkeypatch):
     with create_harness(3) as harness:
         harness.run_steps(8)
         assert [stage.workers.pool.detector.state.records for stage in list(stages)[2:]] == [{}, {}]
+
+
+@pytest.mark.parametrize("attack", ["noise", "non_finite"])
+def test_suspect_that_is_the_only_auditor_cannot_feign_a_divergence(attack):
+    with create_harness(3) as harness:
+        harness.add_attacks([f"{attack},stage=1,target=input_gradient"])
+        harness.run_steps(1)
+        workers = harness.cluster.list_workers(1)
+        next(worker for worker in workers if not worker.record.attack).machine.kill_process()
+        totals = harness.totals
+        harness.run_until(lambda: totals.state.evictions or totals.attempt_count > 10)
+    assert not any(record.is_false_eviction for record in harness.get_worker_records())
+    assert totals.refusal_causes
+    assert not [cause for cause in totals.refusal_causes if DIVERGENCE_PREFIX in cause]
 
 
 def test_repeated_failures_lengthen_the_backoff_up_to_its_limit():

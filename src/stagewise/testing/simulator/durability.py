@@ -13,7 +13,7 @@ from stagewise.testing.simulator.cluster import Cluster
 from stagewise.testing.simulator.machine import Machine
 from stagewise.testing.simulator.world import ViolationError
 from stagewise.training.snapshot import rebuild_state
-from stagewise.training.state import StageState
+from stagewise.training.state import StageState, StateError
 
 
 class DurabilityChecker:
@@ -65,7 +65,11 @@ class DurabilityChecker:
         for stage_index, stage in enumerate(self._commits[-1].stages):
             snapshot, *logs = map(self.read_blob, self._list_state_blobs(stage_index))
             layout = create_layout(self._cluster.config.model, stage_index)
-            state = rebuild_state(layout, snapshot, logs)
+            try:
+                state = rebuild_state(layout, snapshot, logs)
+            except StateError as error:
+                detail = f"the files of stage {stage_index} cannot be replayed: {error}"
+                raise ViolationError("P2", detail) from error
             weights_hash = blake3(state.weights.numpy().tobytes()).hexdigest()
             if (state.version, weights_hash) != (len(self._timeline.steps), stage.weights_hash):
                 raise ViolationError(
