@@ -66,7 +66,7 @@ class StepTimer:
     def __init__(self, device: torch.device) -> None:
         self.seconds = Counter()
         self._device = device
-        for name in ("run_forward", "run_backward", "add_weight_gradient"):
+        for name in ("run_forward", "run_backward", "add_weight_gradient", "add_gradient_blocks"):
             method = functools.partial(self.measure_call, "passes", getattr(StagePasses, name))
             setattr(StagePasses, name, functools.partialmethod(method))
         copy_rows = functools.partial(self.measure_call, "input_copies", StagePasses._import_rows)
@@ -108,7 +108,10 @@ def measure_stage(options: argparse.Namespace) -> dict:
         total_bytes = torch.cuda.mem_get_info()[1]
         torch.cuda.set_per_process_memory_fraction(1e9 * options.memory_limit_gb / total_bytes)
     executor = create_tested_executor(layout, options.device)
-    engine, timer = Engine(layout, config.compression, executor), StepTimer(executor.device)
+    engine = Engine(
+        layout, config.compression, executor, has_spare_memory=not options.memory_limit_gb
+    )
+    timer = StepTimer(executor.device)
     versions, keys = create_weight_requests(engine), list(range(options.share_size))
     hand_offs = engine.codecs.hand_off.encode(
         torch.randn(1, model.sequence_length, model.hidden_size)
@@ -136,8 +139,8 @@ def measure_stage(options: argparse.Namespace) -> dict:
         for key in keys:
             task = (attempts[number], version.replica_hash, [key], inputs, tokens)
             send_request(messages.Forward(*task, oldest_attempt_number=oldest_number))
-            if number:
-                send_request(messages.Backward(attempts[number - 1], [key], hand_offs))
+            if number >= 2:
+                send_request(messages.Backward(attempts[number - 2], [key], hand_offs))
         if oldest_number >= 0:
             is_disputed = number == OPEN_ATTEMPT_COUNT + 1
             finish_attempt(attempts[oldest_number], 1 if is_disputed else None)

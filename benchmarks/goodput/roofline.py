@@ -128,7 +128,7 @@ class Stage:
 
         async def collect_share(worker: Worker, size: int) -> None:
             pass_count = costs.WEIGHT_GRADIENT_PASS_COUNT * size
-            await worker.call_in_slices(0, pass_count + costs.ENCODING_PASS_COUNT, 0)
+            await worker.call_in_slices(0, costs.ENCODING_PASS_COUNT, 0)
             codec = self.capacity.choose_gradient_codec(worker, is_early=True)
             await worker.call_in_slices(0, 0, self.upload_sizes[codec])
             group_count = min(size, max(2, math.ceil(size / MAX_GROUP_SIZE)))

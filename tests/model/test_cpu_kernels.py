@@ -48,11 +48,13 @@ def test_loss_and_gradient_of_a_memorized_token_keep_their_relative_accuracy():
         np.testing.assert_allclose(gradient, exact_logits.grad, 1e-5)
 
 
+@pytest.mark.parametrize("uses_torch", [False, True])
 @pytest.mark.parametrize("block_size", [24, 72, 128])
-def test_selected_blocks_equal_those_of_the_whole_gradient(block_size):
+def test_selected_blocks_equal_those_of_the_whole_gradient(block_size, uses_torch, monkeypatch):
+    monkeypatch.setattr("stagewise.model.operations.BAND_ROWS_PER_BLOCK_VALUE", 1)
     model = ModelConfig(stage_count=1, layer_count=2, hidden_size=block_size, intermediate_size=203)
     layout, tokens = create_layout(model, 0), torch.arange(128).view(2, 64)
-    executor = StageExecutor(layout)
+    executor = StageExecutor(layout, "cpu", uses_torch)
     executor.load_weights(create_initial_weights(layout, 0))
     executor.run_forward([0, 1], tokens, tokens.flip(0))
     executor.run_backward([0, 1], None)
@@ -60,5 +62,4 @@ def test_selected_blocks_equal_those_of_the_whole_gradient(block_size):
     with executor.select_blocks(BlockSelection(starts, block_size)):
         actual = executor.compute_weight_gradient([0, 1]).view(-1, block_size)
     expected = executor.compute_weight_gradient([0, 1]).view(-1, block_size)
-    torch.testing.assert_close(actual[::7], expected[::7], rtol=1e-5, atol=1e-7)
-    assert actual.count_nonzero() < expected.count_nonzero() / 3
+    torch.testing.assert_close(actual, expected[::7], rtol=1e-5, atol=1e-7)

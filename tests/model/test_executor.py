@@ -200,6 +200,15 @@ def test_partial_sum_does_not_change_the_weight_gradient(case, change):
         assert_close(executor.compute_weight_gradient(keys), case.run_autograd(keys)[2])
 
 
+def test_weight_gradient_of_all_keys_repeats_no_pass(case, monkeypatch):
+    executor, keys = case.create_executor(), list(range(BATCH_SIZE))
+    for key in keys:
+        case.run_forward(executor, [key])
+    case.run_backward(executor, keys)
+    monkeypatch.delattr("stagewise.model.passes.StagePasses.run_forward")
+    assert_close(executor.compute_weight_gradient(keys), case.run_autograd(keys)[2])
+
+
 def test_arguments_are_not_modified_and_results_are_not_retained(case):
     executor = case.create_executor()
     arguments = [case.inputs, case.labels, case.output_gradients, case.weights]

@@ -6,12 +6,14 @@ import pytest
 import torch
 
 from stagewise.launcher.cluster import LocalCluster
+from stagewise.model import executor as executor_module
 from stagewise.model.executor import StageExecutor
 from stagewise.protocol.records import Commit
 from stagewise.storage.files import read_records
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.invitation import parse_invitation
 from stagewise.transport.system import create_host
+from stagewise.worker import replicas
 from stagewise.worker.node import run_worker
 from stagewise.worker.replica_cache import CACHE_DIRECTORY
 from stagewise.worker.status import WorkerProgress
@@ -43,6 +45,30 @@ def break_device(run_directory, spec):
         StageExecutor.run_forward = run_until_failure
 
 
+def treat_stage_as_large(run_directory, spec):
+    executor_module.MAX_SAVED_BYTES = replicas.MIN_LARGE_REPLICA_BYTES = 0
+
+
+def test_audits_confirm_workers_that_save_no_tensors(tmp_path, monkeypatch):
+    monkeypatch.setattr(LocalCluster, "node_hook", f"{__name__}:treat_stage_as_large")
+    overrides = [
+        "training.max_steps_in_flight=4",
+        "model.intermediate_size=2048",
+        "scheduling.participation=1.0",
+        "compression.weights=int1",
+        "compression.weight_gradient=int2",
+        "local.alternate_kernel_fraction=0.5",
+    ]
+    sizes = {"stage_count": 2, "workers_per_stage": 4}
+    with start_cluster(tmp_path, ["zeros,stage=1,count=1,start_step=3"], overrides, **sizes) as cluster:
+        status = cluster.wait_until(lambda status: any(item.evidence for item in status.workers))
+        status = cluster.wait_for_steps(status.committed_step_count + 8)
+    records = read_records(cluster.run_directory.get_node_directory("coordinator-0"), 0)
+    admitted_counts = [record.admitted_count for record in records if isinstance(record, Commit)]
+    assert max(admitted_counts[-8:]) == 16 > min(admitted_counts)
+    assert sum(worker.evidence is not None for worker in status.workers) == 1
+
+
 def test_steps_commit_although_no_worker_can_hold_an_equal_share(tmp_path, monkeypatch):
     monkeypatch.setattr(LocalCluster, "node_hook", f"{__name__}:limit_memory")
     sizes = {"steps": 5, "stage_count": 2, "workers_per_stage": 4, "microbatch_count": 128}
@@ -50,7 +76,6 @@ def test_steps_commit_although_no_worker_can_hold_an_equal_share(tmp_path, monke
         status = cluster.wait_until_finished(100)
     records = read_records(cluster.run_directory.get_node_directory("coordinator-0"), 0)
     admitted_counts = [record.admitted_count for record in records if isinstance(record, Commit)]
-    print(admitted_counts, status.refused_attempt_count)
     assert len(admitted_counts) == 5 and max(admitted_counts) <= 4 * 24
     assert not any(worker.evidence for worker in status.workers)
 

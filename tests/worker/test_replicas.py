@@ -43,9 +43,11 @@ def create_versions(count):
     return requests
 
 
-def run_overlapping_attempts(versions):
+def run_overlapping_attempts(versions, has_spare_memory=True):
     """Yield the replies of an engine that has four attempts open, each on its own version."""
-    engine = Engine(LAYOUT, CompressionConfig(), StageExecutor(LAYOUT))
+    engine = Engine(
+        LAYOUT, CompressionConfig(), StageExecutor(LAYOUT), has_spare_memory=has_spare_memory
+    )
     hand_off = torch.randn(1, 8, 64, generator=torch.Generator().manual_seed(0))
     payloads = engine.codecs.encode_outputs(hand_off)
     for number, version in enumerate(versions):
@@ -59,7 +61,8 @@ def run_overlapping_attempts(versions):
             yield engine.execute_batch([request])
 
 
-def test_large_replicas_give_the_same_results_with_few_whole_tensors(monkeypatch):
+@pytest.mark.parametrize("has_spare_memory", [False, True])
+def test_large_stage_gives_the_same_results_with_few_whole_replicas(monkeypatch, has_spare_memory):
     versions = create_versions(10)
     expected = list(run_overlapping_attempts(versions))
     tensors, allocate = weakref.WeakSet(), replica_module.allocate_on_device
@@ -73,11 +76,12 @@ def test_large_replicas_give_the_same_results_with_few_whole_tensors(monkeypatch
     monkeypatch.setattr(replicas, "start_host_copy", lambda values: start_host_copy(values.clone()))
     monkeypatch.setattr(replica_module, "allocate_on_device", allocate_tracked)
     monkeypatch.setattr(replicas, "MIN_LARGE_REPLICA_BYTES", 0)
-    tensor_counts = []
-    for replies, expected_replies in zip(run_overlapping_attempts(versions), expected, strict=True):
+    monkeypatch.setattr("stagewise.model.executor.MAX_SAVED_BYTES", 0)
+    tensor_counts, actual = [], run_overlapping_attempts(versions, has_spare_memory)
+    for replies, expected_replies in zip(actual, expected, strict=True):
         assert replies == expected_replies
         tensor_counts.append(len(tensors))
-    assert max(tensor_counts) == MAX_MATERIALIZED_COUNT
+    assert max(tensor_counts[-20:]) == MAX_MATERIALIZED_COUNT - (not has_spare_memory)
 
 
 @pytest.mark.parametrize("min_large_bytes", [0, 2**30])

@@ -83,13 +83,18 @@ class BlockRotation:
         for chunk in rotated.view(-1, self._block_size).split(CHUNK_BLOCK_COUNT):
             torch.mul(multiply_matrices(chunk, self._matrix), self._signs[: len(chunk)], out=chunk)
 
-    def sample_coordinates(self, flat: Tensor, indices: np.ndarray) -> np.ndarray:
-        """Return the rotated coordinates `indices` of `flat`."""
+    def sample_coordinates(
+        self, flat: Tensor, indices: np.ndarray, rows: np.ndarray | None = None
+    ) -> np.ndarray:
+        """Return the rotated coordinates `indices` of `flat`.
+
+        If `flat` has only some blocks, `rows` gives the position of each index's block in it.
+        """
         values = flat.detach().reshape(-1, self._block_size)
         device_indices = torch.from_numpy(indices.astype(np.int64)).to(flat.device)
         block_indices = device_indices // self._block_size
         table = (
-            block_indices,
+            block_indices if rows is None else torch.from_numpy(rows).to(flat.device),
             block_indices % CHUNK_BLOCK_COUNT,
             device_indices % self._block_size,
         )

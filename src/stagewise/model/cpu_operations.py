@@ -19,12 +19,9 @@ from stagewise.model.cpu_rows import (
     run_swiglu,
 )
 from stagewise.model.layout import StageLayout
-from stagewise.model.operations import BlockSelection
 from stagewise.model.reference import compute_rotary_angles
 from stagewise.numerics.float_matmul import add_product_blocks, multiply_into
 
-MAX_SPARSE_FRACTION = 0.25
-"""For a larger part of a matrix, the whole product is faster than separate blocks."""
 # Beyond these sizes the scratch matrices leave the L2 cache, and threads pay.
 MAX_MATRIX_SIZE = 2**19
 MAX_SEQUENCE_LENGTH = 256
@@ -88,16 +85,14 @@ class CpuOperations:
         )
         return output
 
-    def add_matrix_gradient(
-        self,
-        total: np.ndarray,
-        gradient: np.ndarray,
-        inputs: np.ndarray,
-        blocks: BlockSelection | None,
+    def add_matrix_blocks(
+        self, totals: np.ndarray, gradient: np.ndarray, inputs: np.ndarray, starts: np.ndarray
     ) -> None:
-        if blocks and len(blocks.starts) * blocks.size <= MAX_SPARSE_FRACTION * total.size:
-            add_product_blocks(total, gradient, inputs, *blocks)
-            return
+        add_product_blocks(totals, gradient, inputs, starts)
+
+    def add_matrix_gradient(
+        self, total: np.ndarray, gradient: np.ndarray, inputs: np.ndarray
+    ) -> None:
         multiply_into(
             total,
             gradient,

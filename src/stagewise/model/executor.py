@@ -5,8 +5,9 @@
 over exactly their rows.
 
 Intermediate tensors are saved up to `MAX_SAVED_BYTES`. Of further microbatches only the arguments
-are kept, on the CPU, and each pass repeats the earlier ones. That doubles their arithmetic, and
-makes the device's memory independent of the share.
+are kept, on the CPU, which makes the device's memory independent of the share. Their backward pass
+repeats the forward pass, and adds their weight gradient to a partial sum. Only if that sum includes
+a dropped microbatch are both passes repeated once more.
 """
 
 import contextlib
@@ -85,10 +86,7 @@ class StageExecutor:
 
     def create_reviewer(self) -> "StageExecutor":
         """Return the executor that repeats a peer's work."""
-        reviewer = self.create_sibling()
-        # No other pass runs between a reviewer's passes, so it can afford one saved microbatch.
-        reviewer.max_saved_count = max(self.max_saved_count, 1)
-        return reviewer
+        return self.create_sibling()
 
     def begin_attempt(self, step: int, attempt_number: int) -> None:
         self.step = step
@@ -106,8 +104,13 @@ class StageExecutor:
         """Keep only the arguments of each key, so that its next pass repeats the earlier ones."""
         self._saved, self._saved_keys = StagePasses(self.layout, self._operations), set[int]()
 
-    def has_partial_sum(self) -> bool:
-        return self._partial_sum is not None
+    def has_sum_on_device(self) -> bool:
+        return (
+            self._partial_sum is not None and self._partial_sum[1].device.type == self.device.type
+        )
+
+    def discard_partial_sum(self) -> None:
+        self._partial_sum = None
 
     def offload_partial_sum(self) -> None:
         """Keep the sum of `add_weight_gradient` on the CPU until it is extended."""
@@ -138,14 +141,13 @@ class StageExecutor:
 
         The last stage takes no `output_gradients`: it differentiates each microbatch's mean loss.
         """
-        weights, arguments, results = self._get_weights(), [], []
+        arguments, results = [], []
         self._outdate_partial_sum(keys)
         if not self.layout.is_last:
             arguments.append(self._check_shape("output_gradients", output_gradients, keys))
         for part in self._partition_keys(keys, len(keys)):
             part_keys, rows = keys[part], [argument[part] for argument in arguments]
-            gradient = self._restore_forward(part_keys).run_backward(weights, part_keys, *rows)
-            self._backward_arguments.save_tensors(part_keys, rows)
+            gradient = self._run_backward_part(part_keys, rows)
             if not self.layout.is_first:
                 results.append(copy_to_host(gradient))
         return _concatenate(results) if results else None
@@ -167,7 +169,7 @@ class StageExecutor:
 
     @contextlib.contextmanager
     def select_blocks(self, blocks: BlockSelection | None) -> Iterator[None]:
-        """Within this context, weight gradients are valid only in `blocks`, which is faster."""
+        """Within this context, a weight gradient consists only of `blocks`, unless that is None."""
         self._blocks = blocks
         try:
             yield
@@ -182,12 +184,21 @@ class StageExecutor:
 
     def _sum_weight_gradients(self, keys: Sequence[int], flat: Tensor | None) -> Tensor:
         if flat is None:
-            flat = allocate_on_device(self.layout.parameter_count, self.device).zero_()
+            blocks = self._blocks
+            count = len(blocks.starts) * blocks.size if blocks else self.layout.parameter_count
+            flat = allocate_on_device(count, self.device).zero_()
         flat = flat.to(self.device)
-        totals = import_stage(self.layout, self._operations, flat)
         for part in self._partition_keys(keys, self._chunk_size):
-            self._restore_passes(keys[part]).add_weight_gradient(keys[part], totals, self._blocks)
+            self._add_gradient(self._restore_passes(keys[part]), keys[part], flat)
         return flat
+
+    def _add_gradient(self, passes: StagePasses, keys: Sequence[int], flat: Tensor) -> None:
+        if (blocks := self._blocks) is None:
+            passes.add_weight_gradient(keys, import_stage(self.layout, self._operations, flat))
+        else:
+            passes.add_gradient_blocks(
+                self._get_weights(), keys, flat.view(-1, blocks.size), blocks
+            )
 
     def _outdate_partial_sum(self, keys: Sequence[int]) -> None:
         if self._partial_sum is not None and not self._partial_sum[0].isdisjoint(keys):
@@ -206,8 +217,16 @@ class StageExecutor:
         arguments = self._forward_arguments.gather_tensors(keys)
         return passes, passes.run_forward(self._get_weights(), keys, *arguments)
 
-    def _restore_forward(self, keys: Sequence[int]) -> StagePasses:
-        return self._saved if keys[0] in self._saved_keys else self._repeat_forward(keys)[0]
+    def _run_backward_part(self, keys: Sequence[int], arguments: list[Tensor]) -> Tensor:
+        self._backward_arguments.save_tensors(keys, arguments)
+        if keys[0] in self._saved_keys:
+            return self._saved.run_backward(self._get_weights(), keys, *arguments)
+        passes, _ = self._repeat_forward(keys)
+        gradient = passes.run_backward(self._get_weights(), keys, *arguments)
+        summed, flat = self._extend_partial_sum([])
+        self._add_gradient(passes, keys, flat)
+        self._partial_sum = summed.union(keys), flat
+        return gradient
 
     def _restore_passes(self, keys: Sequence[int]) -> StagePasses:
         """Return the saved tensors of both passes of `keys`."""

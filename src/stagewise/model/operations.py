@@ -14,6 +14,9 @@ from stagewise.numerics.torch_matmul import add_matrix_product, multiply_matrice
 
 Array = TypeVar("Array")
 
+BAND_ROWS_PER_BLOCK_VALUE = 32
+"""Bounds the temporary rows from which blocks are selected. No block spans two bands."""
+
 _run_silu_backward = torch.ops.aten.silu_backward.grad_input
 
 
@@ -23,11 +26,16 @@ class BlockSelection(NamedTuple):
     starts: np.ndarray
     size: int
 
-    def select_range(self, start: int, stop: int) -> "BlockSelection":
-        """Return the blocks in [start, stop), with indices relative to `start`."""
-        return BlockSelection(
-            self.starts[slice(*self.starts.searchsorted([start, stop]))] - start, self.size
-        )
+    def select_range(self, start: int, stop: int) -> tuple[slice, np.ndarray]:
+        """Return the range of the blocks in [start, stop), and their starts relative to `start`."""
+        rows = slice(*self.starts.searchsorted([start, stop]).tolist())
+        return rows, self.starts[rows] - start
+
+
+def add_blocks(totals: Tensor, values: Tensor, starts: np.ndarray) -> None:
+    """Add to each row of `totals` the block of `values` at that row's flat start."""
+    indices = torch.from_numpy(starts // totals.shape[1]).to(values.device)
+    totals.add_(values.view(-1, totals.shape[1]).index_select(0, indices))
 
 
 class Operations(Protocol[Array]):
@@ -53,10 +61,13 @@ class Operations(Protocol[Array]):
 
     def run_linear_backward(self, gradient: Array, matrix: Array) -> Array: ...
 
-    def add_matrix_gradient(
-        self, total: Array, gradient: Array, inputs: Array, blocks: BlockSelection | None
+    def add_matrix_gradient(self, total: Array, gradient: Array, inputs: Array) -> None:
+        """Add `gradient.T @ inputs` to `total`."""
+
+    def add_matrix_blocks(
+        self, totals: Array, gradient: Array, inputs: Array, starts: np.ndarray
     ) -> None:
-        """Add `gradient.T @ inputs` to `total`. Values outside `blocks` may be left out."""
+        """Like `add_blocks`, with the values `gradient.T @ inputs`."""
 
     def run_norm_forward(self, hidden: Array, gain: Array, saved: list[Array]) -> Array:
         """May save `hidden` by reference."""
@@ -117,11 +128,20 @@ class TorchOperations:
     def run_linear_backward(self, gradient: Tensor, matrix: Tensor) -> Tensor:
         return multiply_matrices(gradient, matrix)
 
-    def add_matrix_gradient(
-        self, total: Tensor, gradient: Tensor, inputs: Tensor, blocks: BlockSelection | None
-    ) -> None:
+    def add_matrix_gradient(self, total: Tensor, gradient: Tensor, inputs: Tensor) -> None:
         # These products avoid multiply_matrices, which would cache a kernel for each share size.
         add_matrix_product(total, gradient.t(), inputs)
+
+    def add_matrix_blocks(
+        self, totals: Tensor, gradient: Tensor, inputs: Tensor, starts: np.ndarray
+    ) -> None:
+        blocks, start = BlockSelection(starts, totals.shape[1]), 0
+        for columns in gradient.split(BAND_ROWS_PER_BLOCK_VALUE * blocks.size, 1):
+            band = inputs.new_zeros(columns.shape[1], inputs.shape[1])
+            self.add_matrix_gradient(band, columns, inputs)
+            rows, band_starts = blocks.select_range(start, start + band.numel())
+            add_blocks(totals[rows], band, band_starts)
+            start += band.numel()
 
     def run_norm_forward(self, hidden: Tensor, gain: Tensor, saved: list[Tensor]) -> Tensor:
         norms = torch.linalg.vector_norm(hidden, dim=1, keepdim=True)

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from torch import Tensor
 
 from stagewise.model.layout import LayerTensors, StageLayout
-from stagewise.model.operations import BlockSelection, Operations
+from stagewise.model.operations import BlockSelection, Operations, add_blocks
 from stagewise.model.tensor_store import Array, TensorStore
 
 
@@ -22,6 +22,11 @@ class StageArrays(NamedTuple):
     layers: list[LayerTensors]
     final_norm: Array
     head: Array
+
+    def list_dense_arrays(self) -> list[Array]:
+        """Return all but the embedding, in the order of the backward pass."""
+        arrays = [*(array for layer in self.layers for array in layer), self.final_norm, self.head]
+        return [array for array in reversed(arrays) if array is not None]
 
 
 def import_stage(layout: StageLayout, operations: Operations[Array], flat: Tensor) -> StageArrays:
@@ -94,29 +99,40 @@ class StagePasses:
         self._gradients.save_tensors(keys, gradients)
         return self._operations.export_tensor(gradient.reshape(len(keys), -1, gradient.shape[1]))
 
-    def add_weight_gradient(
-        self, keys: Sequence[int], totals: StageArrays, blocks: BlockSelection | None
-    ) -> None:
+    def add_weight_gradient(self, keys: Sequence[int], totals: StageArrays) -> None:
         operations = self._operations
         gradients = self._gradients.gather_tensors(keys)
         matrix_inputs = self._matrix_inputs.gather_tensors(keys)
-        targets: list[Array] = [array for layer in totals.layers for array in layer]
-        if self._layout.is_last:
-            targets += (totals.final_norm, totals.head)
-        start = self._layout.parameter_count
-        for target in reversed(targets):
-            start, stop = start - math.prod(target.shape), start
+        for target in totals.list_dense_arrays():
             if target.ndim == 1:
                 target += next(gradients).sum(0)
             else:
-                selected = blocks and blocks.select_range(start, stop)
-                operations.add_matrix_gradient(
-                    target, next(gradients), next(matrix_inputs), selected
-                )
+                operations.add_matrix_gradient(target, next(gradients), next(matrix_inputs))
         if self._layout.is_first:
             operands = (totals.embedding, next(matrix_inputs), next(gradients))
             embedding, token_ids, gradient = map(operations.export_tensor, operands)
             embedding.index_add_(0, token_ids, gradient)
+
+    def add_gradient_blocks(
+        self, weights: StageArrays, keys: Sequence[int], totals: Tensor, blocks: BlockSelection
+    ) -> None:
+        """Add each of the weight gradient's `blocks` to one row of `totals`."""
+        operations, start = self._operations, self._layout.parameter_count
+        gradients = self._gradients.gather_tensors(keys)
+        inputs = self._matrix_inputs.gather_tensors(keys)
+        arrays = operations.import_tensor(totals)
+        for weight in weights.list_dense_arrays():
+            start, stop = start - math.prod(weight.shape), start
+            rows, starts = blocks.select_range(start, stop)
+            if weight.ndim == 1:
+                add_blocks(totals[rows], operations.export_tensor(next(gradients).sum(0)), starts)
+            else:
+                operations.add_matrix_blocks(arrays[rows], next(gradients), next(inputs), starts)
+        if self._layout.is_first:
+            token_ids, gradient = map(operations.export_tensor, (next(inputs), next(gradients)))
+            embedding = gradient.new_zeros(weights.embedding.shape)
+            rows, starts = blocks.select_range(0, start)
+            add_blocks(totals[rows], embedding.index_add_(0, token_ids, gradient), starts)
 
     def _run_layer_forward(
         self,

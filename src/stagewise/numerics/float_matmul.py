@@ -304,24 +304,23 @@ def multiply_into(
 
 @compile_kernel()
 def add_product_blocks(
-    output: np.ndarray, left: np.ndarray, right: np.ndarray, starts: np.ndarray, size: int
+    output: np.ndarray, left: np.ndarray, right: np.ndarray, starts: np.ndarray
 ) -> None:
-    """Add `left.T @ right` only to `size` values of `output` from each flat index in `starts`."""
-    width = output.shape[1]
-    for start in starts:
-        offset = start
-        while offset < start + size:
-            row, column = divmod(offset, width)
-            count = min(start + size - offset, width - column, _ROW_TILE_WIDTH)
+    """Add to each row of `output` the values of `left.T @ right` from that row's flat start."""
+    size, width = output.shape[1], right.shape[1]
+    for block, start in enumerate(starts):
+        offset = 0
+        while offset < size:
+            row, column = divmod(start + offset, width)
+            count = min(size - offset, width - column)
             if count < _ROW_TILE_WIDTH:
-                count = min(count, LANE_COUNT)
-                total = load_vector(output, row, column, count)
+                total = load_vector(output, block, offset, count)
                 for index in range(len(right)):
                     total += left[index, row] * load_vector(right, index, column, count)
-                store_vector(output, row, column, count, total)
+                store_vector(output, block, offset, count, total)
+                offset += min(count, LANE_COUNT)
             else:
                 for total in _multiply_row_tile(left.T, right, row, column, 0, len(right)):
-                    total += load_vector(output, row, column, LANE_COUNT)
-                    store_vector(output, row, column, LANE_COUNT, total)
-                    column += LANE_COUNT
-            offset += count
+                    total += load_vector(output, block, offset, LANE_COUNT)
+                    store_vector(output, block, offset, LANE_COUNT, total)
+                    offset += LANE_COUNT

@@ -238,10 +238,16 @@ class TakeOver(Message, frozen=True):
 
 
 class AddGradient(Message, frozen=True):
-    """Compute the part of the next `Upload` that is due to `microbatches`."""
+    """Compute the part of the next `Upload` that is due to `microbatches`.
+
+    A large stage sums its weight gradient during the backward passes. These requests are needed
+    only if the upload names other microbatches than those passes did.
+    """
 
     attempt: AttemptId
     microbatches: list[int]
+    is_first: bool = False
+    """Discard the sum so far."""
 
 
 class Upload(Message, frozen=True):
@@ -254,7 +260,7 @@ class Upload(Message, frozen=True):
     max_size: int | None = None
     """If set, reply with at most this many bytes. `FetchUpload` requests the others."""
     added_count: int = 0
-    """The number of `microbatches` that `AddGradient` requests have named."""
+    """The number of `microbatches` whose weight gradients earlier requests have summed."""
 
 
 class FetchUpload(Message, frozen=True):

@@ -11,18 +11,18 @@ from stagewise.model.executor import StageExecutor
 from stagewise.numerics.devices import start_host_copy
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.worker import (
+    AddGradient,
     Backward,
     ChallengeUpload,
     Claims,
     FetchUpload,
     Forward,
-    GradientSample,
     TakeOver,
     Tensors,
     Upload,
     WeightGradient,
 )
-from stagewise.worker.audits import get_sampled_blocks, run_passes, sample_gradient
+from stagewise.worker.audits import GradientSampler, run_passes
 
 
 class WorkerAttempt:
@@ -36,7 +36,7 @@ class WorkerAttempt:
         self._unchallenged: dict[int, Tensor] = {}
         """The exact gradient of each upload, on the CPU, by codec seed."""
         self._payloads: dict[int, memoryview] = {}
-        self._challenge: tuple[GradientSample, bytes] | None = None
+        self._challenge: tuple[GradientSampler, bytes] | None = None
         """The sample and the projection key of the last challenge."""
 
     def run_forward(self, tasks: Sequence[Forward]) -> list[Tensors]:
@@ -68,6 +68,11 @@ class WorkerAttempt:
         self.share_size += len(request.microbatches)
         run_passes(self.executor, self._codecs, request.microbatches, request.operands)
 
+    def add_gradient(self, request: AddGradient) -> None:
+        if request.is_first:
+            self.executor.discard_partial_sum()
+        self.executor.add_weight_gradient(request.microbatches)
+
     def compute_upload(self, request: Upload) -> WeightGradient:
         gradient = self.executor.compute_weight_gradient(request.microbatches)
         if self.executor.checks_results and not math.isfinite(gradient.dot(gradient)):
@@ -90,17 +95,17 @@ class WorkerAttempt:
         values = b""
         if (sample := request.sample) is not None:
             del self._payloads[sample.codec_seed]
-            exact = sample_gradient(self._codecs, self._unchallenged.pop(sample.codec_seed), sample)
+            sampler = GradientSampler(self._codecs, sample)
+            exact = sampler.sample_gradient(self._unchallenged.pop(sample.codec_seed))
             values = exact.astype("<f4").tobytes()
-            self._challenge = sample, derive_projection_key(sample, values)
+            self._challenge = sampler, derive_projection_key(sample, values)
         if self._challenge is None:
             raise RequestError("unknown_attempt", "there is no challenge to continue")
-        sample, key = self._challenge
-        gradients = self.executor.compute_group_gradients(request.groups)
-        # A loop variable would keep one gradient on the device while the next is computed.
-        samples = (sample_gradient(self._codecs, next(gradients), sample) for _ in request.groups)
-        with self.executor.select_blocks(get_sampled_blocks(self.executor, self._codecs, sample)):
-            projections = [project_coordinates(row, sample, key) for row in samples]
+        sampler, key = self._challenge
+        with self.executor.select_blocks(sampler.blocks):
+            gradients = self.executor.compute_group_gradients(request.groups)
+            samples = map(sampler.sample_gradient, gradients)
+            projections = [project_coordinates(row, sampler.sample, key) for row in samples]
         return Claims(values, b"".join(row.astype("<f4").tobytes() for row in projections))
 
     def _decline_non_finite(

@@ -4,6 +4,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from stagewise.codecs.rotation import BlockRotation
 from stagewise.codecs.stage import StageCodecs
 from stagewise.detection.audits.measurements import (
     HandOffProbe,
@@ -22,11 +23,35 @@ from stagewise.protocol.worker import (
 
 PERTURBATION_SIZE = 2.0**-18
 """Relative to each weight. It exceeds the rounding errors of float32 products about tenfold."""
+MAX_SELECTED_FRACTION = 0.25
+"""If more of the blocks are sampled, the whole gradient is faster to compute."""
+
+
+class GradientSampler:
+    """Reads one sample's coordinates from a whole gradient, or from one with only `blocks`."""
+
+    def __init__(self, codecs: StageCodecs, sample: GradientSample) -> None:
+        self.sample = sample
+        self._codec = codec = codecs.get_gradient_codec(sample.codec)
+        self._indices = get_sample_indices(sample)
+        blocks, self._rows = np.unique(self._indices // codec.block_size, return_inverse=True)
+        is_sparse = len(blocks) <= MAX_SELECTED_FRACTION * codec.block_count
+        self.blocks = (
+            BlockSelection(blocks * codec.block_size, codec.block_size) if is_sparse else None
+        )
+
+    def sample_gradient(self, gradient: Tensor) -> np.ndarray:
+        codec = self._codec
+        rows = None if len(gradient) == codec.block_count * codec.block_size else self._rows
+        rotation = BlockRotation(codec.block_size, self.sample.codec_seed, gradient.device)
+        return rotation.sample_coordinates(gradient, self._indices, rows)
 
 
 def run_audit(
     reviewer: StageExecutor, codecs: StageCodecs, weights: Tensor, request: Audit
 ) -> Measurements:
+    # No other pass runs between a reviewer's passes, so it can afford one saved microbatch.
+    reviewer.max_saved_count = max(reviewer.max_saved_count, 1)
     reviewer.load_weights(weights)
     rows = [_measure_repetition(reviewer, codecs, request)]
     for sign in PERTURBATION_SIGNS if request.perturbation_seed is not None else ():
@@ -53,21 +78,6 @@ def run_passes(
     return [outputs] if gradients is None else [outputs, gradients]
 
 
-def get_sampled_blocks(
-    executor: StageExecutor, codecs: StageCodecs, sample: GradientSample | None
-) -> BlockSelection | None:
-    """Return None unless the kernels of `executor` gain from a selection."""
-    if sample is None or executor.uses_torch:
-        return None
-    size = codecs.get_gradient_codec(sample.codec).block_size
-    return BlockSelection(np.unique(get_sample_indices(sample) // size) * size, size)
-
-
-def sample_gradient(codecs: StageCodecs, gradient: Tensor, sample: GradientSample) -> np.ndarray:
-    codec = codecs.get_gradient_codec(sample.codec)
-    return codec.sample_coordinates(gradient, sample.codec_seed, get_sample_indices(sample))
-
-
 def _perturb_weights(weights: Tensor, seed: int, sign: int) -> Tensor:
     generator = torch.Generator(weights.device).manual_seed(seed)
     noise = torch.empty_like(weights).normal_(generator=generator)
@@ -82,18 +92,19 @@ def _measure_hand_offs(result: Tensor, seed: int, first_row: int) -> np.ndarray:
 def _measure_repetition(reviewer: StageExecutor, codecs: StageCodecs, request: Audit) -> np.ndarray:
     keys = list(range(len(request.operands.inputs)))
     reviewer.begin_attempt(request.attempt.step, request.attempt.number)
-    batches, blocks = [], get_sampled_blocks(reviewer, codecs, request.gradient_sample)
+    batches, sample = [], request.gradient_sample
+    sampler = None if sample is None else GradientSampler(codecs, sample)
     # Each batch fits the saved tensors, so no pass is repeated.
     for start in range(0, len(keys), reviewer.max_saved_count):
         rows = slice(start, start + reviewer.max_saved_count)
         results = run_passes(reviewer, codecs, keys, request.operands, rows)
         batches.append([_measure_hand_offs(item, request.hand_off_seed, start) for item in results])
-        if request.gradient_sample is not None:
-            with reviewer.select_blocks(blocks):
+        if sampler is not None:
+            with reviewer.select_blocks(sampler.blocks):
                 reviewer.add_weight_gradient(keys[rows])
         reviewer.release_intermediates()
     parts = [part for direction in zip(*batches, strict=True) for part in direction]
-    if (sample := request.gradient_sample) is not None:
-        values = sample_gradient(codecs, reviewer.compute_weight_gradient(keys), sample)
-        parts.append(project_coordinates(values, sample, request.projection_key))
+    if sampler is not None:
+        values = sampler.sample_gradient(reviewer.compute_weight_gradient(keys))
+        parts.append(project_coordinates(values, sampler.sample, request.projection_key))
     return np.concatenate(parts)

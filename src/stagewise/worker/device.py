@@ -53,12 +53,25 @@ def create_tested_executor(layout: StageLayout, device_name: str = "auto") -> St
     return executor
 
 
+def has_spare_memory(executor: StageExecutor) -> bool:
+    """Return whether the device has room for one more gradient than the stage requires."""
+    if executor.device.type != "cuda":
+        return True
+    layout = executor.layout
+    required = estimate_device_bytes(layout) + 4 * layout.parameter_count
+    return _measure_free_bytes(executor.device) >= required
+
+
+def _measure_free_bytes(device: torch.device) -> int:
+    set_current_device(device)
+    torch.cuda.empty_cache()
+    return torch.cuda.mem_get_info(device)[0]
+
+
 def _check_memory(layout: StageLayout, device: torch.device) -> None:
     checks = []
     if is_cuda := device.type == "cuda":
-        torch.cuda.empty_cache()  # The memory of an earlier engine counts as free.
-        free_bytes = torch.cuda.mem_get_info(device)[0]
-        checks.append((f"on {device}", estimate_device_bytes(layout), free_bytes))
+        checks.append((f"on {device}", estimate_device_bytes(layout), _measure_free_bytes(device)))
     host_bytes = estimate_host_bytes(layout, is_cuda)
     checks.append(("of system memory", host_bytes, psutil.virtual_memory().available))
     for location, required, available in checks:

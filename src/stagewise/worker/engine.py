@@ -32,6 +32,7 @@ from stagewise.protocol.worker import (
 from stagewise.worker.attempt import WorkerAttempt
 from stagewise.worker.audits import run_audit
 from stagewise.worker.health import DeviceHealth
+from stagewise.worker.memory import MAX_GRADIENT_COUNT, MAX_MATERIALIZED_COUNT
 from stagewise.worker.replicas import ReplicaStore
 
 logger = logging.getLogger(__name__)
@@ -65,7 +66,10 @@ class Engine:
         compression: CompressionConfig,
         executor: StageExecutor,
         max_share_size: int = MAX_SHARE_SIZE,
+        has_spare_memory: bool = True,
     ) -> None:
+        """Unless `has_spare_memory`, a second weight gradient displaces a whole replica."""
+        self._has_spare_memory = has_spare_memory
         self.codecs = StageCodecs(layout, compression)
         self.max_batch_size = min(
             MAX_BATCH_SIZE, MAX_BATCH_TOKEN_COUNT // layout.model.sequence_length
@@ -94,6 +98,8 @@ class Engine:
         request = batch[0]
         try:
             set_current_device(self._executor.device)
+            if self._replicas.is_large:
+                self._reserve_device_memory(request)
             replies = self._dispatch_batch(batch)
         except Exception as error:
             share_size = max((item.share_size for item in self._attempts.values()), default=0)
@@ -118,15 +124,11 @@ class Engine:
         return [self._execute_request(request) or Done()]
 
     def _execute_request(self, request: Message) -> Message | None:
-        if self._replicas.is_large:
-            self._offload_other_gradients(request)
         match request:
             case TakeOver():
                 self._open_attempt(request).take_over(request)
             case AddGradient():
-                self._get_attempt(request.attempt).executor.add_weight_gradient(
-                    request.microbatches
-                )
+                self._get_attempt(request.attempt).add_gradient(request)
             case FetchUpload():
                 return self._get_attempt(request.attempt, needs_weights=False).fetch_upload(request)
             case DeltaPart():
@@ -137,9 +139,6 @@ class Engine:
                 return self._get_attempt(request.attempt).answer_challenge(request)
             case Audit():
                 replica = self._replicas.get_replica(request.replica_hash)
-                has_sum = any(item.executor.has_partial_sum() for item in self._attempts.values())
-                if has_sum or request.perturbation_seed is not None:
-                    self._replicas.reserve_copy(request.replica_hash)
                 return run_audit(self._executor.create_reviewer(), self.codecs, replica, request)
             case WeightsDelta():
                 self._replicas.apply_delta(request)
@@ -157,13 +156,21 @@ class Engine:
                 )
         return None
 
-    def _offload_other_gradients(self, request: Message) -> None:
-        """The device has room for one weight gradient, and for an audit's in place of a replica."""
-        is_dispute = isinstance(request, Audit) and request.perturbation_seed is not None
-        continued = request.attempt if isinstance(request, AddGradient | Upload) else None
-        if is_dispute or continued is not None or isinstance(request, ChallengeUpload):
-            for key in self._attempts.keys() - {continued}:
-                self._attempts[key].executor.offload_partial_sum()
+    def _reserve_device_memory(self, request: Message) -> None:
+        """Make room if `request` needs a whole weight gradient, or perturbed weights."""
+        is_summing = isinstance(request, Backward | TakeOver | AddGradient | Upload)
+        is_perturbing = isinstance(request, Audit) and request.perturbation_seed is not None
+        own_id = getattr(request, "attempt", None) if is_summing else None
+        others = [
+            attempt.executor
+            for attempt_id, attempt in self._attempts.items()
+            if attempt_id != own_id and attempt.executor.has_sum_on_device()
+        ]
+        count = len(others) + (is_summing or is_perturbing)
+        for executor in others[: max(0, count - MAX_GRADIENT_COUNT)]:
+            executor.offload_partial_sum()
+        is_full = count > 1 and not self._has_spare_memory
+        self._replicas.limit_whole_count(MAX_MATERIALIZED_COUNT - is_full)
 
     def _open_attempt(self, request: Forward | TakeOver) -> WorkerAttempt:
         if request.attempt not in self._attempts:

@@ -7,6 +7,8 @@ PLANNED_ATTEMPT_COUNT = 4
 """The number of open attempts that the estimates assume."""
 MAX_MATERIALIZED_COUNT = 3
 """The number of versions of a large stage's weights that the device holds as whole tensors."""
+MAX_GRADIENT_COUNT = 2
+"""The number of attempts whose partial sums the device holds. The others wait on the CPU."""
 HOST_BYTES_PER_PARAMETER = 16
 """In float32: the replica that is hashed, and up to three uploads that await their challenges."""
 
@@ -17,7 +19,8 @@ def estimate_device_bytes(layout: StageLayout) -> int:
     saved_bytes = MAX_SAVED_BYTES // microbatch_bytes * microbatch_bytes
     deltas_bytes = PLANNED_ATTEMPT_COUNT * layout.parameter_count // 4
     flat_bytes = 4 * (MAX_MATERIALIZED_COUNT + 1) * layout.parameter_count
-    return flat_bytes + deltas_bytes + saved_bytes + 2 * microbatch_bytes
+    sample_bytes = layout.parameter_count // 2
+    return flat_bytes + deltas_bytes + sample_bytes + saved_bytes + 2 * microbatch_bytes
 
 
 def estimate_host_bytes(layout: StageLayout, has_device_memory: bool) -> int:

@@ -12,6 +12,7 @@ from stagewise.transport.host import Host
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.inline import select_compute_host
 from stagewise.transport.invitation import Invitation
+from stagewise.worker.device import has_spare_memory
 from stagewise.worker.engine import Engine, ExecutorFactory
 from stagewise.worker.errors import WorkerError
 from stagewise.worker.joining import Joiner
@@ -91,7 +92,8 @@ async def _create_engine(
     usable_bytes = host.measure_usable_memory()
     executor = await host.run_blocking(create_executor, layout)
     share_size = estimate_max_share_size(layout, executor.device.type == "cuda", usable_bytes)
-    engine = Engine(layout, compression, executor, min(share_size, MAX_SHARE_SIZE))
+    has_spare = has_spare_memory(executor)
+    engine = Engine(layout, compression, executor, min(share_size, MAX_SHARE_SIZE), has_spare)
     await load_cached_replica(host, engine)
     return engine
 

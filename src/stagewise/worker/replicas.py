@@ -31,6 +31,13 @@ class _Version:
     source: "tuple[_Version, Tensor] | None" = None
     last_use: int = 0
 
+    def find_whole_ancestor(self) -> "tuple[_Version, list[Tensor]]":
+        """Return the nearest version that has `values`, and the deltas from it to this one."""
+        if self.values is not None or self.source is None:
+            return self, []
+        ancestor, deltas = self.source[0].find_whole_ancestor()
+        return ancestor, [*deltas, self.source[1]]
+
 
 class _HashCheck:
     """Copies a replica to the CPU and hashes it, in other threads."""
@@ -53,6 +60,7 @@ class ReplicaStore:
         self._keeps_deltas = self.is_large and codec.delta_size < codec.full_size
         self._versions: list[_Version] = []
         """Newest first."""
+        self._max_whole_count = MAX_MATERIALIZED_COUNT
         self._use_counter = itertools.count(1)
         self._check: _HashCheck | None = None
         """Of the newest version."""
@@ -69,9 +77,10 @@ class ReplicaStore:
             self._finish_check()
         return self._materialize_version(self._find_version(replica_hash))
 
-    def reserve_copy(self, replica_hash: str) -> None:
-        """Leave room on the device for the caller's temporary copy of that replica."""
-        self._release_least_recent(self._find_version(replica_hash))
+    def limit_whole_count(self, max_count: int) -> None:
+        """Hold at most `max_count` whole tensors from now on. It must be at least 2."""
+        self._max_whole_count = max_count
+        self._release_beyond(max_count, None)
 
     def has_replica(self, replica_hash: str) -> bool:
         return any(version.replica_hash == replica_hash for version in self._versions)
@@ -134,26 +143,23 @@ class ReplicaStore:
         raise RequestError("old_weights", f"the worker has no replica {replica_hash}")
 
     def _materialize_version(self, version: _Version) -> Tensor:
-        version.last_use, base, deltas = next(self._use_counter), version, []
-        while base.values is None:
-            assert base.source is not None
-            base, delta = base.source
-            deltas.append(delta)
-        if not deltas:
-            return base.values
-        self._release_least_recent(base)
-        version.values = self._codec.apply_deltas(base.values, deltas[::-1])
+        version.last_use = next(self._use_counter)
+        if version.values is None:
+            self._release_beyond(self._max_whole_count - 1, version.find_whole_ancestor()[0])
+            base, deltas = version.find_whole_ancestor()
+            assert base.values is not None
+            version.values = self._codec.apply_deltas(base.values, deltas)
         return version.values
 
-    def _release_least_recent(self, required: _Version) -> None:
-        """Make room for one more whole tensor."""
+    def _release_beyond(self, max_count: int, preferred: _Version | None) -> None:
+        """Release the least recently used whole tensors, and that of `preferred` last."""
         whole = [version for version in self._versions if version.values is not None]
-        candidates = [version for version in whole if version.source and version is not required]
-        if candidates and len(whole) >= MAX_MATERIALIZED_COUNT:
-            released = min(candidates, key=lambda version: version.last_use)
-            if self._check is not None and released is self._versions[0]:
+        candidates = [version for version in whole if version.source]
+        candidates.sort(key=lambda version: (version is preferred, version.last_use))
+        for version in candidates[: max(0, len(whole) - max_count)]:
+            if self._check is not None and version is self._versions[0]:
                 wait([self._check.host_copy])
-            released.values = None
+            version.values = None
 
     def _finish_check(self) -> None:
         if (check := self._check) is not None:

@@ -1,6 +1,7 @@
 """The tasks that a verifier gives a worker, and the statistical checks of their results."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
@@ -91,6 +92,8 @@ class StageTasks:
         self._checksum = UploadChecksum(codecs, replica.values, host.random.getrandbits(63))
         self._checksum_lock = asyncio.Lock()
         self._has_confirmed_upload = False
+        self._summed: dict[WorkerLink, set[int]] = defaultdict(set)
+        """The microbatches of each worker's backward passes since its last upload."""
         self._oldest_attempt_number = oldest_attempt_number
         self._compressed_size = self._decompressed_size = 0
         element_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
@@ -132,6 +135,7 @@ class StageTasks:
             [work.output_gradient for work in work_items],
             self._should_compress(work_items[0].link),
         )
+        self._summed[work_items[0].link].update(request.microbatches)
         size = self.codecs.input_gradient_size
         return await self._request_results(work_items, Direction.BACKWARD, request, size)
 
@@ -147,6 +151,8 @@ class StageTasks:
         )
         cost = RequestCost(RequestKind.AUDIT, request.get_payload_size(), 0, len(work_items))
         work_items[0].link.send_request(request, Done, cost)
+        if request.operands.output_gradients is not None:
+            self._summed[work_items[0].link].update(microbatches)
 
     async def request_all(self, request: TensorRequest, work_items: list[WorkItem]) -> bool:
         """Send `work_items` of one worker in batches. Return whether every result came back."""
@@ -163,8 +169,10 @@ class StageTasks:
             link.count_slice_microbatches(),
         )
         *starts, added_count = range(0, len(microbatches), count)
+        if self._summed.pop(link, None) == set(microbatches):
+            starts, added_count = [], len(microbatches)
         for start in starts:
-            addition = AddGradient(self.attempt, microbatches[start : start + count])
+            addition = AddGradient(self.attempt, microbatches[start : start + count], not start)
             cost = RequestCost(RequestKind.GRADIENT, microbatch_count=count)
             link.send_request(addition, Done, cost, Resource.DEVICE)
         stride = link.compute_slice_size(link.uplink)
