@@ -5,6 +5,7 @@ import pytest
 from stagewise.protocol.records import Assignment
 from stagewise.protocol.worker import Admission, Join
 from stagewise.testing.simulator.simulation import Simulation
+from stagewise.transport.connection import TICK_SECONDS
 
 pytestmark = pytest.mark.usefixtures("single_thread")
 
@@ -48,3 +49,26 @@ def test_most_workers_are_redirected_without_a_further_join():
         simulation.run()
     redirected_count = sum(len(item.redirected_names) for item in simulations)
     assert redirected_count > sum(len(item.cluster.stage_workers[1]) for item in simulations) / 2
+
+
+class RebootSimulation(Simulation):
+    """A verifier loses power before it answers an append, and restarts at once."""
+
+    async def run_episodes(self):
+        self.start_machines()
+        await self.require_commits(1)
+        victim = self.cluster.verifiers[-1]
+        old_process = victim.process
+
+        def reboot_before_reply(process, label):
+            if process is old_process and label == "AppendResult":
+                self.injector.cut_power(victim)()
+
+        self.world.on_effect = reboot_before_reply
+        await self._wait_for_progress(lambda: not old_process.is_alive, "the verifier reboots")
+        assert await self._wait_until(self._have_machines_rejoined, TICK_SECONDS / 2)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_rebooted_mirror_rejoins_before_the_next_keepalive(seed):
+    RebootSimulation(seed).run()

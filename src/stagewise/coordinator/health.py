@@ -187,6 +187,9 @@ class HealthMonitor:
                 health.report = None
                 self._peers.disconnect(name)
             except (ConnectionError, RequestError):
+                # After a reboot, a call on another channel would wait for the next keepalive.
+                if health.report is not None:
+                    self._peers.disconnect(name)
                 health.report = None
             else:
                 health.report, health.silent_seconds = report, 0.0

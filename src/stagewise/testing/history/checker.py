@@ -20,7 +20,7 @@ from stagewise.testing.history.events import (
     StepPrepared,
     TaskReceived,
 )
-from stagewise.testing.history.history import DELIVERY_ATTACKS, History
+from stagewise.testing.history.history import History, is_delivery_attack
 from stagewise.testing.history.timeline import CommittedStep
 
 MAX_ATTEMPTS_TO_EVICT = 20
@@ -133,7 +133,7 @@ def _find_wrongful_evictions(history: History) -> Iterator[tuple[bool, str]]:
     for worker_id, (_, evidence) in history.timeline.evictions.items():
         name = history.names[worker_id]
         attack = history.attacks.get(name)
-        is_slow = attack is not None and attack.name in DELIVERY_ATTACKS
+        is_slow = attack is not None and is_delivery_attack(attack)
         if evidence.check == OPERATOR_CHECK:
             is_justified = worker_id in requested
         else:

@@ -16,8 +16,6 @@ from stagewise.testing.history.timeline import Timeline
 
 EventType = TypeVar("EventType", bound=Event)
 
-DELIVERY_ATTACKS = ("withhold", "slow")
-"""These workers send only honest results, so they must not be evicted."""
 REPEATING_ATTACKS = ("constant", "stale")
 GROSS_ATTACKS = ("zeros", "noise", "non_finite", "scale", *REPEATING_ATTACKS)
 """With default options, no corrupt result of these may be committed."""
@@ -27,6 +25,12 @@ _TASK_KINDS = {
     "input_gradient": "backward",
     "weight_gradient": "upload",
 }
+
+
+def is_delivery_attack(attack: AttackSpec) -> bool:
+    """Such a worker sends only honest results and audits, so it must not be evicted."""
+    has_false_audits = attack.options.get("reviewer") in ("contradict", "noise")
+    return attack.name in ("withhold", "slow") and not has_false_audits
 
 
 @dataclass(frozen=True)
