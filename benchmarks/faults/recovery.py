@@ -1,6 +1,9 @@
 """Measures what failures cost on the `tiny` preset, from the commit times in the ledger.
 
 python -m benchmarks.faults.recovery --stages 16 --workers-per-stage 30 --churn-steps 1000
+
+A fault's time is the longest interval between commits. A latency runs from a step's opening to
+its commit.
 """
 
 import argparse
@@ -23,6 +26,7 @@ from stagewise.launcher.cluster import LocalCluster
 from stagewise.protocol.records import Commit, Record, Refusal
 from stagewise.protocol.status import RunStatus
 from stagewise.storage.files import read_records
+from tests.promises.recorded_cluster import OVERLAP
 
 BASELINE_STEP_COUNT = 30
 MEDIAN_RADIUS = 10
@@ -89,7 +93,7 @@ class Experiment:
     def run_churn(self, step_count: int) -> None:
         """Kill one worker at a random time in every step. Each starts again and rejoins."""
         status = self.wait_for_full_strength()
-        step_seconds = sum(status.recent_steps[-1].phase_seconds.values())
+        step_seconds = status.step_seconds
         with self.measure_interval("churn"):
             for _ in range(step_count):
                 size = self._get_event_log_size(status.leader)
@@ -130,6 +134,7 @@ def print_report(experiment: Experiment, records: list[Record]) -> None:
     commits = [record for record in records if isinstance(record, Commit)]
     steps = list(itertools.pairwise(commit.unix_time for commit in commits))
     durations = [end - start for start, end in steps]
+    latencies = [sum(commit.phase_seconds.values()) for commit in commits[1:]]
 
     def find_step_indices(interval: Interval) -> list[int]:
         return [
@@ -142,11 +147,11 @@ def print_report(experiment: Experiment, records: list[Record]) -> None:
 
     intervals = dict(experiment.intervals)
     baseline, churn = (
-        [durations[index] for index in find_step_indices(*intervals.pop(label))]
+        [latencies[index] for index in find_step_indices(*intervals.pop(label))]
         for label in ("baseline", "churn")
     )
     load = experiment.loads["baseline"]
-    print(f"no faults: median step {statistics.median(baseline):.3f} s; load {load:.0f}")
+    print(f"no faults: median latency {statistics.median(baseline):.3f} s; load {load:.0f}")
     for label, repeats in intervals.items():
         indices = [max(find_step_indices(item), key=durations.__getitem__) for item in repeats]
         print(f"{label}; load {experiment.loads[label]:.0f}")
@@ -156,7 +161,7 @@ def print_report(experiment: Experiment, records: list[Record]) -> None:
             print(f"  {durations[index]:.2f} s ({ratio:.2f} x): {parts}")
     p99 = statistics.quantiles(churn, n=100, method="inclusive")[-1]
     print(
-        f"churn: {experiment.departure_count} departures in {len(churn)} steps; median "
+        f"churn: {experiment.departure_count} departures in {len(churn)} steps; median latency "
         f"{statistics.median(churn):.3f} s, p99 {p99:.3f} s ({p99 / statistics.median(churn):.2f} "
         f"x), maximum {max(churn):.3f} s; load {experiment.loads['churn']:.0f}"
     )
@@ -179,6 +184,7 @@ def main() -> None:
         f"model.layer_count={arguments.stages}",
         f"local.workers_per_stage={arguments.workers_per_stage}",
         "local.coordinator_count=2",
+        *OVERLAP,
     ]
     with tempfile.TemporaryDirectory() as directory:
         with LocalCluster(

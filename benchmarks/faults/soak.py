@@ -18,12 +18,14 @@ import psutil
 
 from stagewise.launcher.cluster import LocalCluster
 from tests.cluster import start_cluster
+from tests.promises.recorded_cluster import OVERLAP
 
 MIB = 2**20
 REPORT_ROW_COUNT = 10
 FAULT_INTERVAL_SECONDS = 1.0
 PAUSE_SECONDS = 1.0
 OVERRIDES = [
+    *OVERLAP,
     "model.hidden_size=32",
     "model.intermediate_size=64",
     "model.sequence_length=16",

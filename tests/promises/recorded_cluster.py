@@ -47,7 +47,7 @@ from tests.promises.proxy import ProxyNetwork
 TIMEOUT_SECONDS = 300.0
 UNLIMITED_STEP_COUNT = 10**6
 SMALL_MODEL = ("model.hidden_size=32", "model.intermediate_size=64", "monitoring.dashboard=false")
-OVERLAP = ("training.max_steps_in_flight=4", "training.overlap_ramp_steps=0")
+OVERLAP = ("training.max_steps_in_flight=4", "training.overlap_ramp_steps=0", "optimizer.name=muon")
 
 
 class RecordedCluster(LocalCluster):

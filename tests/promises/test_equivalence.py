@@ -34,7 +34,7 @@ def test_weights_match_a_single_process_at_each_depth(tmp_path, depth, optimizer
 
 @pytest.mark.parametrize("victim", ["verifier-1", "coordinator-0"])
 def test_crash_with_open_attempts_loses_no_step_and_no_sample(tmp_path, victim):
-    overrides = ["optimizer.name=muon", "training.overlap_ramp_steps=3"]
+    overrides = ["training.overlap_ramp_steps=3"]
     with RecordedCluster(tmp_path, overrides=overrides) as cluster:
         cluster.wait_for_steps(5)
         with cluster.hold_in_phase(victim, "prepare"):

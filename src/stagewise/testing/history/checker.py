@@ -77,10 +77,11 @@ def check_served_weights(history: History) -> Iterator[str]:
 def _find_base_commits(history: History, attempt: AttemptId) -> list[Commit | None]:
     """Return the commits whose weights `attempt` may use. None stands for the initial weights."""
     commits: list[Commit | None] = []
-    for steps in history.timeline.select_branches(attempt.number):
+    max_count = min(attempt.number, history.timeline.epoch_ends.get(attempt.epoch, attempt.number))
+    for steps in history.timeline.select_branches(max_count):
         oldest, newest = (
             bisect_left(steps, count, key=lambda step: step.commit.attempt.number)
-            for count in (history.get_min_attempt_count(attempt), attempt.number)
+            for count in (history.get_min_attempt_count(attempt), max_count)
         )
         versions = set(range(oldest, newest + 1))
         if newest < len(steps) and steps[newest].commit.attempt == attempt:

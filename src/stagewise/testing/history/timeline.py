@@ -39,6 +39,8 @@ class Timeline:
         self.epoch = 0
         self.leader: str | None = None
         self.attempt_count = 0
+        self.epoch_ends: dict[int, int] = {}
+        """By past epoch, the count of ended attempts when the next one began."""
         self.steps: list[CommittedStep] = []
         """By step number. A rollback removes steps."""
         self.all_steps: list[CommittedStep] = []
@@ -60,6 +62,7 @@ class Timeline:
         self.records.append(record)
         match record:
             case Epoch():
+                self.epoch_ends[self.epoch] = self.attempt_count
                 self.epoch, self.leader = record.epoch, record.coordinator
             case Settings():
                 depth = record.values["training.max_steps_in_flight"]
