@@ -10,7 +10,7 @@ import functools
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -79,7 +79,9 @@ def _orthogonalize_batch(matrices: list[Tensor], dtype: torch.dtype, device: str
         for width in (column_count, column_count, row_count, row_count)
     )
     thread_count = parallel.get_task_thread_count(current.numel()) if current.is_cpu else 1
-    _map_matrices(_load_normalized, matrices, current, thread_count)
+    _copy_matrices(current.unbind(), matrices, thread_count)
+    parts = current.split(1) if thread_count > 1 else [current]
+    parallel.map_tasks(_normalize_matrices, [(part,) for part in parts], thread_count)
     linear, cubic, quintic = COEFFICIENTS
     for scale in [1.0] * (ITERATION_COUNT - 1) + [DIRECTION_RMS * math.sqrt(column_count)]:
         for product in (
@@ -89,35 +91,31 @@ def _orthogonalize_batch(matrices: list[Tensor], dtype: torch.dtype, device: str
         ):
             product.compute_output(thread_count)
         current, successor = successor, current
-    _map_matrices(_store_matrices, matrices, current, thread_count)
+    _copy_matrices(matrices, current.unbind(), thread_count)
 
 
-def _map_matrices(
-    function: Callable[[list[Tensor], Tensor], None],
-    matrices: list[Tensor],
-    batch: Tensor,
-    thread_count: int,
-) -> None:
-    if thread_count == 1:
-        function(matrices, batch)
+def _copy_matrices(targets: Sequence[Tensor], sources: Sequence[Tensor], thread_count: int) -> None:
+    """Convert between the stage's vector and a batch, either of which may be transposed."""
+    pairs = zip(targets, sources, strict=True)
+    if targets[0].device != sources[0].device:
+        for target, source in pairs:
+            # A transfer between equal types and strides leaves the conversion to the GPU.
+            staged = torch.empty_like(target if target.is_cpu else source, device="cuda")
+            target.copy_(staged.copy_(source))
+    elif thread_count == 1:
+        torch._foreach_copy_(list(targets), list(sources))
     else:
-        tasks = [([matrix], part) for matrix, part in zip(matrices, batch.split(1), strict=True)]
-        parallel.map_tasks(function, tasks, thread_count)
+        panels = [
+            panel
+            for pair in pairs
+            for panel in zip(*(matrix.split(TILE_SIZE, 1) for matrix in pair), strict=True)
+        ]
+        parallel.map_tasks(Tensor.copy_, panels, thread_count)
 
 
-def _load_normalized(matrices: list[Tensor], batch: Tensor) -> None:
-    torch._foreach_copy_(batch.unbind(), matrices if batch.is_cpu else [m.cuda() for m in matrices])
+def _normalize_matrices(batch: Tensor) -> None:
     row_norms = torch.linalg.vector_norm(batch, dim=2, keepdim=True)
     batch.div_(torch.linalg.vector_norm(row_norms, dim=1, keepdim=True).clamp_min_(MIN_NORM))
-
-
-def _store_matrices(matrices: list[Tensor], batch: Tensor) -> None:
-    if batch.is_cpu:
-        torch._foreach_copy_(matrices, batch.unbind())
-        return
-    for matrix, result in zip(matrices, batch, strict=True):
-        # The device converts and transposes, which would otherwise be left to one CPU thread.
-        matrix.copy_(torch.empty_like(matrix, device=batch.device).copy_(result))
 
 
 class _Product(NamedTuple):
@@ -146,8 +144,8 @@ class _Product(NamedTuple):
 
     def _compute_tile(self, index: int, rows: slice, columns: slice) -> None:
         output, beta, base, alpha, left, right, is_symmetric = self
-        # oneDNN is fast only on dense operands. A symmetric product has `right == left.mT`.
-        factor = left[index, columns].T if is_symmetric else right[index, :, columns].contiguous()
+        # A symmetric product has `right == left.mT`, and rows are contiguous.
+        factor = left[index, columns].T if is_symmetric else right[index, :, columns]
         tile = multiply_matrices(left[index, rows], factor).mul_(alpha)
         output[index, rows, columns] = (
             tile.add_(base[index, rows, columns], alpha=beta) if beta else tile
