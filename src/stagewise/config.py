@@ -49,9 +49,9 @@ class TrainingConfig(Section, frozen=True, kw_only=True):
     microbatch_count: PositiveInt = 256
     min_admitted_fraction: Fraction = 0.5
     """An attempt that admits a smaller fraction of its microbatches is refused."""
-    max_steps_in_flight: Annotated[int, msgspec.Meta(ge=1, le=MAX_STEPS_IN_FLIGHT)] = 1
+    max_steps_in_flight: Annotated[int, msgspec.Meta(ge=1, le=MAX_STEPS_IN_FLIGHT)] = 4
     """A step starts once the step this many before it has committed. 1 is synchronous training."""
-    overlap_ramp_steps: NonNegativeInt = 300
+    overlap_ramp_steps: NonNegativeInt = 200
     """The number of steps in flight grows from 1 over this many steps."""
     max_sample_retries: NonNegativeInt = 3
     """A sample that is flagged more often than this is recorded as dropped."""
@@ -62,17 +62,20 @@ class TrainingConfig(Section, frozen=True, kw_only=True):
 class OptimizerConfig(Section, frozen=True, kw_only=True):
     """The optimizer, with linear warm-up, cosine decay and global gradient clipping."""
 
-    name: Literal["adamw", "muon"] = "adamw"
+    name: Literal["adamw", "muon"] = "muon"
     """`muon` applies Muon to the matrices of the layers, and AdamW to the other parameters."""
-    learning_rate: PositiveFloat = 3e-3
+    learning_rate: PositiveFloat = 5e-3
+    """The peak rate. Each step divides its rate by the square root of the steps in flight."""
     warmup_steps: NonNegativeInt = 20
     decay_steps: PositiveInt = 1000
     """The step at which the learning rate reaches its final value."""
-    final_learning_rate_fraction: Fraction = 0.1
+    final_learning_rate_fraction: Fraction = 0.02
     restart_steps: PositiveInt | None = None
     """If set, the schedule restarts with this period."""
-    muon_momentum: Fraction = 0.95
-    beta1: Fraction = 0.8
+    gradient_fraction: Fraction = 0.15
+    """A step follows this fraction of the newest gradient, and the momentum for the rest."""
+    muon_momentum: Fraction = 0.97
+    beta1: Fraction = 0.95
     beta2: Fraction = 0.95
     epsilon: PositiveFloat = 1e-8
     weight_decay: NonNegativeFloat = 0.01

@@ -21,3 +21,8 @@ def test_schedule_warms_up_decays_and_restarts(step, expected):
 def test_schedule_without_warmup_starts_at_the_peak():
     config = OptimizerConfig(learning_rate=1.0, warmup_steps=0)
     assert compute_learning_rate(config, 0) == pytest.approx(1.0)
+
+
+def test_rate_falls_with_the_square_root_of_the_depth():
+    rates = [compute_learning_rate(OptimizerConfig(), 500, depth) for depth in (1, 4)]
+    assert rates[1] == pytest.approx(rates[0] / 2)

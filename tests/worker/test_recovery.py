@@ -60,7 +60,9 @@ def test_audits_confirm_workers_that_save_no_tensors(tmp_path, monkeypatch):
         "local.alternate_kernel_fraction=0.5",
     ]
     sizes = {"stage_count": 2, "workers_per_stage": 4}
-    with start_cluster(tmp_path, ["zeros,stage=1,count=1,start_step=3"], overrides, **sizes) as cluster:
+    with start_cluster(
+        tmp_path, ["zeros,stage=1,count=1,start_step=3"], overrides, **sizes
+    ) as cluster:
         status = cluster.wait_until(lambda status: any(item.evidence for item in status.workers))
         status = cluster.wait_for_steps(status.committed_step_count + 8)
     records = read_records(cluster.run_directory.get_node_directory("coordinator-0"), 0)

@@ -38,7 +38,7 @@ def check_limits(config: RunConfig) -> None:
                 key, value, f"too small for float32 arithmetic. Use at least {minimum:g}."
             )
     optimizer = config.optimizer
-    for name in ("beta1", "beta2"):
+    for name in ("muon_momentum", "beta1", "beta2"):
         if (beta := getattr(optimizer, name)) > MAX_BETA:
             raise SettingError(
                 f"optimizer.{name}",

@@ -20,7 +20,11 @@ NODE_KEY_PREFIXES = ("model.checkpoint", "data.", "cluster.", "monitoring.", "lo
 """Paths, addresses and outputs. The ledger has the fingerprint of `[data]`: see `data.version`."""
 FIXED_KEY_PREFIXES = ("model.", "training.seed", "compression.weights")
 """The stored weights, their replicas and the sample IDs in the ledger depend on these keys."""
-STORED_RUN_DEFAULTS: SettingValues = {"training.max_steps_in_flight": 1, "optimizer.name": "adamw"}
+STORED_RUN_DEFAULTS: SettingValues = {
+    "training.max_steps_in_flight": 1,
+    "optimizer.name": "adamw",
+    "optimizer.gradient_fraction": 0.0,
+}
 """The value of each key for a run that was stored before the key existed. A new key needs an
 entry if its default would change the behavior of such a run."""
 SETTINGS_HASH_BYTES = 8

@@ -34,6 +34,7 @@ class StepScalars(msgspec.Struct, frozen=True):
     step_size: float
     epsilon: float
     weight_scale: float
+    gradient_fraction: float = 0.0
     uses_muon: bool = False
     muon_momentum: float = 0.0
     muon_step_size: float = 0.0
@@ -45,7 +46,7 @@ def compute_scalars(
 ) -> StepScalars:
     """Return the coefficients of the zero-based `step`, for the sum of the microbatches."""
     optimizer = config.optimizer
-    learning_rate = compute_learning_rate(optimizer, step)
+    learning_rate = compute_learning_rate(optimizer, step, compute_depth(config.training, step))
     clipping_scale = min(optimizer.max_gradient_norm / (global_norm + CLIPPING_EPSILON), 1.0)
     second_correction = (1 - optimizer.beta2 ** (step + 1)) ** 0.5
     return StepScalars(
@@ -55,6 +56,7 @@ def compute_scalars(
         step_size=learning_rate * second_correction / (1 - optimizer.beta1 ** (step + 1)),
         epsilon=optimizer.epsilon * second_correction,
         weight_scale=1 - learning_rate * optimizer.weight_decay,
+        gradient_fraction=optimizer.gradient_fraction,
         uses_muon=optimizer.name == "muon",
         muon_momentum=optimizer.muon_momentum,
         muon_step_size=learning_rate,
@@ -62,7 +64,7 @@ def compute_scalars(
     )
 
 
-@compile_kernel(f"void(UniTuple(f4, 8), b1[::1], {', '.join(['f4[:, ::1]'] * 5)})")
+@compile_kernel(f"void(UniTuple(f4, 10), b1[::1], {', '.join(['f4[:, ::1]'] * 5)})")
 def _update_moment_range(
     scalars: tuple[float, ...],
     muon_mask: np.ndarray,
@@ -72,7 +74,8 @@ def _update_moment_range(
     new_first: np.ndarray,
     new_second: np.ndarray,
 ) -> None:
-    gradient_scale, epsilon, beta1, beta2, momentum, rate1, rate2, momentum_rate = scalars
+    gradient_scale, epsilon, beta1, beta2, momentum, fraction = scalars[:6]
+    rate1, rate2, momentum_rate, rest = scalars[6:]
     indices = range(values.shape[1])
     # With all arrays in one loop, LLVM cannot rule out their overlap, and does not vectorize.
     for block in range(len(values)):
@@ -84,13 +87,13 @@ def _update_moment_range(
         for index in indices:
             gradient = values[block, index]
             new_second[block, index] = second[block, index] * beta2 + gradient * gradient * rate2
-        if muon_mask[block]:
+        for index in indices:
+            moment = new_first[block, index]
+            mixture = moment * rest + values[block, index] * fraction
+            values[block, index] = mixture if fraction else moment
+        if not muon_mask[block]:
             for index in indices:
-                values[block, index] = new_first[block, index] * decay + values[block, index] * rate
-        else:
-            for index in indices:
-                divisor = math.sqrt(new_second[block, index]) + epsilon
-                values[block, index] = new_first[block, index] / divisor
+                values[block, index] /= math.sqrt(new_second[block, index]) + epsilon
 
 
 def update_moments(
@@ -98,12 +101,17 @@ def update_moments(
 ) -> tuple[Tensor, Tensor]:
     """Return the successors of both moments, given the gradient `blocks`.
 
-    Each block becomes AdamW's direction, or the Nesterov momentum where `muon_mask` is set. Muon's
+    Each block becomes AdamW's direction, or Muon's input matrix where `muon_mask` is set. Muon's
     blocks keep a second moment too, so that a run can change to AdamW.
     """
     results = allocate_floats(blocks.size), allocate_floats(blocks.size)
-    decays = (scalars.beta1, scalars.beta2, scalars.muon_momentum)
-    values = (scalars.gradient_scale, scalars.epsilon, *decays, *(1 - decay for decay in decays))
+    fractions = (scalars.beta1, scalars.beta2, scalars.muon_momentum, scalars.gradient_fraction)
+    values = (
+        scalars.gradient_scale,
+        scalars.epsilon,
+        *fractions,
+        *(1 - item for item in fractions),
+    )
     update_range = functools.partial(_update_moment_range, tuple(map(np.float32, values)))
     moments = (flat.numpy().reshape(blocks.shape) for flat in (first, second, *results))
     map_row_ranges(update_range, muon_mask, blocks, *moments)

@@ -1,48 +1,36 @@
 """Both optimizers in plain PyTorch: the specification that a verifier's step is tested against."""
 
-import torch
 from torch import Tensor
-from torch.optim.adamw import adamw
 
-from stagewise.config import OptimizerConfig
+from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
-from stagewise.training.schedule import compute_learning_rate
+from stagewise.training.schedule import compute_depth, compute_learning_rate
 
 
 def run_reference_step(
     layout: StageLayout,
-    config: OptimizerConfig,
+    config: RunConfig,
     step: int,
     gradient: Tensor,
     tensors: tuple[Tensor, Tensor, Tensor],
 ) -> None:
     """Update `tensors` in place: the flat weights, first moment and second moment of a stage."""
-    learning_rate = compute_learning_rate(config, step)
+    optimizer = config.optimizer
+    learning_rate = compute_learning_rate(optimizer, step, compute_depth(config.training, step))
     parameters = [layout.split(flat) for flat in tensors]
     for name, values in layout.split(gradient).items():
         weights, first_moment, second_moment = (views[name] for views in parameters)
-        if config.name == "muon" and name.endswith("_proj.weight"):
-            first_moment.lerp_(values, 1 - config.muon_momentum)
-            second_moment.lerp_(values.square(), 1 - config.beta2)
-            direction = _orthogonalize_matrix(values.lerp(first_moment, config.muon_momentum))
-            weights.mul_(1 - learning_rate * config.weight_decay)
-            weights.sub_(direction, alpha=learning_rate * 0.2 * max(weights.shape) ** 0.5)
-            continue
-        adamw(
-            params=[weights],
-            grads=[values],
-            exp_avgs=[first_moment],
-            exp_avg_sqs=[second_moment],
-            max_exp_avg_sqs=[],
-            state_steps=[torch.tensor(float(step))],
-            amsgrad=False,
-            beta1=config.beta1,
-            beta2=config.beta2,
-            lr=learning_rate,
-            weight_decay=config.weight_decay,
-            eps=config.epsilon,
-            maximize=False,
-        )
+        uses_muon = optimizer.name == "muon" and name.endswith("_proj.weight")
+        first_moment.lerp_(values, 1 - (optimizer.muon_momentum if uses_muon else optimizer.beta1))
+        second_moment.lerp_(values.square(), 1 - optimizer.beta2)
+        direction = first_moment.lerp(values, optimizer.gradient_fraction)
+        if uses_muon:
+            direction = _orthogonalize_matrix(direction) * (0.2 * max(weights.shape) ** 0.5)
+        else:
+            variance = second_moment / (1 - optimizer.beta2 ** (step + 1))
+            direction /= (variance.sqrt() + optimizer.epsilon) * (1 - optimizer.beta1 ** (step + 1))
+        weights.mul_(1 - learning_rate * optimizer.weight_decay)
+        weights.sub_(direction, alpha=learning_rate)
 
 
 def _orthogonalize_matrix(matrix: Tensor) -> Tensor:

@@ -60,7 +60,7 @@ class SingleProcessTrainer:
         assert gradient is not None
         layout, weights = self._layouts[stage_index], self.weights[stage_index]
         previous_weights, tensors = weights.clone(), (weights, *self._moments[stage_index])
-        run_reference_step(layout, self._config.optimizer, self.step_count, gradient, tensors)
+        run_reference_step(layout, self._config, self.step_count, gradient, tensors)
         depth = compute_depth(self._config.training, self.step_count + 1)
         return weights + (depth - 1) * (weights - previous_weights)
 

@@ -62,9 +62,9 @@ def add_disturbances(scenario: Scenario) -> Scenario:
 def patch_learning_rate(spike_interval: int) -> AbstractContextManager[object]:
     """Return a context in which the optimizer applies the spikes of `Scenario.spike_interval`."""
 
-    def compute_learning_rate(config: OptimizerConfig, step: int) -> float:
+    def compute_learning_rate(config: OptimizerConfig, step: int, depth: int) -> float:
         if spike_interval and (step + 1) % spike_interval == 0:
             return SPIKE_FACTOR * config.learning_rate
-        return schedule.compute_learning_rate(config, step)
+        return schedule.compute_learning_rate(config, step, depth)
 
     return mock.patch.object(optimizer, "compute_learning_rate", compute_learning_rate)

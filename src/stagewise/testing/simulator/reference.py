@@ -90,5 +90,5 @@ class ReferenceChecker:
         assert gradient is not None
         state, layout = self._states[stage_index], create_layout(self._config.model, stage_index)
         tensors = state.weights.clone(), state.first_moment.clone(), state.second_moment.clone()
-        run_reference_step(layout, self._config.optimizer, state.version, gradient.float(), tensors)
+        run_reference_step(layout, self._config, state.version, gradient.float(), tensors)
         return {"first_moment": tensors[1], "second_moment": tensors[2], "weights": tensors[0]}
