@@ -17,7 +17,7 @@ from stagewise.protocol.status import (
 )
 from stagewise.protocol.trusted import StageReport, WorkerReport
 from stagewise.storage.ledger_state import LedgerState
-from stagewise.training.schedule import compute_learning_rate
+from stagewise.training.schedule import compute_depth, compute_learning_rate
 
 OVERDUE_STEP_COUNT = 9
 
@@ -64,7 +64,9 @@ def create_run_status(
         retained_steps=tuple(ledger.checkpoints),
         discarded_step_count=ledger.discarded_step_count,
         warnings=() if run_state in ("starting", "finished") else tuple(shortages),
-        learning_rate=compute_learning_rate(config.optimizer, step),
+        learning_rate=compute_learning_rate(
+            config.optimizer, step, compute_depth(config.training, step)
+        ),
         step_seconds=step_seconds,
         remaining_seconds=None if step_seconds is None else step_seconds * remaining_count,
     )
