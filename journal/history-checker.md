@@ -116,3 +116,42 @@ These remain unchecked by a history:
 | A doubled gradient at the last stage needs a strike only at 2 bits | No regression: at 1 bit and step 24, 0.1.0 gave a strike in 9 of 20 attempts, and the present code in 7. Both convict within 4. | At 1 bit, every attempt must be rejected, and the fourth must convict. |
 | The clipping tests skipped the first uploads | The allowance is a real loss: the first hostile tensor is scaled by 0.70, where 0.1.0 had 0.044. But only one upload is affected, and one test skipped two. | Every upload is bounded. The history test runs as before, with the allowance set to 0. |
 | The bias test moved from 12% to 7% | Stricter, since 12% is now rejected at once. | It has both sizes. |
+
+## One checker, with peer audits and several steps in flight
+
+There were three checkers: this one, the simulator's own, and a supplement for second opinions. Each
+needed the data cursor and the weight versions of overlapped steps. The simulator now records the same
+events as real processes, and calls the same `find_violations`. It keeps only the checks that need its
+disks or a node's memory. The recording on several machines, with its per-event `fsync` and clock IDs,
+was deleted together with its figures; `git log -- benchmarks/fault_history.py` has it.
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A verifier whose mirror lagged got `Prepare` before the previous `Commit`, and applied the step to the state before it. The commit lost a step, and its updates could not be replayed. Only `Plan` had waited for the ledger, which sufficed at depth 1. | 4 of the first 80 seeds with depths up to 4 | `Prepare` and `Abort` name a ledger length too |
+| A verifier that rebooted with an append in flight stayed out of the ledger until a keepalive found the dead connection | 2 of 600 seeds | A reset poll drops every channel to that verifier |
+| A cancelled `Reduce` left an unretrieved exception in a shielded `gather` | 3 of 60 seeds | It waits for each task without a shield |
+| A shielded shadow share outlived its stage | Reading | It belongs to the link's task group, which a disconnection does not cancel |
+| An attacker that was the only other auditor made the status say `diverged` | 2 of 60 seeds | Suspects alone establish no divergence, and do not end the search for an auditor |
+| After a failover, attempt numbers fell, so one late shadow share could count several strikes | Reading | The detector's attempt number never falls |
+| `audit` accepted any staleness | Reading | The ledger requires less than `training.max_steps_in_flight` |
+| Five newcomers at 1 Mbit/s tripled a step, from 0.15 to 0.49 virtual seconds (hidden size 64) | A new test | See below |
+
+The last had three causes. Only the delta counted as a worker's download, although its audits are
+twice as large there. The limit followed the last flow, which slow workers themselves lengthen. And a
+7 KB delta measured a 1 Gbit/s link at 0.7 MB/s. Fixing the first two left 0.44 s. With short samples as
+lower bounds, the test passes at 1 and 2 Mbit/s. Before these fixes, newcomers at 4 Mbit/s made a step
+35% longer; their transfers are within the 50 ms that exclude no worker. Through the real commands, at
+hidden size 256, the mean step was 0.206 s before five such workers joined, and 0.199 to 0.203 s in the
+90 s after. The longest was 0.36 s.
+
+Wrong guesses and changed tests:
+
+- Requests that end because a stage is unloaded give no lasting failure: that detector is discarded,
+  and the next is loaded from the ledger.
+- A stage of three workers with an attacker and an outage now stalls, by design. The simulator requires
+  commits only while two honest workers remain.
+- Three equal attackers among four workers are no longer evicted, since they reproduce each other's
+  results. The run showed `diverged`, and did not resume when the one honest worker returned. The test
+  now has two attackers among six enrolled workers.
+- An upload at a quarter of its planned rate is abandoned after 2.4 s by the delay budget. The rule
+  that this replaced took under 1 s.
