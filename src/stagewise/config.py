@@ -55,6 +55,9 @@ class TrainingConfig(Section, frozen=True, kw_only=True):
     """The number of steps in flight grows from 1 over this many steps."""
     max_sample_retries: NonNegativeInt = 3
     """A sample that is flagged more often than this is recorded as dropped."""
+    validation_interval_steps: PositiveInt = 50
+    validation_sample_count: Annotated[int, msgspec.Meta(ge=0, le=1024)] = 32
+    """Workers compute the loss of this many held-out samples in each interval. 0 disables it."""
     settings_revision: NonNegativeInt = 0
     """Orders the versions of this file. `init`, `configure` and `local` increase it."""
 

@@ -4,7 +4,7 @@ import random
 
 import msgspec
 
-from stagewise.protocol.records import AttemptId, Commit, Evidence
+from stagewise.protocol.records import AttemptId, Commit, Evidence, Validation
 from stagewise.protocol.status import RunStatus, StageStatus, StepSummary, WorkerStatus
 
 PHASE_SECONDS = {"forward": 0.5, "backward": 0.75, "reduce": 1.0, "prepare": 0.25}
@@ -59,6 +59,7 @@ def create_status(step_count=50, workers_per_stage=30, **changes):
         learning_rate=3e-4,
         step_seconds=3.0 if step_count else None,
         remaining_seconds=3.0 * (1000 - step_count) if step_count else None,
+        validations=tuple(Validation(step, 2.75, 32) for step in range(20, step_count, 20)),
         stalls=(),
         stages=tuple(
             StageStatus(index, f"verifier-{index}", "verifier-0", "ab" * 32, 27, 20, None, index)

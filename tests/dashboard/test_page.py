@@ -51,6 +51,8 @@ def test_page_shows_a_run_and_keeps_names_as_text():
             await expect(page.locator("#audit-count")).to_have_text("120 audits")
             await expect(page.locator("#summary")).to_contain_text("3.00e-4")
             await expect(page.locator("#summary")).to_contain_text("48 min")
+            await expect(page.locator("#summary")).to_contain_text("Held-out loss2.750")
+            await expect(page.locator("#loss-chart .point")).to_have_count(2)
             await expect(page.locator(".chart svg")).to_have_count(3)
             await expect(page.locator("#phase-legend")).to_contain_text("reduce 33%")
             await expect(page.locator("#evictions tr")).to_have_count(48)

@@ -41,6 +41,7 @@ def test_metrics_describe_the_run():
         metrics["stagewise_run_state", "training"] == metrics["stagewise_stage_stalled", "8"] == 0
     )
     assert metrics["stagewise_audits_total", "7"] == 7
+    assert metrics["stagewise_validation_loss",] == 2.75
     assert metrics["stagewise_learning_rate",] == 3e-4
     assert metrics["stagewise_remaining_seconds",] == 2850
     assert metrics["stagewise_degraded",] == metrics["stagewise_run_state", "diverged"] == 0

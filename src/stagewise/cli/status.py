@@ -70,6 +70,7 @@ def _format_overview(status: RunStatus) -> str:
         "steps": f"{bound}{status.committed_step_count} of {status.target_step_count} committed, "
         f"{status.refused_attempt_count} attempts refused",
         "loss": f"{status.recent_steps[-1].loss:.4f}" if status.recent_steps else "-",
+        "held-out loss": _format_validation(status),
         "learning rate": f"{status.learning_rate:.2e}",
         "goodput": format_goodput(status.goodput),
         "remaining": _format_remaining_time(status),
@@ -78,6 +79,13 @@ def _format_overview(status: RunStatus) -> str:
         "retained steps": ", ".join(map(str, status.retained_steps)) or "none",
     }
     return "\n".join(f"{label:<16}{value}" for label, value in rows.items())
+
+
+def _format_validation(status: RunStatus) -> str:
+    if not status.validations:
+        return "-"
+    latest = status.validations[-1]
+    return f"{latest.loss:.4f} after {latest.step_count} steps, on {latest.sample_count} samples"
 
 
 def _format_remaining_time(status: RunStatus) -> str:

@@ -7,12 +7,14 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from stagewise.codecs.tokens import encode_tokens
 from stagewise.config import RunConfig
 from stagewise.coordinator.health import HealthMonitor
 from stagewise.coordinator.seal import AttemptSeal
 from stagewise.coordinator.stage_caller import AttemptRefusedError, StageCaller
+from stagewise.coordinator.validation import count_held_out_samples, create_validation
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.records import (
     ROUTES_FORMAT_VERSION,
@@ -119,6 +121,10 @@ class Attempt:
 
     async def _seal_microbatches(self) -> AttemptSeal:
         samples = await self._host.run_blocking(self._sampler.get_samples, self._sample_ids)
+        if held_out_count := count_held_out_samples(self._config, self._id.step):
+            read_held_out = self._sampler.get_validation_samples
+            held_out = await self._host.run_blocking(read_held_out, held_out_count)
+            samples = np.concatenate([samples, held_out])
         plans = [
             Plan(
                 self._id,
@@ -126,6 +132,7 @@ class Attempt:
                 ledger_length=self._ledger.state.length,
                 weight_version=self.plan.weight_version,
                 sample_ids=self._sample_ids,
+                held_out_count=held_out_count,
                 tokens=encode_tokens(samples[:, :-1])
                 if stage_index == self._stage_indices[0]
                 else [],
@@ -192,6 +199,7 @@ class Attempt:
             sample_ranges=encode_ranges(self._sample_ids),
             staleness=state.committed_step_count - self.plan.weight_version,
             settings_hash=hash_config(self._config),
+            validation=create_validation(self.plan.weight_version, reports),
         )
 
     async def _commit_step(self, commit: Commit) -> None:

@@ -68,6 +68,7 @@ def create_run_status(
             config.optimizer, step, compute_depth(config.training, step)
         ),
         step_seconds=step_seconds,
+        validations=tuple(ledger.validations),
         remaining_seconds=None if step_seconds is None else step_seconds * remaining_count,
     )
 

@@ -33,9 +33,10 @@ def describe_record(record_index: int, record: Record, unix_time: float) -> Iter
 
 def get_scalars(commit_event: Event) -> dict[str, float]:
     """Returns the values of a `commit` event that are plotted against the step."""
-    phase_seconds = commit_event["phase_seconds"]
+    phase_seconds, validation = commit_event["phase_seconds"], commit_event["validation"]
     return {
         "train/loss": commit_event["loss"],
+        **({"validation/loss": validation["loss"]} if validation else {}),
         "train/gradient_norm": commit_event["gradient_norm"],
         "microbatches/admitted": commit_event["admitted_count"],
         "microbatches/requeued": commit_event["requeued_count"],
@@ -59,6 +60,7 @@ def _get_record_fields(record: Record) -> list[dict[str, Any]]:
                     "requeued_count": len(record.requeued),
                     "dropped_count": len(record.dropped),
                     "phase_seconds": record.phase_seconds,
+                    "validation": msgspec.to_builtins(record.validation),
                 }
             ]
         case Refusal():

@@ -26,6 +26,7 @@ def render_metrics(status: RunStatus | None, dropped_event_counts: Mapping[str, 
     metrics = [_create_gauge("leader", "1 if this coordinator leads.", status is not None), dropped]
     if status is not None:
         metrics += [*_collect_run(status), *_collect_stages(status), *_collect_last_step(status)]
+        metrics += _collect_validation(status)
     return generate_latest(_FixedCollector(metrics))
 
 
@@ -107,6 +108,13 @@ def _collect_last_step(status: RunStatus) -> Iterator[Metric]:
         ["phase"],
         {(phase,): seconds for phase, seconds in step.phase_seconds.items()},
     )
+
+
+def _collect_validation(status: RunStatus) -> Iterator[Metric]:
+    for latest in status.validations[-1:]:
+        yield _create_gauge("validation_loss", "The latest held-out loss.", latest.loss)
+        yield _create_gauge("validation_step", "The step count of its weights.", latest.step_count)
+        yield _create_gauge("validation_samples", "Its verified samples.", latest.sample_count)
 
 
 def _create_gauge(name: str, description: str, value: float) -> Metric:

@@ -101,6 +101,15 @@ class DataVersion(msgspec.Struct, frozen=True):
     token_count: int
 
 
+class Validation(msgspec.Struct, frozen=True):
+    """The mean token loss of held-out samples, on the replicas after `step_count` steps."""
+
+    step_count: int
+    loss: float
+    sample_count: int
+    """The samples that passed every check. `loss` omits the others."""
+
+
 class Record(msgspec.Struct, tag=True, frozen=True):
     """Base class of all records."""
 
@@ -214,6 +223,7 @@ class Commit(Record, frozen=True):
     """The samples, as half-open ranges. If empty, they are the next ones of the data cursor."""
     staleness: int = 0
     """The number of steps that were committed while the attempt was open."""
+    validation: Validation | None = None
 
     @property
     def weight_version(self) -> int:

@@ -5,7 +5,7 @@ from typing import Literal
 import msgspec
 
 from stagewise.protocol.base import Message
-from stagewise.protocol.records import Evidence
+from stagewise.protocol.records import Evidence, Validation
 from stagewise.protocol.settings import SettingValues
 
 WorkerState = Literal["active", "shadow", "downloading", "offline", "evicted"]
@@ -94,6 +94,8 @@ class RunStatus(Message, frozen=True):
     """The time that the remaining steps take at `step_seconds` each."""
     leader_unix_time: float | None = None
     """When `leader` took the lead. None if the status does not come from it."""
+    validations: tuple[Validation, ...] = ()
+    """Oldest first. Those of a long run are subsampled."""
 
 
 class GetStatus(Message, frozen=True):

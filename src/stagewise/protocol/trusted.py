@@ -42,6 +42,8 @@ class Plan(StageMessage, frozen=True):
     """Input token IDs by microbatch. Empty except at the first stage."""
     labels: list[bytes]
     """Target token IDs by microbatch. Empty except at the last stage."""
+    held_out_count: int = 0
+    """The microbatches after those of `sample_ids`. They have only a forward pass."""
 
 
 class HandOff(StageMessage, frozen=True):
@@ -91,6 +93,8 @@ class ReduceReport(Message, frozen=True):
     """Of the sum of the weight gradients."""
     loss_sum: float
     convictions: list[Conviction]
+    held_out_losses: dict[int, float] = msgspec.field(default_factory=dict)
+    """By held-out microbatch that audits confirmed here, its loss. 0 except at the last stage."""
 
 
 class Prepare(StageMessage, frozen=True):

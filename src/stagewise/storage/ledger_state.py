@@ -31,6 +31,7 @@ from stagewise.protocol.records import (
     Rollback,
     Settings,
     StageCommit,
+    Validation,
     WorkerIdentity,
 )
 from stagewise.protocol.settings import SettingValues, apply_stored_settings, hash_settings
@@ -39,6 +40,7 @@ from stagewise.storage.checkpoints import Cursor, select_retained_versions
 from stagewise.storage.record_rules import validate_record
 
 RECENT_STEP_COUNT = 200
+MAX_VALIDATION_COUNT = 512
 
 
 class EvictedWorker(msgspec.Struct, frozen=True):
@@ -110,6 +112,7 @@ class LedgerState(msgspec.Struct):
     routes: dict[int, BlobId] = {}
     """The retained routes, by step."""
     recent_steps: list[StepSummary] = []
+    validations: list[Validation] = []
     retry_counts: dict[int, int] = {}
     """The queue of requeued samples, oldest first: the retries used so far, by sample ID."""
     next_sample_id: int = 0
@@ -263,6 +266,10 @@ class LedgerState(msgspec.Struct):
             )
         )
         del self.recent_steps[:-RECENT_STEP_COUNT]
+        if record.validation is not None:
+            if len(self.validations) >= MAX_VALIDATION_COUNT:
+                del self.validations[1::2]
+            self.validations.append(record.validation)
         self.committed_step_count = version
         self.attempt_count += 1
 
@@ -274,6 +281,7 @@ class LedgerState(msgspec.Struct):
         self._keep_checkpoints([item for item in self.checkpoints if item <= version])
         self.routes = {step: blob_id for step, blob_id in self.routes.items() if step < version}
         self.recent_steps = [item for item in self.recent_steps if item.step < version]
+        self.validations = [item for item in self.validations if item.step_count <= version]
         self.holders = [tuple(filter(None, (item.owner, item.backup))) for item in self.placements]
         self.stale_detectors = list(self.detectors)
         self.discarded_step_count += self.committed_step_count - version

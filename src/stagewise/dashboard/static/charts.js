@@ -63,15 +63,25 @@ function drawChart(container, points, { label, minValue, maxValue, describePoint
   );
 }
 
-export function drawLineChart(container, points, { label, color, minValue }) {
-  const describePoint = (point) => formatNumber(point.values[0], 4);
-  drawChart(container, points, { label, minValue, describePoint }, (getX, getY) => {
+// `markers` are the points of a second, sparse series.
+export function drawLineChart(container, points, { label, color, minValue, markers = [] }) {
+  const values = [...points, ...markers].map((point) => point.values[0]);
+  const options = {
+    label,
+    minValue: minValue ?? Math.min(...values),
+    maxValue: Math.max(...values),
+    describePoint: (point) => formatNumber(point.values[0], 4),
+  };
+  drawChart(container, points, options, (getX, getY) => {
     const coordinates = points.map((point) => [getX(point.step), getY(point.values[0])]);
     const [cx, cy] = coordinates.at(-1);
     const d = `M${coordinates.join("L")}`;
     return [
       createSvgElement("path", { class: "line", d, style: { stroke: color } }),
       createSvgElement("circle", { cx, cy, r: 3, style: { fill: color } }),
+      ...markers.map(({ step, values: [value] }) =>
+        createSvgElement("circle", { class: "point", cx: getX(step), cy: getY(value), r: 3 }),
+      ),
     ];
   });
 }

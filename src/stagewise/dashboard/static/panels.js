@@ -33,6 +33,7 @@ function countWorkers(status, ...states) {
 export function renderSummary(status) {
   const { committed_step_count: committedCount, target_step_count: targetCount } = status;
   const stepTime = status.step_seconds ? `at ${formatDuration(status.step_seconds)} a step` : "";
+  const validation = status.validations.at(-1);
   const peakRate = status.settings["optimizer.learning_rate"]?.toExponential(2) ?? "–";
   const liveCount = countWorkers(status, "active", "shadow", "downloading");
   const refusedCount = formatCount(status.refused_attempt_count);
@@ -43,6 +44,11 @@ export function renderSummary(status) {
       createBar(committedCount / targetCount),
     ],
     ["Training loss", status.recent_steps.at(-1)?.loss?.toFixed(3) ?? "–", "nats per token"],
+    [
+      "Held-out loss",
+      validation?.loss?.toFixed(3) ?? "–",
+      validation ? `step ${formatCount(validation.step_count)}, n = ${validation.sample_count}` : "",
+    ],
     ["Learning rate", status.learning_rate.toExponential(2), `peak ${peakRate}`],
     ["Goodput", formatNumber(status.goodput), "microbatches/s"],
     ["Training time remaining", formatDuration(status.remaining_seconds || null), stepTime],
@@ -123,7 +129,11 @@ export function renderLossChart({ status, loss_curve }) {
   const isCurveLonger = curvePoints[0]?.step < recentPoints[0]?.step;
   const points =
     getElement("loss-range").value === "all" && isCurveLonger ? curvePoints : recentPoints;
+  const markers = status.validations
+    .filter(({ step_count }) => step_count >= points[0]?.step)
+    .map(({ step_count, loss }) => ({ step: step_count, values: [loss] }));
   drawLineChart(getElement("loss-chart"), points, {
+    markers,
     label: "Training loss",
     color: "var(--accent)",
   });

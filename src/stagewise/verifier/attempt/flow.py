@@ -75,6 +75,8 @@ class Flow:
         self._drop_count = 0
         self.problem: str | None = None
         """Set if a worker declined tasks, although the model is finite for its peers."""
+        self.held_out: list[WorkItem] = []
+        """The held-out microbatches that passed the forward seal."""
         self.first_arrival_time: float | None = None
         self._seal_times: dict[int, float] = {}
         """By neighbouring stage, when this stage sent a `Seal` that is not confirmed yet."""
@@ -89,7 +91,7 @@ class Flow:
             address = (plan.attempt, plan.stage_index, Direction.FORWARD)
             self._inbox.put(Direction.FORWARD, HandOff(*address, microbatches, plan.tokens))
             self._inbox.put(Direction.FORWARD, Seal(*address, microbatches))
-        self._upload_requests.begin_flow(len(plan.sample_ids))
+        self._upload_requests.begin_flow(len(plan.sample_ids) + plan.held_out_count)
         async with self._group:
             self._group.create_task(self._run_forward_pass())
             passed = await self._run_pass(Direction.BACKWARD)
@@ -112,8 +114,9 @@ class Flow:
 
     async def _run_forward_pass(self) -> None:
         passed = await self._run_pass(Direction.FORWARD)
-        work_items = self._shares.work_items
-        self._upload_requests.record_forward_seal([work_items[index] for index in passed])
+        work_items = [self._shares.work_items[index] for index in passed]
+        self.held_out = [work for work in work_items if work.is_held_out]
+        self._upload_requests.record_forward_seal(work_items)
 
     async def _run_pass(self, direction: Direction) -> list[int]:
         """Return the microbatches that are untainted after this stage in `direction`."""
@@ -127,7 +130,8 @@ class Flow:
                 self._tasks.pool.detector.add_failure(worker_id)
                 self.problem = f"worker {worker_id} computed values that are not finite"
         passed = self._seal_cohort(direction, cohort)
-        self._drop_count += len(untainted) - len(passed)
+        dropped = set(untainted).difference(passed)
+        self._drop_count += sum(not self._is_held_out(index) for index in dropped)
         return passed
 
     async def _relay_results(self, direction: Direction) -> list[int]:
@@ -172,11 +176,15 @@ class Flow:
             self.first_arrival_time = asyncio.get_running_loop().time()
         if hand_off.direction is Direction.FORWARD:
             for index, payload in arrivals:
+                is_held_out = self._is_held_out(index)
+                if is_held_out and index >= self._shares.compute_total_limit():
+                    continue  # It must not displace a training microbatch that arrives later.
                 if not self._shares.has_room():
                     self.problem = NO_MEMORY_CAUSE
                     break
                 labels = self._plan.labels[index] if self._layout.is_last else b""
-                work_items[index] = WorkItem(index, payload, labels, self._shares.draw_link())
+                link = self._shares.draw_link()
+                work_items[index] = WorkItem(index, payload, labels, link, is_held_out=is_held_out)
             self._dispatch_tasks(
                 self._run_forward,
                 [work_items[index] for index in hand_off.microbatches if index in work_items],
@@ -244,6 +252,8 @@ class Flow:
             payloads = [work.input_gradient for work in work_items]
         else:
             work_items = [work for work in work_items if codecs.is_output_finite(work.output)]
+            if self._layout.is_last:
+                work_items = [work for work in work_items if not work.is_held_out]
             payloads = [b"" if self._layout.is_last else work.output for work in work_items]
         if work_items:
             microbatches = [work.microbatch for work in work_items]
@@ -256,14 +266,20 @@ class Flow:
         passed = []
         for microbatch, result in results.items():
             if result.flag and result.flag.is_violation:
-                self._flags[microbatch] = result.worker_id
+                if not self._is_held_out(microbatch):
+                    self._flags[microbatch] = result.worker_id
             elif not self._tasks.pool.detector.is_evicted(result.worker_id):
                 passed.append(microbatch)
         if (target := self._find_target(direction)) is not None:
-            confirmation = self._send(Seal(self._plan.attempt, *target, passed))
+            is_forward = target[1] is Direction.FORWARD
+            continuing = [index for index in passed if is_forward or not self._is_held_out(index)]
+            confirmation = self._send(Seal(self._plan.attempt, *target, continuing))
             if confirmation is not None:
                 self._group.create_task(self._confirm_delivery(confirmation, target[0]))
         return passed
+
+    def _is_held_out(self, microbatch: int) -> bool:
+        return microbatch >= len(self._plan.sample_ids)
 
     def _find_target(self, direction: Direction) -> tuple[int, Direction] | None:
         """Return the next stage and direction on the path, which turns at the last stage."""

@@ -40,7 +40,9 @@ class OpenAttempt:
         if self.flow.first_arrival_time is not None:
             pool.capacity.lead_times.append(self.flow.first_arrival_time - start_time)
         min_count = MIN_EARLY_UPLOAD_FRACTION * len(self._plan.sample_ids)
-        self.reduction.begin_collection(list(report.hops), len(report.hops) >= min_count)
+        self.reduction.begin_collection(
+            list(report.hops), self.flow.held_out, len(report.hops) >= min_count
+        )
         return report
 
     async def run_round(self, admitted: list[int]) -> ReduceReport:

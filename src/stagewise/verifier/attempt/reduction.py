@@ -14,6 +14,7 @@ from torch import Tensor
 from stagewise.protocol.trusted import ReduceReport
 from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.attempt.gradient_sum import compute_squared_norm, sum_uploads
+from stagewise.verifier.attempt.held_out import HeldOutAudit
 from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict, audit_unused_results
 from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.attempt.upload_requests import UploadRequests
@@ -30,6 +31,7 @@ class Reduction:
         self._shares = shares
         self._tasks = shares.tasks
         self._auditors = auditors
+        self._held_out_audit = HeldOutAudit(shares.tasks, auditors)
         self.upload_requests = UploadRequests(shares)
         self.accepted: list[ShareAudit] = []
         self._rejected: set[int] = set()
@@ -38,8 +40,11 @@ class Reduction:
         self.gradient_sum: Tensor | None = None
         """The sum over `admitted`, if the last round rejected nothing."""
 
-    def begin_collection(self, passed: list[int], expects_admission: bool) -> None:
+    def begin_collection(
+        self, passed: list[int], held_out: list[WorkItem], expects_admission: bool
+    ) -> None:
         """Start the audits and the uploads, while the backward pass is still at earlier stages."""
+        self._background_tasks += self._held_out_audit.start_audits(held_out)
         self._audit_others(set(passed))
         if expects_admission:
             self._background_tasks.append(asyncio.create_task(self._collect_uploads(passed)))
@@ -88,8 +93,9 @@ class Reduction:
             if len(worker_ids := work_items[index].worker_ids) > 1
         }
         convictions = self._tasks.pool.detector.get_convictions()
+        losses = self._held_out_audit.compute_losses()
         return ReduceReport(
-            sorted(self._rejected), added_workers, squared_norm, loss_sum, convictions
+            sorted(self._rejected), added_workers, squared_norm, loss_sum, convictions, losses
         )
 
     def _audit_others(self, microbatches: Container[int]) -> None:

@@ -34,6 +34,10 @@ class Shares:
         links = self.active.links.values()
         return not links or any(self._can_accept(link, microbatch_count) for link in links)
 
+    def compute_total_limit(self) -> int:
+        """Return the number of microbatches for which the active workers have memory."""
+        return sum(link.max_share_size for link in self.active.links.values())
+
     def draw_link(self, microbatch_count: int = 1) -> WorkerLink:
         if not self.has_room(microbatch_count):
             raise RequestError("stalled", NO_MEMORY_CAUSE)

@@ -63,6 +63,7 @@ class UploadRequests:
                 share = self._shares.find_complete_share(link, self._microbatch_count)
             else:
                 share = self._sealed_shares.get(link, [])
+            share = [work for work in share if not work.is_held_out]
             if share and self._returned.issuperset(share):
                 self._slow_links.remove(link)
                 self._requests[frozenset(share)] = asyncio.create_task(self._request_upload(share))

@@ -36,6 +36,7 @@ class WorkItem:
     output_gradient: bytes = b""
     results: dict[Direction, Result] = field(default_factory=dict)
     is_audited: bool = False
+    is_held_out: bool = False
 
     @property
     def output(self) -> bytes:

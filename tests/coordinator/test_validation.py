@@ -1,0 +1,46 @@
+"""The held-out loss that workers compute during a run."""
+
+import json
+
+import pytest
+
+from stagewise.coordinator.validation import count_held_out_samples, create_validation
+from stagewise.protocol.records import Validation
+from stagewise.protocol.trusted import ReduceReport
+from tests.cluster import create_config, invoke_command, start_cluster
+
+SAMPLE_COUNT = 12
+OVERRIDES = [
+    "training.validation_interval_steps=2",
+    f"training.validation_sample_count={SAMPLE_COUNT}",
+    "training.max_steps_in_flight=1",
+    "storage.checkpoint_interval_steps=2",
+    "storage.checkpoint_count=100",
+    "monitoring.dashboard=false",
+]
+
+
+def test_only_samples_that_every_stage_confirmed_are_averaged():
+    stage_losses = [{8: 0.0, 9: 0.0}, {8: 0.0, 9: 0.0, 10: 0.0}, {8: 2.0, 9: 3.0, 10: 0.1}]
+    reports = [ReduceReport([], {}, 0.0, 0.0, [], losses) for losses in stage_losses]
+    assert create_validation(7, reports) == Validation(7, 2.5, 2)
+
+
+def test_run_without_held_out_data_has_no_validation():
+    assert count_held_out_samples(create_config(OVERRIDES), 2) == SAMPLE_COUNT
+    assert count_held_out_samples(create_config([*OVERRIDES, "data.validation_fraction=0"]), 2) == 0
+
+
+def test_held_out_loss_matches_evaluate_and_omits_corrupt_results(tmp_path):
+    attacks = ["drift,size=0.02,stage=0,target=activation,start_step=4"]
+    sizes = {"steps": 15, "stage_count": 2, "workers_per_stage": 4}
+    with start_cluster(tmp_path, attacks, OVERRIDES, **sizes) as cluster:
+        status = cluster.wait_until_finished()
+    validations = {item.step_count: item for item in status.validations}
+    assert status.recent_steps[2].admitted_count == cluster.config.training.microbatch_count
+    assert sum(item.sample_count for item in validations.values()) < 7 * SAMPLE_COUNT
+    for step in (2, 14):
+        options = ["--step", step, "--samples", SAMPLE_COUNT, "--json"]
+        expected = json.loads(invoke_command("evaluate", tmp_path, *options))["validation_loss"]
+        assert validations[step].loss == pytest.approx(expected, rel=1e-5)
+    assert f"{validations[14].loss:.4f} after 14 steps" in invoke_command("status", tmp_path)
