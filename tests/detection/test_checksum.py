@@ -49,8 +49,15 @@ def test_gross_upload_is_a_violation(stage_index, name):
 
 @STAGE_CASES
 def test_gradient_of_other_samples_is_flagged(stage_index):
+    """In the first steps, these gradients can differ by less than the noise of one bit."""
     batch, _ = get_share(stage_index)
-    assert batch.evaluate_upload(batch.compute_gradient([3, 4, 5]), SHARE_SIZE, "int1")
+    assert batch.evaluate_upload(batch.compute_gradient([3, 4, 5]), SHARE_SIZE, "int4")
+
+
+@STAGE_CASES
+def test_gradient_of_an_earlier_step_is_flagged(stage_index):
+    stale = next(run_steps(RunConfig(model=MODEL), 1))[stage_index].compute_gradient([0, 1, 2])
+    assert get_share(stage_index)[0].evaluate_upload(stale, SHARE_SIZE, "int1")
 
 
 @STAGE_CASES
