@@ -125,6 +125,8 @@ class SchedulingConfig(Section, frozen=True, kw_only=True):
     verifier reassigns sooner if the stage's measured latencies allow. Never gives a strike."""
     min_workers_per_stage: PositiveInt = 1
     """The first step waits until each stage has this many workers."""
+    rebalance_seconds: PositiveFloat = 30.0
+    """After a worker has been absent for this long, one from another stage may replace it."""
 
 
 class VerificationConfig(Section, frozen=True, kw_only=True):
@@ -187,6 +189,8 @@ class LocalConfig(Section, frozen=True, kw_only=True):
     alternate_kernel_fraction: Fraction = 0.0
     """The fraction of each stage's workers that use the other implementation of the model's
     operations. It rounds differently, as another device does."""
+    pin_workers: bool = True
+    """If false, the coordinator draws the stages of honest workers, and may move them."""
     verifier_count: PositiveInt | None = None
     """Verifiers beyond `model.stage_count` are standbys. Default: one a stage, and at least 2."""
     coordinator_count: PositiveInt = 1

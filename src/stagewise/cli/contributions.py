@@ -28,8 +28,10 @@ def command(run_directory: RunDirectory, worker_id: int, is_json: bool) -> None:
         stage_index = state.workers[worker_id].stage_index
 
         def get_roles(commit: Commit) -> tuple[bool, bool]:
-            stage = commit.stages[stage_index]
-            return worker_id in stage.contributors, worker_id in stage.auditors
+            return (
+                any(worker_id in stage.contributors for stage in commit.stages),
+                any(worker_id in stage.auditors for stage in commit.stages),
+            )
 
         roles = summarize_steps(ledger.iterate_entries(), get_roles)
     steps = [step for step, (is_contributor, _) in enumerate(roles) if is_contributor]

@@ -13,18 +13,16 @@ MAX_ENROLMENT_SIZE = 1024
 def create_identities(
     applications: Iterable[Application],
     ledger: LedgerState,
-    live_counts: list[int],
+    capacities: list[float],
     generator: random.Random,
 ) -> tuple[WorkerIdentity, ...]:
     """Return identities for the applications whose key and invitation are both unused.
 
     A worker cannot choose its stage. It gets the one that its invitation names, or else a random
-    one of those with the fewest workers, where an enrolled worker that is offline counts half.
+    one of those with the least live capacity.
     """
-    sizes = [
-        (len(enrolled) + live_count) / 2
-        for enrolled, live_count in zip(ledger.eligible_worker_ids, live_counts, strict=True)
-    ]
+    # Rounded, so that the draw is among several stages.
+    sizes = list(map(round, capacities))
     identities: dict[bytes, WorkerIdentity] = {}
     invitation_ids = set()
     for application in applications:
@@ -37,11 +35,12 @@ def create_identities(
         if stage_index is None or not 0 <= stage_index < len(sizes):
             smallest = min(sizes)
             stage_index = generator.choice([i for i, size in enumerate(sizes) if size == smallest])
+        is_pinned = stage_index == application.stage_index
         sizes[stage_index] += 1
         invitation_ids.add(invitation_id)
         worker_id = len(ledger.workers) + len(identities)
         identities[key] = WorkerIdentity(
-            worker_id, stage_index, key, invitation_id, application.name
+            worker_id, stage_index, key, invitation_id, application.name, is_pinned
         )
         if len(identities) == MAX_ENROLMENT_SIZE:
             break

@@ -10,6 +10,7 @@ from stagewise.protocol.records import (
     Enrolment,
     Eviction,
     InvitationBinding,
+    Rebalance,
     Record,
     Refusal,
     Revocation,
@@ -82,6 +83,8 @@ def _get_record_fields(record: Record) -> list[dict[str, Any]]:
             return [{"worker_id": worker_id} for worker_id in record.worker_ids.values()]
         case Revocation():
             return [{"invitation_count": len(record.invitation_ids)}]
+        case Rebalance():
+            return [{"worker_id": m.worker_id, "stage_index": m.stage_index} for m in record.moves]
         case Eviction():
             return [msgspec.to_builtins(conviction) for conviction in record.convictions]
     fields = msgspec.to_builtins(record)

@@ -6,6 +6,7 @@ Each attempt evaluates its results with its own immutable `Inspector`, so severa
 import statistics
 from collections.abc import Container, Sequence
 
+import msgspec
 from torch import Tensor
 
 from stagewise.config import RunConfig
@@ -63,6 +64,17 @@ class StageDetector:
 
     def get_record(self, worker_id: int) -> WorkerRecord:
         return self.state.records.get(worker_id, _EMPTY_RECORD)
+
+    def export_record(self, worker_id: int) -> bytes:
+        record = self.state.records.get(worker_id)
+        return b"" if record is None else msgspec.msgpack.encode(record)
+
+    def import_record(self, worker_id: int, data: bytes) -> None:
+        """Adopt the record of another stage, unless the one here continues it."""
+        record = msgspec.msgpack.decode(data, type=WorkerRecord)
+        current = self.state.records.setdefault(worker_id, record)
+        if current.failures.attempt_number < record.failures.attempt_number:
+            self.state.records[worker_id] = record
 
     def is_suspect(self, worker_id: int) -> bool:
         return eviction_policy.is_suspect(self.get_record(worker_id), self.attempt_number)

@@ -58,8 +58,9 @@ def _create_worker_spec(
     generator = random.Random(f"{config.training.seed}/{name}")
     link = draw_worker_link(local, generator)
     worker_count = config.model.stage_count * local.workers_per_stage
+    pinned_stage = stage_index if local.pin_workers or name in attacks else None
     worker = WorkerSpec(
-        invitation=create_invitation(credentials, config.cluster, stage_index, invitation_id=name),
+        invitation=create_invitation(credentials, config.cluster, pinned_stage, invitation_id=name),
         private_key=derive_secret(credentials.run_secret, f"local {name}"),
         uses_alternate_kernels=slot
         < round(local.alternate_kernel_fraction * local.workers_per_stage),

@@ -62,6 +62,17 @@ class WorkerIdentity(msgspec.Struct, frozen=True):
     invitation_id: str
     name: str
     """Chosen by the volunteer; untrusted text."""
+    is_pinned: bool = True
+    """False only if the worker's invitation is known to name no stage."""
+
+
+class WorkerMove(msgspec.Struct, frozen=True):
+    """A worker's new stage."""
+
+    worker_id: int
+    stage_index: int
+    record: bytes
+    """Its `WorkerRecord`, as the detector of its previous stage encoded it."""
 
 
 class Placement(msgspec.Struct, frozen=True):
@@ -144,6 +155,12 @@ class Enrolment(Record, frozen=True):
     """Workers traded their invitations for identities."""
 
     workers: tuple[WorkerIdentity, ...]
+
+
+class Rebalance(Record, frozen=True):
+    """Workers move to other stages, with their strikes and failures."""
+
+    moves: tuple[WorkerMove, ...]
 
 
 class InvitationBinding(Record, frozen=True):
@@ -266,6 +283,7 @@ AnyRecord = (
     | Revocation
     | Restore
     | Rollback
+    | Rebalance
 )
 
 

@@ -157,6 +157,9 @@ class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
     worker_id: int
     state: WorkerState
     uplink_bits_per_second: float | None
+    is_suspect: bool = False
+    record: bytes = b""
+    """The encoded `WorkerRecord`. Empty for a worker that has never failed."""
 
 
 class StageReport(msgspec.Struct, frozen=True):
@@ -165,6 +168,7 @@ class StageReport(msgspec.Struct, frozen=True):
     stall_cause: str | None
     """None if the stage can run an attempt."""
     workers: list[WorkerReport]
+    is_loaded: bool = False
 
 
 class Capacity(msgspec.Struct, frozen=True):

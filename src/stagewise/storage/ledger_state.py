@@ -24,6 +24,7 @@ from stagewise.protocol.records import (
     InvitationBinding,
     Pause,
     Placement,
+    Rebalance,
     Record,
     Refusal,
     Restore,
@@ -33,6 +34,7 @@ from stagewise.protocol.records import (
     StageCommit,
     Validation,
     WorkerIdentity,
+    WorkerMove,
 )
 from stagewise.protocol.settings import SettingValues, apply_stored_settings, hash_settings
 from stagewise.protocol.status import StepSummary
@@ -92,6 +94,8 @@ class LedgerState(msgspec.Struct):
     """Worker IDs, by the ID of an invitation that they presented after their enrolment."""
     eligible_worker_ids: list[set[int]] = []
     """By stage index, the workers that are enrolled and not evicted."""
+    moved_records: dict[int, bytes] = {}
+    """By worker ID, the `WorkerMove.record` of its last move, unless that is empty."""
     evictions: dict[int, EvictedWorker] = {}
     committed_step_counts: dict[int, int] = {}
     """By worker ID, for every enrolled worker."""
@@ -184,6 +188,9 @@ class LedgerState(msgspec.Struct):
                 self.storage = self.resolve_config(RunConfig()).storage
             case Enrolment():
                 self._apply_enrolment(record)
+            case Rebalance():
+                for move in record.moves:
+                    self._move_worker(move)
             case Eviction():
                 self._apply_eviction(record)
             case Assignment():
@@ -223,6 +230,15 @@ class LedgerState(msgspec.Struct):
             self.used_invitation_ids.add(worker.invitation_id)
             self.eligible_worker_ids[worker.stage_index].add(worker.worker_id)
             self.committed_step_counts[worker.worker_id] = 0
+
+    def _move_worker(self, move: WorkerMove) -> None:
+        previous = self.workers[move.worker_id]
+        worker = msgspec.structs.replace(previous, stage_index=move.stage_index)
+        self.workers[worker.worker_id] = self.workers_by_key[worker.public_key] = worker
+        self.eligible_worker_ids[previous.stage_index].remove(worker.worker_id)
+        self.eligible_worker_ids[worker.stage_index].add(worker.worker_id)
+        if move.record:
+            self.moved_records[worker.worker_id] = move.record
 
     def _apply_eviction(self, record: Eviction) -> None:
         for conviction in record.convictions:

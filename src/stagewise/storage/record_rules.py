@@ -17,6 +17,7 @@ from stagewise.protocol.records import (
     Epoch,
     Eviction,
     Genesis,
+    Rebalance,
     Record,
     Refusal,
     Rollback,
@@ -50,6 +51,8 @@ def validate_record(state: LedgerState, record: Record) -> None:
             validate_settings(state.model, state.settings, record.values)
         case Enrolment():
             _validate_enrolment(state, record)
+        case Rebalance():
+            _validate_rebalance(state, record)
         case Eviction():
             for conviction in record.convictions:
                 if conviction.worker_id not in state.workers:
@@ -93,6 +96,15 @@ def _validate_enrolment(state: LedgerState, record: Enrolment) -> None:
     for field_name in ("worker_id", "public_key", "invitation_id"):
         if _has_duplicates([getattr(worker, field_name) for worker in record.workers]):
             raise RecordError(f"two workers of one enrolment have the same {field_name}")
+
+
+def _validate_rebalance(state: LedgerState, record: Rebalance) -> None:
+    for move in record.moves:
+        worker = state.workers.get(move.worker_id)
+        if worker is None or worker.is_pinned or move.worker_id in state.evictions:
+            raise RecordError(f"worker {move.worker_id} is pinned, evicted or not enrolled")
+        if not 0 <= move.stage_index < len(state.stages):
+            raise RecordError(f"stage_index {move.stage_index} does not exist")
 
 
 def _validate_rollback(state: LedgerState, record: Rollback) -> None:

@@ -180,8 +180,9 @@ class Admissions:
         if hosted is not None:
             async with asyncio.timeout(JOIN_TIMEOUT_SECONDS):
                 await hosted.has_finished_loading.wait()
-        is_evicted = identity.worker_id in self._mirror.state.evictions
-        if hosted is None or hosted.stage is None or is_evicted or connection.is_closed:
+        eligible_ids = self._mirror.state.eligible_worker_ids[identity.stage_index]
+        is_eligible = identity.worker_id in eligible_ids
+        if hosted is None or hosted.stage is None or not is_eligible or connection.is_closed:
             raise RequestError("unavailable", f"{self._name} does not serve this worker now")
         if settings_hash != self._mirror.state.settings_hash:
             raise RequestError("unavailable", "the settings have changed since the admission")

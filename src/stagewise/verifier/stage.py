@@ -141,7 +141,10 @@ class Stage:
             return False
         self._confirmed_detector = ledger.detectors[stage_index]
         self._detector.follow_ledger(ledger.attempt_count, ledger.evictions)
-        self.workers.disconnect_evicted(ledger.evictions)
+        eligible_ids = ledger.eligible_worker_ids[stage_index]
+        for worker_id in sorted(eligible_ids.intersection(ledger.moved_records)):
+            self._detector.import_record(worker_id, ledger.moved_records[worker_id])
+        self.workers.disconnect_ineligible(eligible_ids)
         self.workers.accepted_counts = ledger.accepted_microbatch_counts
         self.workers.audited_counts = ledger.audited_microbatch_counts
         for attempt_id in list(self._attempts):
@@ -165,7 +168,7 @@ class Stage:
             # After an eviction, the stage may never reach `min_workers_per_stage` again.
             is_first_attempt = ledger.attempt_count == 0 and not ledger.evictions
             cause = workers.find_stall_cause(enrolled_count, is_first_attempt)
-        return StageReport(cause, workers.report_workers())
+        return StageReport(cause, workers.report_workers(), is_loaded=True)
 
     def _get_open_attempt(self, attempt: AttemptId) -> OpenAttempt:
         if attempt not in self._attempts:

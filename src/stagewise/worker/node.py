@@ -1,6 +1,7 @@
 """The worker node: join the run, serve the stage's verifier, and rejoin after a failure."""
 
 import asyncio
+import gc
 import math
 from collections.abc import Callable, Mapping
 
@@ -48,7 +49,7 @@ async def run_worker(
     drain = drain or asyncio.Event()
     joiner = Joiner(host, invitation, key, name, download_rate, known_verifiers or {})
     engine: Engine | None = None
-    compression: CompressionConfig | None = None
+    engine_settings: tuple[int, CompressionConfig] | None = None
     owner: str | None = None
     while not drain.is_set():
         progress.verifier, progress.activity = None, "connecting to the run"
@@ -61,10 +62,13 @@ async def run_worker(
             progress.verifier = admission.owner
             if on_admission is not None:
                 on_admission(admission)
-            if admission.compression != compression:
+            settings = (admission.stage_index, admission.compression)
+            if engine is not None and settings != engine_settings:
                 # Release the device's memory before the next engine allocates it.
-                engine, compression = None, admission.compression
+                engine = None
+                gc.collect()
             if engine is None:
+                engine_settings = settings
                 progress.activity = "testing the device"
                 layout = create_layout(admission.model, admission.stage_index)
                 engine = await _create_engine(host, layout, admission.compression, create_executor)
@@ -72,6 +76,7 @@ async def run_worker(
                 host = select_compute_host(host, layout.parameter_count * token_count)
             session = Session(host, connection, engine, progress, compute_rate)
             owner = await session.run(joiner, admission.owner, drain)
+            del session
         except WorkerError:
             if engine is not None:
                 await save_replica(host, engine)

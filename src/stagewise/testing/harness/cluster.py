@@ -64,7 +64,8 @@ class SimulatedCluster:
         """Start a new identity. It has the link that `stagewise local` draws for its name."""
         config, slot = self.config, len(self.list_workers(stage_index))
         name, local = f"worker-{stage_index}-{slot}", config.local
-        invitation = create_invitation(self._credentials, config.cluster, stage_index, name)
+        pinned_stage = stage_index if local.pin_workers else None
+        invitation = create_invitation(self._credentials, config.cluster, pinned_stage, name)
         codecs = StageCodecs(create_layout(config.model, stage_index), config.compression)
         is_alternate = slot < round(local.alternate_kernel_fraction * local.workers_per_stage)
         worker = SimulatedWorker(self._network, name, codecs, invitation, is_alternate)

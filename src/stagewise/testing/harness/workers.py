@@ -13,8 +13,9 @@ from torch import Tensor
 from stagewise.codecs.rotation import BlockRotation
 from stagewise.codecs.stage import StageCodecs
 from stagewise.model.executor import StageExecutor
+from stagewise.model.layout import create_layout
 from stagewise.protocol.base import Message
-from stagewise.protocol.worker import Backward, Forward, Upload
+from stagewise.protocol.worker import Admission, Backward, Forward, Upload
 from stagewise.testing.adversaries.exchange import Exchange
 from stagewise.testing.attack import OPERANDS, AttackSpec
 from stagewise.testing.attack_executor import AttackingExecutor, AttackObserver
@@ -58,6 +59,8 @@ class SimulatedWorker(AttackObserver):
         self._honest_executor = StageExecutor(codecs.layout, "cpu", uses_alternate_kernels)
         self.executor = self._honest_executor
         """Creates the executors of later attempts and audits."""
+        self._uses_alternate_kernels = uses_alternate_kernels
+        self._attack: tuple[AttackSpec, Exchange] | None = None
         self._victim: SimulatedWorker | None = None
         self._logs: dict[int, _AttemptLog] = collections.defaultdict(_AttemptLog)
         self._network, self._codecs, self._invitation = network, codecs, invitation
@@ -70,7 +73,8 @@ class SimulatedWorker(AttackObserver):
     def start_attack(self, spec: AttackSpec, shared_tensors: dict[str, Tensor]) -> None:
         """Turn hostile, with the same identity, connection and history."""
         self.record.attack = str(spec)
-        self.alter_results(spec, Exchange(shared_tensors))
+        self._attack = spec, Exchange(shared_tensors)
+        self.alter_results(*self._attack)
 
     def set_victim(self, victim: "SimulatedWorker") -> None:
         self._victim, victim.link.on_request = victim, victim._log_request
@@ -130,15 +134,31 @@ class SimulatedWorker(AttackObserver):
                 uploads[frozenset(request.microbatches)] = request
 
     def _record_attack(self) -> None:
-        if self.record.attack is not None:
+        if self.record.attack is not None and self.record.first_attack_step is None:
             self.record.first_attack_step = self.executor.step
             self.record.first_attack_attempt = self.executor.attempt_number
 
+    def _follow_admission(self, admission: Admission) -> None:
+        """The coordinator draws and changes the stage of a worker that is not pinned."""
+        if admission.stage_index == self.record.stage_index:
+            return
+        layout = create_layout(admission.model, admission.stage_index)
+        self.record.stage_index = admission.stage_index
+        self._codecs = StageCodecs(layout, admission.compression)
+        self._honest_executor = StageExecutor(layout, "cpu", self._uses_alternate_kernels)
+        self.executor = self._honest_executor
+        if self._attack is not None:
+            self.alter_results(*self._attack)
+
     async def _run_node(self, host: FakeHost) -> None:
-        executor = _ReplaceableExecutor(self)
         with contextlib.suppress(EvictedError):
             await run_worker(
-                host, self._invitation, self._key, lambda *_: executor, name=self.record.name
+                host,
+                self._invitation,
+                self._key,
+                lambda *_: _ReplaceableExecutor(self),
+                name=self.record.name,
+                on_admission=self._follow_admission,
             )
 
 

@@ -63,13 +63,15 @@ def _find_commits(history: History, attempt_count: int, step: int) -> list[Commi
 
 def check_served_weights(history: History) -> Iterator[str]:
     """A task has the weights that were the last committed ones when its attempt opened."""
-    timeline, stage_indices = history.timeline, history.stage_indices
+    timeline = history.timeline
     for attempt, tasks in history.tasks.items():
         if history.get_min_attempt_count(attempt) > timeline.attempt_count:
             yield f"{attempt} has tasks, and the record of an earlier attempt is lost"
         commits = _find_base_commits(history, attempt)
         for task in tasks if None not in commits else ():
-            stages = [commit.stages[stage_indices[task.node]] for commit in filter(None, commits)]
+            # A worker's new stage may give it a shadow share of an attempt before its move.
+            indices = timeline.list_stages(task.node)
+            stages = [commit.stages[index] for commit in filter(None, commits) for index in indices]
             if task.replica_hash not in (None, *(stage.replica_hash for stage in stages)):
                 yield f"{task.node} got uncommitted or outdated weights in {attempt}"
 
@@ -226,16 +228,16 @@ def check_detector_state(history: History) -> Iterator[str]:
 
 def count_attacked_attempts(history: History) -> Counter[str]:
     """Count each gross attacker's attempts with a corrupt result and a live honest peer."""
-    stage_indices = history.stage_indices
+    find_stage = history.timeline.find_stage
     observed = {
-        (stage_indices[result.node], result.attempt)
+        (find_stage(result.node, result.attempt), result.attempt)
         for result in history.select_events(ResultSent)
         if result.node not in history.attacks
     }
     attacked = {
         (result.node, result.attempt.number)
         for result in history.corrupt_microbatches
-        if (stage_indices[result.node], result.attempt) in observed
+        if (find_stage(result.node, result.attempt), result.attempt) in observed
     }
     return Counter(name for name, _ in sorted(attacked))
 

@@ -71,7 +71,7 @@ def find_auditors(history: History, step: CommittedStep, stage_index: int) -> di
     results = [
         result
         for worker in history.timeline.identities
-        if worker.stage_index == stage_index
+        if history.timeline.find_stage(worker.invitation_id, step.commit.attempt) == stage_index
         for result in history.results.get((step.commit.attempt, worker.invitation_id), [])
     ]
     names_by_task = defaultdict(set)

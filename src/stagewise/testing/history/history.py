@@ -53,11 +53,6 @@ class History:
         return {worker.worker_id: worker.invitation_id for worker in self.timeline.identities}
 
     @functools.cached_property
-    def stage_indices(self) -> dict[str, int]:
-        """By worker name."""
-        return {worker.invitation_id: worker.stage_index for worker in self.timeline.identities}
-
-    @functools.cached_property
     def tasks(self) -> Mapping[AttemptId, list[TaskReceived]]:
         tasks = defaultdict(list)
         for event in self.select_events(TaskReceived):

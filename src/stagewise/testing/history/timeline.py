@@ -6,12 +6,14 @@ from dataclasses import dataclass
 
 from stagewise.protocol.records import (
     Assignment,
+    AttemptId,
     Commit,
     Enrolment,
     Epoch,
     Eviction,
     Evidence,
     Placement,
+    Rebalance,
     Record,
     Refusal,
     Rollback,
@@ -54,6 +56,8 @@ class Timeline:
         """For each `Settings`: its epoch, the count of ended attempts and the steps in flight."""
         self._discarded_branches: list[tuple[int, list[CommittedStep]]] = []
         """For each rollback, the count of ended attempts and `steps` before it."""
+        self._stages: dict[str, list[tuple[tuple[int, int], int]]] = {}
+        """By invitation ID, each stage of the worker, with its first epoch and attempt number."""
         self._placements: tuple[Placement, ...] = ()
         for record in records:
             self.add_record(record)
@@ -71,6 +75,13 @@ class Timeline:
                 self._placements = record.placements
             case Enrolment():
                 self.identities += record.workers
+                for worker in record.workers:
+                    self._stages[worker.invitation_id] = [((0, 0), worker.stage_index)]
+            case Rebalance():
+                names = {item.worker_id: item.invitation_id for item in self.identities}
+                for move in record.moves:
+                    start = (self.epoch, self.attempt_count)
+                    self._stages[names[move.worker_id]].append((start, move.stage_index))
             case Eviction():
                 for item in record.convictions:
                     self.evictions.setdefault(item.worker_id, (self.attempt_count, item.evidence))
@@ -81,6 +92,18 @@ class Timeline:
                 self.steps = self.steps[: record.step_count]
             case Commit():
                 self._add_commit(record)
+
+    def find_stage(self, name: str, attempt: AttemptId | None = None) -> int | None:
+        """Return the stage of the worker with invitation ID `name` in `attempt`. Default: now."""
+        stages = [
+            stage_index
+            for start, stage_index in self._stages.get(name, ())
+            if attempt is None or start <= (attempt.epoch, attempt.number)
+        ]
+        return stages[-1] if stages else None
+
+    def list_stages(self, name: str) -> list[int]:
+        return [stage_index for _, stage_index in self._stages[name]]
 
     def select_branches(self, attempt_count: int | None = None) -> list[list[CommittedStep]]:
         """Return the versions of `steps` that were current at `attempt_count`. Default: all."""

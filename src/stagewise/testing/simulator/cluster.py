@@ -155,7 +155,8 @@ class Cluster:
             _format_worker_name(stage_index, slot),
             scenario.attacks.get((stage_index, slot)),
         )
-        invitation = create_invitation(self._credentials, self.config.cluster, stage_index, name)
+        pinned_stage = stage_index if self.config.local.pin_workers or attack else None
+        invitation = create_invitation(self._credentials, self.config.cluster, pinned_stage, name)
         key = WorkerKey(self.network.world.random.randbytes(SECRET_BYTES))
         if attack is not None:
             self.attacks[name] = attack

@@ -94,10 +94,10 @@ class StageWorkers:
         self.pool.request_self_test(link)
         self._new_links.put_nowait(link)
 
-    def disconnect_evicted(self, evicted_ids: Container[int]) -> None:
-        for link in [link for link in self.pool.links.values() if link.worker_id in evicted_ids]:
+    def disconnect_ineligible(self, eligible_ids: Container[int]) -> None:
+        for link in [link for key, link in self.pool.links.items() if key not in eligible_ids]:
             self.pool.remove_link(link)
-            link.connection.close("evicted")
+            link.connection.close("the worker is evicted or has moved to another stage")
 
     def publish_step(self, state: StageState, delta: memoryview) -> None:
         self._version = state.version
@@ -139,8 +139,15 @@ class StageWorkers:
         return None
 
     def report_workers(self) -> list[WorkerReport]:
+        detector = self.pool.detector
         return [
-            WorkerReport(worker_id, self._get_state(link), 8 * link.uplink)
+            WorkerReport(
+                worker_id,
+                self._get_state(link),
+                8 * link.uplink,
+                detector.is_suspect(worker_id),
+                detector.export_record(worker_id),
+            )
             for worker_id, link in self.pool.links.items()
         ]
 

@@ -1,0 +1,107 @@
+import random
+from collections import Counter
+
+import pytest
+
+from stagewise.config import ModelConfig
+from stagewise.coordinator.enrolment import create_identities
+from stagewise.coordinator.rebalancing import WorkerCensus, plan_moves
+from stagewise.protocol.records import Enrolment, Genesis, Rebalance, WorkerIdentity, WorkerMove
+from stagewise.protocol.trusted import Application, StageReport, WorkerReport
+from stagewise.storage.errors import RecordError
+from tests.storage.records import create_state
+
+TIMEOUT_SECONDS = 30
+
+
+class Run:
+    """Worker `i` starts in stage `i // stage_size`."""
+
+    def __init__(self, stage_count, stage_size, is_pinned=False):
+        workers = tuple(
+            WorkerIdentity(index, index // stage_size, index.to_bytes(2), str(index), "", is_pinned)
+            for index in range(stage_count * stage_size)
+        )
+        genesis = Genesis("run", ModelConfig(stage_count=stage_count))
+        self.state = create_state([genesis, Enrolment(workers)])
+        self.online = {key: WorkerReport(key, "active", 1e6) for key in self.state.workers}
+        self.loading_stages = set()
+        self.census, self.now = WorkerCensus(), 0
+        self.advance_time(0)
+
+    def remove_workers(self, worker_ids):
+        self.online = {key: item for key, item in self.online.items() if key not in worker_ids}
+
+    def advance_time(self, seconds, seed=0):
+        """Apply and return the moves that are then due."""
+        self.now += seconds
+        reports = [
+            StageReport(
+                None,
+                [self.online[key] for key in sorted(keys & self.online.keys())],
+                index not in self.loading_stages,
+            )
+            for index, keys in enumerate(self.state.eligible_worker_ids)
+        ]
+        self.census.add_reports(self.state, reports, self.now, TIMEOUT_SECONDS)
+        moves = plan_moves(self.state, reports, self.census, 2, random.Random(seed))
+        self.state.apply(Rebalance(moves))
+        return moves
+
+    def count_workers(self):
+        return [len(keys & self.online.keys()) for keys in self.state.eligible_worker_ids]
+
+
+def test_empty_stage_is_filled_after_the_timeout_and_only_once():
+    run = Run(3, 4)
+    run.remove_workers(range(4, 8))
+    assert not run.advance_time(TIMEOUT_SECONDS - 1)
+    moves = run.advance_time(2)
+    assert run.count_workers() == [3, 2, 3]
+    run.remove_workers([move.worker_id for move in moves])
+    assert not run.advance_time(0) and not run.advance_time(3 * TIMEOUT_SECONDS)
+    assert run.advance_time(2 * TIMEOUT_SECONDS) and run.count_workers() == [2, 2, 2]
+
+
+@pytest.mark.parametrize(("lost_count", "min_count"), [(4, 26), (10, 29)])
+def test_only_a_large_loss_is_spread_over_all_stages(lost_count, min_count):
+    run = Run(16, 30)
+    run.remove_workers(range(lost_count))
+    run.advance_time(TIMEOUT_SECONDS + 1)
+    assert min(run.count_workers()) == min_count and not run.advance_time(1000)
+
+
+def test_workers_of_a_loading_stage_are_not_replaced():
+    run = Run(3, 4)
+    run.remove_workers(range(4))
+    run.loading_stages = {0}
+    assert not any(run.advance_time(10) for _ in range(20))
+
+
+def test_pinned_and_suspect_workers_stay():
+    pinned, suspect = Run(2, 6, is_pinned=True), Run(2, 6)
+    suspect.online = {key: WorkerReport(key, "active", 1e6, key != 7) for key in suspect.online}
+    for run, expected_ids in [(pinned, []), (suspect, [7])]:
+        run.remove_workers(range(6))
+        assert [move.worker_id for move in run.advance_time(100)] == expected_ids
+    with pytest.raises(RecordError, match="pinned"):
+        pinned.state.apply(Rebalance((WorkerMove(7, 0, b""),)))
+
+
+def test_speed_and_state_do_not_select_the_worker_that_moves():
+    counts = Counter()
+    for seed in range(400):
+        run = Run(3, 4)
+        run.remove_workers(range(4))
+        run.online[4] = WorkerReport(4, "shadow", 6e5)
+        counts.update(move.worker_id for move in run.advance_time(100, seed))
+    assert all(70 < counts[worker_id] < 130 for worker_id in range(4, 12))
+
+
+def test_newcomer_joins_the_stage_with_the_slowest_workers():
+    run = Run(3, 8, is_pinned=True)
+    run.online |= {key: WorkerReport(key, "active", 1e5) for key in range(8, 12)}
+    run.advance_time(1)
+    applications, capacities = [Application(b"new", "new", None, "")], run.census.list_capacities()
+    (identity,) = create_identities(applications, run.state, capacities, random.Random(0))
+    assert (identity.stage_index, identity.is_pinned) == (1, False)

@@ -1,0 +1,73 @@
+"""Workers move to a stage that has lost its own, under faults."""
+
+from dataclasses import replace
+
+import msgspec
+import pytest
+
+from stagewise.detection.detector import StageDetector
+from stagewise.detection.eviction_policy import WorkerRecord
+from stagewise.detection.state import decode_state
+from stagewise.protocol.records import Rebalance
+from stagewise.protocol.settings import apply_stored_settings, flatten_config
+from stagewise.testing.simulator import simulation
+from stagewise.testing.simulator.scenario import create_scenario
+
+pytestmark = pytest.mark.usefixtures("single_thread")
+
+
+def create_unpinned_scenario(generator):
+    scenario = create_scenario(generator)
+    changes = {"local.pin_workers": False, "scheduling.rebalance_seconds": 2.0}
+    config = apply_stored_settings(scenario.config, flatten_config(scenario.config) | changes)
+    return replace(scenario, config=config, workers_per_stage=7, operator_eviction_slot=None)
+
+
+class RebalancingSimulation(simulation.Simulation):
+    async def run_episodes(self):
+        self.start_machines()
+        await self.require_commits(2)
+        self.injector.save_images()
+        # A disconnection within an attempt gives each active worker a failure in its record.
+        await self._inject_fault(self.disconnect_workers, ("Tensors",) * 4)
+        await self.require_commits(2)
+        stage_index = self.world.random.randrange(len(self.cluster.stage_workers))
+        for machine in list(self.cluster.workers):
+            if self.timeline.find_stage(machine.name) == stage_index:
+                machine.cut_power()
+                self.cluster.workers.remove(machine)
+                self.cluster.machines.remove(machine)
+        await self._overlap_faults()
+        await self.require_commits(6)
+
+    def disconnect_workers(self, _):
+        return [self.injector.reset_connections(machine) for machine in self.cluster.workers].pop()
+
+
+def list_lost_records(seed, monkeypatch):
+    """Run `seed`, and return the moved workers whose new stage lacks their failures."""
+    monkeypatch.setattr(simulation, "create_scenario", create_unpinned_scenario)
+    run = RebalancingSimulation(seed)
+    run.run()
+    timeline, commit = run.timeline, run.timeline.steps[-1].commit
+    records = timeline.records[: timeline.records.index(commit)]
+    moves = [move for item in records if isinstance(item, Rebalance) for move in item.moves]
+    assert moves
+    lost_ids = []
+    for move in moves:
+        if move.record and move.worker_id not in timeline.evictions:
+            state = decode_state(run.durability.read_blob(commit.stages[move.stage_index].detector))
+            expected = msgspec.msgpack.decode(move.record, type=WorkerRecord)
+            if state.records.get(move.worker_id, WorkerRecord()).backoff_end < expected.backoff_end:
+                lost_ids.append(move.worker_id)
+    return lost_ids
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_steps_commit_again_and_records_move_with_their_workers(seed, monkeypatch):
+    assert not list_lost_records(seed, monkeypatch)
+
+
+def test_lost_record_is_caught(monkeypatch):
+    monkeypatch.setattr(StageDetector, "import_record", lambda *arguments: None)
+    assert any(list_lost_records(seed, monkeypatch) for seed in range(8))
