@@ -9,7 +9,11 @@ from stagewise.testing.harness.cases import (
     TENSOR_TARGETS,
     create_gross_mixture,
 )
-from tests.testing.harness_runs import THIRTY_WORKERS, assert_evicted_without_damage, run_attacks
+from tests.testing.harness_runs import (
+    THIRTY_WORKERS,
+    assert_evicted_without_damage,
+    run_attacks,
+)
 
 MAX_GROSS_ATTEMPTS = 10
 """Five strikes. In a pipeline this short, a shadow share and its dispute span two attempts."""
@@ -79,6 +83,12 @@ def test_p10_eight_colluders_that_confirm_each_other_are_evicted(attack):
     attacks = [f"{attack},reviewer=confirm,count=8,stage=1"]
     result = run_attacks(attacks, *THIRTY_WORKERS, start_step=3)
     assert len(result.attempts_to_evict) == 8, result
+
+
+def test_p4_forger_is_evicted_although_its_uplink_exceeds_the_shadow_budget(monkeypatch):
+    monkeypatch.setattr("stagewise.verifier.scheduling.capacity.MAX_SHADOW_BUDGET_RATIO", 0)
+    attack = "noise,target=weight_gradient,reviewer=honest"
+    assert_evicted_without_damage(run_attacks([attack], start_step=0))
 
 
 def test_p4_attacker_that_withholds_every_backward_pass_is_evicted():

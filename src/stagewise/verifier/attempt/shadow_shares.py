@@ -5,7 +5,9 @@ and the messages of an admitted share, and is verified like one: an honest worke
 admitted work, and an attacker collects its next strike.
 """
 
+import contextlib
 import statistics
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from stagewise.protocol.trusted import Direction
@@ -46,15 +48,16 @@ class ShadowShares:
             if detector.get_record(link.worker_id).strikes != record.strikes:
                 return
         share = self._draw_share(link)
-        link.is_busy = True
-        try:
+        with _occupy_link(link):
             is_delivered, encoded = await self._request_results(share)
-        finally:
-            link.is_busy = False
         await self._flag_results(share)
-        if encoded is None:
-            is_right = await audit_unused_results(tasks, self._auditors, share)
-        else:
+        is_right = encoded is None and await audit_unused_results(tasks, self._auditors, share)
+        if is_right and is_delivered and detector.is_suspect(link.worker_id):
+            # Its strike may be for a weight gradient, so it sends one however long that takes.
+            with _occupy_link(link):
+                encoded = await self._request_upload(share)
+            is_delivered = encoded is not None
+        if encoded is not None:
             audit = ShareAudit(tasks, self._auditors, share, encoded)
             is_right = await audit.decide_verdict() is Verdict.ACCEPT
         # A slow worker's peers may have released these weights, which leaves no verdict.
@@ -89,8 +92,12 @@ class ShadowShares:
                 return False, None
         if not capacity.can_upload_shadow_share(link):
             return True, None
-        encoded = await tasks.request_upload(share, capacity.choose_gradient_codec(link, True))
+        encoded = await self._request_upload(share)
         return encoded is not None, encoded
+
+    async def _request_upload(self, share: list[WorkItem]) -> EncodedGradient | None:
+        codec = self._tasks.pool.capacity.choose_gradient_codec(share[0].link, True)
+        return await self._tasks.request_upload(share, codec)
 
     async def _flag_results(self, share: list[WorkItem]) -> None:
         """Evaluate whatever came back in the cohort of its clean sources."""
@@ -100,3 +107,13 @@ class ShadowShares:
                 indices = {work.microbatch for work in returned}
                 peers = [w for w in self._sources.work_items if w.microbatch not in indices]
                 self._tasks.flag_results(direction, returned, peers)
+
+
+@contextlib.contextmanager
+def _occupy_link(link: WorkerLink) -> Iterator[None]:
+    """No step waits for the requests of this context, so they add to no delay."""
+    link.is_busy, delay_seconds = True, link.delay_seconds
+    try:
+        yield
+    finally:
+        link.is_busy, link.delay_seconds = False, min(link.delay_seconds, delay_seconds)
