@@ -5,6 +5,7 @@ end no confirmation. A contradiction goes to a quorum, and then to every worker 
 """
 
 import asyncio
+import dataclasses
 import statistics
 from collections.abc import Iterable
 
@@ -116,8 +117,7 @@ class Auditors:
         ]
         panel = first_auditors + self._draw_auditors(case, quorum + 1 - len(case.reviews))
         while True:
-            await self.request_reviews(case, panel, is_dispute=True)
-            rulings = await self._tasks.host.run_blocking(_evaluate_claims, case, quorum)
+            rulings = await self._poll_panel(case, panel, quorum)
             if all(ruling.is_final for ruling in rulings.values()):
                 break
             if not (panel := self._draw_auditors(case, quorum, is_last_resort=True)):
@@ -125,6 +125,27 @@ class Auditors:
         for claim, ruling in rulings.items():
             self._apply_ruling(case, claim, ruling)
         return [claim for claim, ruling in rulings.items() if not ruling.is_confirmed]
+
+    async def _poll_panel(
+        self, case: AuditCase, panel: list[WorkerLink], quorum: int
+    ) -> dict[Claim, Ruling]:
+        """Wait for the panel's reviews, but not for its slowest workers once a quorum decides."""
+        async with asyncio.TaskGroup() as group:
+            requests = (self.request_reviews(case, [link], is_dispute=True) for link in panel)
+            pending = [group.create_task(request) for request in requests]
+            while True:
+                pending = [task for task in pending if not task.done()]
+                review_count = sum(item.perturbed is not None for item in case.reviews.values())
+                if review_count >= quorum or not pending:
+                    snapshot = dataclasses.replace(case, reviews=dict(case.reviews))
+                    run_blocking = self._tasks.host.run_blocking
+                    rulings = await run_blocking(_evaluate_claims, snapshot, quorum)
+                    if not pending or all(ruling.is_final for ruling in rulings.values()):
+                        break
+                await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            for task in pending:
+                task.cancel()
+        return rulings
 
     def _are_all_suspects(self, worker_ids: Iterable[int]) -> bool:
         """Suspects alone neither end the search for an auditor nor establish a divergence."""
