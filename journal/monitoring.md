@@ -78,7 +78,8 @@ remaining used the median of 200 steps, which needs 100 steps to follow a change
 
 The time remaining uses the mean of 20 intervals, because a median omits recurring refusals. Intervals
 above 5 times the median were first excluded as outages. In a run of 19 s steps, two outages just below
-that limit raised the estimate from 11 to 27 days, so the limit is 3.
+that limit raised the estimate from 11 to 27 days, so the limit is 3. Overlapped steps commit in bursts,
+so the limit applies to the median duration of an attempt if that is longer.
 
 Volunteers who leave stay enrolled, so "fewer than half of the enrolled workers" would mark a long run
 as degraded for ever. A stage is compared with the minimum for a commit and with the median stage

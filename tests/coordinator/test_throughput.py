@@ -6,9 +6,12 @@ from stagewise.coordinator.throughput import estimate_goodput, estimate_step_sec
 from stagewise.protocol.status import StepSummary
 
 
-def create_steps(intervals):
+def create_steps(intervals, **phase_seconds):
     times = itertools.accumulate(intervals, initial=0.0)
-    return [StepSummary(step, 2.0, 240, unix_time, {}) for step, unix_time in enumerate(times)]
+    return [
+        StepSummary(step, 2.0, 240, unix_time, phase_seconds)
+        for step, unix_time in enumerate(times)
+    ]
 
 
 @pytest.mark.parametrize(
@@ -33,3 +36,9 @@ def test_goodput_falls_while_no_step_commits(run_state, elapsed_seconds, expecte
 )
 def test_step_time_follows_the_speed_and_ignores_outages(intervals, expected):
     assert estimate_step_seconds(create_steps(intervals)) == expected
+
+
+def test_gap_between_bursts_of_overlapped_steps_is_no_outage():
+    steps = create_steps([117, 1, 1, 1] * 10, flow=120)
+    assert estimate_step_seconds(steps) == 30
+    assert estimate_goodput(steps, "training", steps[-1].unix_time + 116) == 8

@@ -10,7 +10,7 @@ WINDOW_STEP_COUNT = 20
 OVERDUE_RATIO = 2
 """A step is overdue after this multiple of the usual time."""
 OUTAGE_RATIO = 3
-"""An interval above this multiple of the median is a pause or an outage, not a step time."""
+"""An interval above this multiple of the usual time is a pause or an outage, not a step time."""
 
 
 def compute_goodput(steps: Sequence[StepSummary]) -> float | None:
@@ -26,20 +26,29 @@ def estimate_goodput(
 ) -> float | None:
     """Return the recent goodput. While no step commits, it is that of one that commits now."""
     goodput = compute_goodput(steps[-WINDOW_STEP_COUNT - 1 :])
-    step_seconds = estimate_step_seconds(steps)
-    if goodput is None or step_seconds is None or run_state == "finished":
+    if goodput is None or run_state == "finished":
         return goodput
     elapsed_seconds = unix_time - steps[-1].unix_time
-    if elapsed_seconds <= step_seconds * (OVERDUE_RATIO if run_state == "training" else 1):
+    ratio = OVERDUE_RATIO if run_state == "training" else 1
+    if elapsed_seconds <= ratio * _estimate_usual_seconds(steps):
         return goodput
     return min(goodput, steps[-1].admitted_count / elapsed_seconds)
 
 
 def estimate_step_seconds(steps: Sequence[StepSummary]) -> float | None:
     """Return the mean time between recent commits, with refusals but without outages."""
-    times = [step.unix_time for step in steps[-WINDOW_STEP_COUNT - 1 :]]
-    intervals = [end - start for start, end in itertools.pairwise(times) if end > start]
-    if not intervals:
+    if not (intervals := _list_intervals(steps)):
         return None
-    max_seconds = OUTAGE_RATIO * statistics.median_low(intervals)
+    max_seconds = OUTAGE_RATIO * _estimate_usual_seconds(steps)
     return statistics.fmean(seconds for seconds in intervals if seconds <= max_seconds)
+
+
+def _estimate_usual_seconds(steps: Sequence[StepSummary]) -> float:
+    """Overlapped steps commit in bursts, which are up to the duration of an attempt apart."""
+    durations = [sum(step.phase_seconds.values()) for step in steps[-WINDOW_STEP_COUNT:]]
+    return max(map(statistics.median_low, (_list_intervals(steps), durations)))
+
+
+def _list_intervals(steps: Sequence[StepSummary]) -> list[float]:
+    times = [step.unix_time for step in steps[-WINDOW_STEP_COUNT - 1 :]]
+    return [end - start for start, end in itertools.pairwise(times) if end > start]

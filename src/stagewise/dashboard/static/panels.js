@@ -51,7 +51,7 @@ export function renderSummary(status) {
     ],
     ["Learning rate", status.learning_rate.toExponential(2), `peak ${peakRate}`],
     ["Goodput", formatNumber(status.goodput), "microbatches/s"],
-    ["Training time remaining", formatDuration(status.remaining_seconds || null), stepTime],
+    ["Time remaining", formatDuration(status.remaining_seconds || null), stepTime],
     ["Workers online", formatCount(liveCount), `of ${formatCount(status.workers.length)} enrolled`],
     [
       "Evicted workers",
@@ -141,10 +141,13 @@ export function renderLossChart({ status, loss_curve }) {
 
 // While a step is overdue, the last point is the status's falling goodput.
 function renderGoodputChart({ status, unix_time }, intervals) {
-  const points = intervals.map(({ step, admitted_count, seconds }) => ({
-    step,
-    values: [admitted_count / seconds],
-  }));
+  // Overlapped steps commit in bursts, so each point averages as many as can be in flight.
+  const windowSize = status.settings["training.max_steps_in_flight"] ?? 1;
+  const points = intervals.map(({ step }, index) => {
+    const recent = intervals.slice(Math.max(0, index + 1 - windowSize), index + 1);
+    const sumField = (name) => sumValues(recent.map((interval) => interval[name]));
+    return { step, values: [sumField("admitted_count") / sumField("seconds")] };
+  });
   const isOverdue = unix_time - intervals.at(-1)?.unix_time > OVERDUE_RATIO * status.step_seconds;
   if (isOverdue && status.state !== "finished") {
     points.push({ step: status.committed_step_count, values: [status.goodput] });
