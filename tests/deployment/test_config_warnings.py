@@ -11,7 +11,7 @@ from tests.cluster import invoke_command
         ([], None),
         (["training.microbatch_count=10"], "corpus.txt 10.0 times"),
         (["model.vocabulary_size=32000"], "256 of model.vocabulary_size = 32000"),
-        (["optimizer.decay_steps=100"], "the last 900 steps have the final learning rate 0.0001"),
+        (["optimizer.decay_steps=100"], "the last 900 steps have the final learning rate"),
         (["optimizer.decay_steps=100", "optimizer.restart_steps=100"], None),
     ],
 )

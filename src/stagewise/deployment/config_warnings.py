@@ -54,9 +54,8 @@ def _check_schedule(config: RunConfig) -> Iterator[str]:
     optimizer, step_count = config.optimizer, config.training.step_count
     is_decaying = optimizer.restart_steps is None and optimizer.final_learning_rate_fraction < 1
     if is_decaying and optimizer.decay_steps < MIN_SCHEDULE_FRACTION * step_count:
-        final_rate = optimizer.learning_rate * optimizer.final_learning_rate_fraction
         yield (
             f"the schedule ends at optimizer.decay_steps = {optimizer.decay_steps}, so the last "
-            f"{step_count - optimizer.decay_steps:,} steps have the final learning rate "
-            f"{final_rate:g}. To decay over the whole run, set it to {step_count}."
+            f"{step_count - optimizer.decay_steps:,} steps have the final learning rate. "
+            f"To decay over the whole run, set it to {step_count}."
         )
