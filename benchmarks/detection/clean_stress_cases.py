@@ -132,6 +132,8 @@ def _draw_settings(generator: random.Random, is_extreme: bool) -> dict[str, obje
     }
     for kind in ("padded", "duplicated", "rare"):
         settings[f"scenario.{kind}_fraction"] = draw_value((0, 0, 0.02), (0.1, 0.3))
+    settings["training.overlap_ramp_steps"] = draw_value((0, 20, 200), (0,))
+    settings["optimizer.name"] = draw_value(("muon", "muon", "adamw"), ("muon", "adamw"))
     return settings
 
 

@@ -253,12 +253,13 @@ def create_cases(stage_count: int) -> list[Case]:
     """Return all cases. Those of the family `damage` have 4 stages at any `stage_count`."""
     middle, last = (stage_count - 1) // 2, stage_count - 1
     fields = {"count": ATTACKERS_PER_STAGE * stage_count, "middle": middle, "last": last}
+    ramp = (f"training.overlap_ramp_steps={START_STEP}",)  # The attack meets the full depth.
     shape = (f"model.stage_count={stage_count}", f"model.layer_count={stage_count}")
     return [
         msgspec.structs.replace(
             case,
             attacks=tuple(attack.format(**fields) for attack in case.attacks),
-            overrides=(*shape, *case.overrides),
+            overrides=(*shape, *(ramp if case.start_step == START_STEP else ()), *case.overrides),
         )
         for case in (
             Case("clean", (), QUIET_ATTEMPT_LIMIT),
