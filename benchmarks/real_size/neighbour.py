@@ -51,6 +51,8 @@ class ReplayedStage:
 
     async def run(self):
         interval = self._config.storage.snapshot_interval_steps
+        while not self._get_worker_ids():  # By then, the other verifier has its placement.
+            await self._mirror.wait_for_length(self._mirror.state.length + 1)
         for version in itertools.count(0, interval):
             while self._mirror.state.committed_step_count < version:
                 await self._mirror.wait_for_length(self._mirror.state.length + 1)
