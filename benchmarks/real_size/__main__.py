@@ -33,7 +33,7 @@ from stagewise.storage.files import read_state
 WARM_UP_STEP_COUNT = 4
 SETTINGS = (
     *("model.stage_count=2", "model.layer_count=4", "scheduling.min_workers_per_stage=30"),
-    *("compression.weight_gradient=int1", "storage.snapshot_interval_steps=8"),
+    *("compression.weight_gradient=int1", "storage.snapshot_interval_steps=12"),
     *("storage.checkpoint_count=0", "training.overlap_ramp_steps=0", "monitoring.dashboard=false"),
 )
 
@@ -106,7 +106,9 @@ def observe_steps(directory: Path, processes: dict, step_count: int) -> list[dic
 
 
 def summarize_steps(steps: list[dict], run_directory: RunDirectory) -> dict:
-    median_seconds = statistics.median(step["seconds"] for step in steps)
+    median_seconds = statistics.median(
+        step["seconds"] for step in steps if not step["has_snapshot"]
+    )
     snapshot_seconds = max((step["seconds"] for step in steps if step["has_snapshot"]), default=0)
     estimate = estimate_requirements(run_directory.read_config(), 30)["verifier"]
     return {
@@ -124,7 +126,7 @@ def summarize_steps(steps: list[dict], run_directory: RunDirectory) -> dict:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--stage", choices=["first", "last"], default="last")
-    parser.add_argument("--steps", type=int, default=19)
+    parser.add_argument("--steps", type=int, default=22)
     parser.add_argument("--step-seconds", type=float, default=8.0)
     parser.add_argument("--cores", type=int, default=16)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")

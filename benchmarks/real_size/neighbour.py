@@ -133,7 +133,7 @@ class ReplayedStage:
         blob_id = f"{ledger.attempt_count + SNAPSHOT_LIFETIME_ATTEMPTS}-{snapshot_hash}"
         self._blobs._outgoing[blob_id] = snapshot
         with self._mark_snapshot():
-            await self._blobs.write_in_background(blob_id, [])
+            await self._blobs._write_blobs({blob_id: b""})
             await self._blobs.replicate_in_background(blob_id, self._backup)
         self._stored_snapshot = blob_id, version
 
@@ -148,10 +148,10 @@ def install_neighbour(step_seconds: float, mark_snapshot) -> None:
     async def write_small_files(disk, files):
         await write_files(disk, {name: data[:MAX_STORED_BYTES] for name, data in files.items()})
 
-    async def discard_stream(disk, name, chunks):
+    async def discard_stream(disk, chunks, get_name):
         async for _ in chunks:
             pass
-        await write_files(disk, {name: b""})
+        await write_files(disk, {get_name(): b""})
 
     SystemDisk.write_files, SystemDisk.write_stream = write_small_files, discard_stream
     node.HostedStage = functools.partial(ReplayedStage, step_seconds, mark_snapshot)

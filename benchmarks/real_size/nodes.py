@@ -48,12 +48,11 @@ def install_verifier(directory: Path) -> None:
     replace_result(StageStorage, "_compute_snapshot_offset", 0)  # As on a machine of its own.
     store_snapshot = StageStorage.store_background_snapshot
 
-    async def await_marked(operation) -> None:
+    async def store_marked_snapshot(*arguments: object) -> None:
         with mark_snapshot(directory, "verifier"):
-            await operation
+            await store_snapshot(*arguments)
 
-    # A coroutine with these arguments would keep the state in memory until the end.
-    StageStorage.store_background_snapshot = lambda *items: await_marked(store_snapshot(*items))
+    StageStorage.store_background_snapshot = store_marked_snapshot
 
 
 def main() -> None:

@@ -184,12 +184,12 @@ def test_collection_keeps_live_blobs_and_those_that_can_still_commit(run_with_no
 def test_large_blob_is_written_and_copied_in_bounded_memory(run_with_nodes, monkeypatch):
     monkeypatch.setattr(blobs, "CHUNK_BYTES", 2**16)
     parts = [random.Random(0).randbytes(2**20)] * 32
-    blob_id = create_blob_id(0, *parts)
+    blob_id = create_blob_id(0, b"".join(parts))
 
     async def run_test(owner, backup, other):
         tracemalloc.start()
         try:
-            await owner.store.write_in_background(blob_id, parts)
+            assert await owner.store.write_in_background(0, iter(parts)) == blob_id
             await owner.store.replicate_in_background(blob_id, "verifier-1")
             assert tracemalloc.get_traced_memory()[1] < 8 * 2**20
         finally:

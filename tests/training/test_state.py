@@ -17,8 +17,8 @@ from stagewise.config import (
 from stagewise.model.layout import create_layout
 from stagewise.numerics import parallel
 from stagewise.training.snapshot import (
-    SnapshotDecoder,
-    decode_snapshot,
+    StateBuilder,
+    encode_live_snapshot,
     encode_snapshot,
     rebuild_state,
 )
@@ -144,12 +144,12 @@ def test_truncated_records_are_refused():
     with pytest.raises(StateError, match="update log is malformed"):
         replay_update(initial_state, LAYOUT, updates[0].log[:-1])
     with pytest.raises(StateError, match="snapshot is malformed"):
-        decode_snapshot(serialize_state(initial_state)[:-1])
+        rebuild_state(LAYOUT, serialize_state(initial_state)[:-1], [])
 
 
 @pytest.mark.parametrize("chunk_size", [64, 1001, 2**22])
 def test_snapshot_is_decoded_from_chunks_of_any_size(chunk_size):
-    snapshot, decoder = serialize_state(run_steps(CONFIGS[0], 1)[1][0].state), SnapshotDecoder()
+    snapshot, decoder = serialize_state(run_steps(CONFIGS[0], 1)[1][0].state), StateBuilder(LAYOUT)
     for offset in range(0, len(snapshot), chunk_size):
         decoder.append_chunk(snapshot[offset : offset + chunk_size])
     assert serialize_state(decoder.get_state()) == snapshot
@@ -158,12 +158,29 @@ def test_snapshot_is_decoded_from_chunks_of_any_size(chunk_size):
         decoder.get_state()
 
 
+@pytest.mark.parametrize("config", CONFIGS)
+@pytest.mark.parametrize("versions", [[0, 1, 2, 3], [1, 1, 4, 4], [2, 2, 2, 3]])
+def test_steps_may_commit_while_a_snapshot_is_written(config, versions, monkeypatch):
+    monkeypatch.setattr("stagewise.training.snapshot.RANGE_SIZE", LAYOUT.parameter_count // 4 + 1)
+    initial_state, updates = run_steps(config)
+    states, parts = [initial_state, *(update.state for update in updates)], []
+    for part in encode_live_snapshot(lambda: states[versions[len(parts)]]):
+        parts.append(bytes(part))
+    snapshot, logs = b"".join(parts), [update.log for update in updates]
+    for version in range(versions[-1], len(states)):
+        rebuilt = rebuild_state(LAYOUT, snapshot, logs[versions[0] : version])
+        assert serialize_state(rebuilt) == serialize_state(states[version])
+        assert rebuilt.weights_hash == states[version].weights_hash
+    with pytest.raises(StateError, match="needs the update logs"):
+        rebuild_state(LAYOUT, snapshot, logs[versions[0] : versions[-1] - 1])
+
+
 def test_damaged_header_raises_nothing_before_the_hash_of_the_blob_is_known():
     snapshot = serialize_state(create_initial_state(LAYOUT, RunConfig()))
     for index in range(64):
-        SnapshotDecoder().append_chunk(snapshot[:index] + b"\xff" + snapshot[index + 1 :])
+        StateBuilder(LAYOUT).append_chunk(snapshot[:index] + b"\xff" + snapshot[index + 1 :])
     with pytest.raises(StateError, match="snapshot is malformed"):
-        decode_snapshot(snapshot.replace(b"format_version\x01", b"format_version\x09", 1))
+        rebuild_state(LAYOUT, b"\x09" + snapshot[1:], [])
 
 
 def test_non_finite_norm_is_refused():

@@ -17,8 +17,8 @@ from stagewise.storage.errors import BlobUnavailableError
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers, get_verifier_addresses
 
-CHUNK_WINDOW = 4
-"""Chunk requests in flight: 16 MiB fills 1 Gbit/s at a round trip of 130 ms."""
+CHUNK_WINDOW = 8
+"""Chunk requests in flight: 32 MiB fills 10 Gbit/s at a round trip of 27 ms."""
 
 
 class BlobDownloader:
@@ -40,6 +40,7 @@ class BlobDownloader:
         """
         verifiers = get_verifier_addresses(self._peers.cluster)
         peer_names = [name for name in verifiers if name != self._name]
+        path = get_blob_path(blob_id)
         for names in [[source], peer_names] if source else [peer_names]:
             requests = {self._request_chunk(name, blob_id, 0): name for name in names}
             timeout = self._failover_seconds if names is not peer_names else None
@@ -49,7 +50,7 @@ class BlobDownloader:
                     chunks = self._receive_chunks(requests.pop(request), blob_id, request)
                     with contextlib.suppress(BlobUnavailableError):
                         async with contextlib.aclosing(chunks):
-                            await self._host.disk.write_stream(get_blob_path(blob_id), chunks)
+                            await self._host.disk.write_stream(chunks, lambda: path)
                         return
             finally:
                 cancel_tasks(requests)
@@ -70,7 +71,7 @@ class BlobDownloader:
                 is_last = len(chunk) < self._chunk_bytes
                 while not is_last and len(window) < CHUNK_WINDOW:
                     window.append(self._request_chunk(name, blob_id, next(offsets)))
-                await self._host.run_blocking(hasher.update, chunk)
+                hasher.update(chunk)  # A thread would first wait behind the checks of a step.
                 yield chunk
         except (OSError, RequestError) as error:
             raise BlobUnavailableError(f"{name}: {error}") from None

@@ -8,8 +8,17 @@ hold a few chunks in memory.
 
 import asyncio
 import logging
+import math
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
 from itertools import count
 from typing import Protocol, TypeVar
 
@@ -36,7 +45,9 @@ from stagewise.transport.peers import Peers
 
 BLOB_MISSING_CODE = "blob_missing"
 CHUNK_BYTES = 4 << 20
-WRITE_CHUNK_BYTES = 32 << 20
+BACKGROUND_BYTES_PER_SECOND = 250e6
+"""At this rate, a 7B stage writes and copies its snapshot in about a minute."""
+IDLE_SECONDS = 60.0
 MAX_INLINE_BYTES = 8 << 20
 MAX_CONCURRENT_REPAIRS = 4
 MAX_YIELD_SECONDS = 1.0
@@ -55,13 +66,10 @@ class ChunkConsumer(Protocol):
 Consumer = TypeVar("Consumer", bound=ChunkConsumer)
 
 
-def create_blob_id(expiry: int, *parts: Buffer) -> BlobId:
-    """Return the ID of a blob that the record that ends attempt `expiry` may still introduce."""
-    is_large = sum(map(len, parts)) >= MIN_PARALLEL_HASH_BYTES
-    hasher = blake3(max_threads=blake3.AUTO if is_large else 1)
-    for part in parts:
-        hasher.update(part)
-    return f"{expiry}-{hasher.hexdigest()}"
+def create_blob_id(expiry: int, data: Buffer) -> BlobId:
+    """Return the ID of `data`, which the record that ends attempt `expiry` may still introduce."""
+    thread_count = blake3.AUTO if len(data) >= MIN_PARALLEL_HASH_BYTES else 1
+    return f"{expiry}-{blake3(data, max_threads=thread_count).hexdigest()}"
 
 
 class BlobStore:
@@ -77,6 +85,7 @@ class BlobStore:
         """New blobs that a backup may pull before they are on this disk."""
         self._lease_deadlines: dict[BlobId, float] = {}
         self._repairs: dict[BlobId, asyncio.Task[None]] = {}
+        self._last_write_time = self._background_time = -math.inf
         self._background_ids: set[BlobId] = set()
         self._foreground_writes: list[asyncio.Future[None]] = []
 
@@ -124,18 +133,25 @@ class BlobStore:
             task.add_done_callback(lambda _: consume_outcome(self._repairs.pop(blob_id)))
         await asyncio.shield(self._repairs[blob_id])
 
-    async def write_in_background(self, blob_id: BlobId, parts: list[Buffer]) -> None:
-        """Store a blob between the writes of steps. Empties `parts`, to free each one early."""
+    async def write_in_background(self, expiry: int, parts: Iterator[Buffer]) -> BlobId:
+        """Store a blob between the writes of steps. `parts` runs in a thread."""
+        hasher = blake3()
 
-        async def split_parts() -> AsyncIterator[Buffer]:
-            while parts:
-                part = memoryview(parts.pop(0))
-                for offset in range(0, len(part), WRITE_CHUNK_BYTES):
-                    await self._yield_to_foreground()
-                    yield part[offset : offset + WRITE_CHUNK_BYTES]
+        def hash_next_part() -> Buffer:
+            hasher.update(part := next(parts, b""))
+            return part
 
-        await self._host.disk.write_stream(get_blob_path(blob_id), split_parts())
-        self._intact.add(blob_id)
+        async def generate_parts() -> AsyncIterator[Buffer]:
+            while part := await self._host.run_blocking(hash_next_part):
+                await self._yield_to_foreground(len(part))
+                yield part
+
+        def get_blob_id() -> BlobId:
+            return f"{expiry}-{hasher.hexdigest()}"
+
+        await self._host.disk.write_stream(generate_parts(), lambda: get_blob_path(get_blob_id()))
+        self._intact.add(get_blob_id())
+        return get_blob_id()
 
     async def replicate_in_background(self, blob_id: BlobId, backup: str | None) -> None:
         """Like `replicate_blobs` for one stored blob, between the writes of steps."""
@@ -159,6 +175,7 @@ class BlobStore:
             operations.append(self._send_to_backup(new, old, backup))
         finished: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         if new:
+            self._last_write_time = asyncio.get_running_loop().time()
             self._foreground_writes.append(finished)
             finished.add_done_callback(self._foreground_writes.remove)
         try:
@@ -198,7 +215,13 @@ class BlobStore:
             await self._host.disk.write_files({get_blob_path(key): blobs[key] for key in blobs})
             self._intact.update(blobs)
 
-    async def _yield_to_foreground(self) -> None:
+    async def _yield_to_foreground(self, size: int) -> None:
+        """Delay `size` bytes of background work, unless no step has been stored for a while."""
+        now = asyncio.get_running_loop().time()
+        if now < self._last_write_time + IDLE_SECONDS:
+            start_time = max(now, self._background_time)
+            self._background_time = start_time + size / BACKGROUND_BYTES_PER_SECOND
+            await asyncio.sleep(start_time - now)
         if self._foreground_writes:
             await asyncio.wait(self._foreground_writes, timeout=MAX_YIELD_SECONDS)
 
@@ -286,10 +309,10 @@ class BlobStore:
 
     async def _read_chunk(self, request: ReadBlobChunk) -> BlobChunk:
         _validate_blob_ids([request.blob_id])
+        if request.blob_id in self._background_ids and request.offset > 0:
+            await self._yield_to_foreground(CHUNK_BYTES)
         if (blob := self._outgoing.get(request.blob_id)) is not None:
             return BlobChunk(bytes(blob[request.offset : request.offset + CHUNK_BYTES]))
-        if request.blob_id in self._background_ids and request.offset > 0:
-            await self._yield_to_foreground()
         if (data := await self._read_file(request.blob_id, request.offset, CHUNK_BYTES)) is None:
             raise BlobUnavailableError(f"{self._name} does not have blob {request.blob_id}")
         return BlobChunk(data)

@@ -1,10 +1,13 @@
 """The snapshot of a stage's state, which is written and read without a second copy in memory.
 
-It is a MessagePack map that ends in an array of float32 tensors, each with a 32-bit size.
+Steps commit while a snapshot is written, and keeping the state of its start would add half to a
+verifier's tensors. Each range of parameters is therefore copied from the state that is then
+current, and records its version. A replay is element-wise, so it can apply each update only to
+the ranges that lack it. A snapshot has the version of its first range.
 """
 
-from collections.abc import Iterable, Iterator
-from typing import Literal
+import struct
+from collections.abc import Callable, Generator, Iterable, Iterator
 
 import msgspec
 import numpy as np
@@ -13,88 +16,142 @@ from torch import Tensor
 from stagewise.codecs.floats import view_bytes
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_floats
-from stagewise.protocol.parts import Buffer, encode_parts
+from stagewise.protocol.parts import Buffer
 from stagewise.training.state import StageState, StateError, create_state, replay_update
 
-_TENSOR_COUNT = 4
-_TENSORS_KEY = msgspec.msgpack.encode("tensors")
-_EMPTY_TENSOR = msgspec.msgpack.encode(b"")
-_PREFIX_SIZE = 5
-"""A type byte and a big-endian length precede the array, and each tensor."""
+RANGE_SIZE = 1 << 20
+"""In parameters, of 16 bytes each."""
+FORMAT_VERSION = 2
+"""The first byte. Each range follows as a `_RANGE_HEADER` and its part of the four tensors."""
+_RANGE_HEADER = struct.Struct("<QQ")
+"""The version and the number of parameters."""
+_MESSAGEPACK_MAP_32 = 0xDF
+"""The first byte of format 1, a map that ends in an array of the four tensors."""
+_MESSAGEPACK_PREFIX_SIZE = 5
+
+_Reader = Generator[np.ndarray, None, None]
+"""Yields the arrays that the next bytes fill, each once the previous one is full."""
 
 
-class _Snapshot(msgspec.Struct):
-    format_version: Literal[1]
-    version: int
-    tensors: tuple[memoryview, memoryview, memoryview, memoryview]
-    """The weights, the first moment, the second moment and the replica."""
+def encode_snapshot(state: StageState) -> Iterator[Buffer]:
+    return encode_live_snapshot(lambda: state)
 
 
-def encode_snapshot(state: StageState) -> list[Buffer]:
-    """Return the parts of the snapshot, which share the memory of `state`."""
-    tensors = (
-        view_bytes(state.weights),
-        view_bytes(state.first_moment),
-        view_bytes(state.second_moment),
-        view_bytes(state.replica),
-    )
-    return encode_parts(_Snapshot(1, state.version, tensors))
+def encode_live_snapshot(get_state: Callable[[], StageState]) -> Iterator[Buffer]:
+    """Yield one part for each range. The versions of `get_state` must not decrease."""
+    for start in range(0, len(get_state().weights), RANGE_SIZE):
+        yield _encode_range(get_state(), start)
 
 
-class SnapshotDecoder:
-    """Copies the chunks of a snapshot into its tensors. Only `get_state` raises `StateError`."""
+class StateBuilder:
+    """Rebuilds a state from the chunks of a snapshot, and then from the logs after its version."""
 
-    def __init__(self) -> None:
-        self._header = b""
-        self._tensors: list[Tensor] = []
-        self._destinations: Iterator[np.ndarray] = iter(())
-        self._destination: np.ndarray | None = None
-        self._excess_size = 0
+    def __init__(self, layout: StageLayout) -> None:
+        self._layout = layout
+        self._tensors = [allocate_floats(layout.parameter_count) for _ in range(4)]
+        self._range_starts: dict[int, int] = {}
+        """By ascending version, the index of its first parameter."""
+        self._version = 0
+        self._error: str | None = None
+        self._reader = self._read_snapshot()
+        self._destination = next(self._reader, None)
+        self._state: StageState | None = None
 
     def append_chunk(self, chunk: Buffer) -> None:
-        """The first chunk must contain the header, which is shorter than 64 bytes."""
+        """Accept any bytes. The other methods raise `StateError` if these are no snapshot."""
         data = np.frombuffer(chunk, np.uint8)
-        if not self._header:
-            header_size = bytes(chunk[:64]).find(_TENSORS_KEY) + len(_TENSORS_KEY) + _PREFIX_SIZE
-            self._header, data = bytes(chunk[:header_size]), data[header_size:]
-            self._destinations = _allocate_destinations(self._tensors)
-            self._destination = next(self._destinations, None)
         while self._destination is not None and len(data):
             size = min(len(data), len(self._destination))
             self._destination[:size], data = data[:size], data[size:]
             rest = self._destination[size:]
-            self._destination = rest if len(rest) else next(self._destinations, None)
-        self._excess_size += len(data)
+            self._destination = rest if len(rest) else next(self._reader, None)
+        if len(data):
+            self._error = self._error or "it has bytes after its last tensor"
+
+    def replay_log(self, log: Buffer) -> None:
+        self._check_snapshot()
+        weights, first_moment, second_moment, replica = self._tensors
+        previous = StageState(self._version, weights, first_moment, second_moment, replica, "", "")
+        self._version += 1
+        starts = [start for key, start in self._range_starts.items() if key >= self._version]
+        state = replay_update(previous, self._layout, log, checks_hashes=not starts)
+        self._state, self._tensors = None if starts else state, _list_tensors(state)
+        if starts:
+            if state.replica is state.weights:
+                self._tensors[-1] = state.replica.clone()
+            for tensor, stored in zip(self._tensors, _list_tensors(previous), strict=True):
+                tensor[starts[0] :] = stored[starts[0] :]
 
     def get_state(self) -> StageState:
-        if self._destination is not None or self._excess_size:
-            raise StateError("the snapshot is malformed: its size does not match its header")
+        self._check_snapshot()
+        if (last_version := max(self._range_starts)) > self._version:
+            raise StateError(f"the snapshot needs the update logs up to version {last_version}")
+        return self._state or create_state(self._version, *self._tensors)
+
+    def _check_snapshot(self) -> None:
+        if self._error or self._destination is not None:
+            raise StateError(f"the snapshot is malformed: {self._error or 'it is truncated'}")
+
+    def _read_snapshot(self) -> _Reader:
+        (first_byte,) = yield from _read_bytes(1)
+        if first_byte == FORMAT_VERSION:
+            yield from self._read_ranges()
+        elif first_byte == _MESSAGEPACK_MAP_32:
+            yield from self._read_format_1()
+        else:
+            self._error = f"its format version is {first_byte}, expected at most {FORMAT_VERSION}"
+        self._version = min(self._range_starts, default=0)
+
+    def _read_ranges(self) -> _Reader:
+        start, parameter_count = 0, self._layout.parameter_count
+        while start < parameter_count:
+            version, size = _RANGE_HEADER.unpack((yield from _read_bytes(_RANGE_HEADER.size)))
+            if not 0 < size <= parameter_count - start:
+                self._error = f"the range at index {start} has {size} parameters"
+                return
+            self._range_starts.setdefault(version, start)
+            for tensor in self._tensors:
+                yield tensor.numpy()[start : start + size].view(np.uint8)
+            start += size
+
+    def _read_format_1(self) -> _Reader:
+        header = bytes([_MESSAGEPACK_MAP_32])
+        while not header.endswith(b"tensors") and len(header) < 64:
+            header += yield from _read_bytes(1)
         try:
-            skeleton = self._header + _EMPTY_TENSOR * len(self._tensors)
-            record = msgspec.msgpack.decode(skeleton, type=_Snapshot)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise StateError(f"the snapshot is malformed: {error}") from error
-        return create_state(record.version, *self._tensors)
-
-
-def decode_snapshot(snapshot: Buffer) -> StageState:
-    decoder = SnapshotDecoder()
-    decoder.append_chunk(snapshot)
-    return decoder.get_state()
+            version = msgspec.msgpack.decode(header + b"\0", type=dict[str, int])["version"]
+        except (msgspec.DecodeError, UnicodeDecodeError, KeyError):
+            self._error = "its header is invalid"
+            return
+        self._range_starts[version] = 0
+        yield from _read_bytes(_MESSAGEPACK_PREFIX_SIZE)
+        for tensor in self._tensors:
+            yield from _read_bytes(_MESSAGEPACK_PREFIX_SIZE)
+            yield tensor.numpy().view(np.uint8)
 
 
 def rebuild_state(layout: StageLayout, snapshot: Buffer, logs: Iterable[Buffer]) -> StageState:
     """Return the state after replaying `logs`, in order, on `snapshot`."""
-    state = decode_snapshot(snapshot)
+    builder = StateBuilder(layout)
+    builder.append_chunk(snapshot)
     del snapshot
     for log in logs:
-        state = replay_update(state, layout, log)
-    return state
+        builder.replay_log(log)
+    return builder.get_state()
 
 
-def _allocate_destinations(tensors: list[Tensor]) -> Iterator[np.ndarray]:
-    """Yield the arrays that the bytes after the header fill, each once the last one is full."""
-    for _ in range(_TENSOR_COUNT):
-        yield (prefix := np.empty(_PREFIX_SIZE, np.uint8))
-        tensors.append(allocate_floats(max(1, int.from_bytes(prefix[1:].tobytes(), "big") // 4)))
-        yield tensors[-1].numpy().view(np.uint8)
+def _list_tensors(state: StageState) -> list[Tensor]:
+    return [state.weights, state.first_moment, state.second_moment, state.replica]
+
+
+def _encode_range(state: StageState, start: int) -> Buffer:
+    parts = [tensor[start : start + RANGE_SIZE] for tensor in _list_tensors(state)]
+    header = _RANGE_HEADER.pack(state.version, len(parts[0]))
+    prefix = b"" if start else bytes([FORMAT_VERSION])
+    buffers: list[Buffer] = [prefix + header, *map(view_bytes, parts)]
+    return np.concatenate([np.frombuffer(buffer, np.uint8) for buffer in buffers]).data
+
+
+def _read_bytes(count: int) -> Generator[np.ndarray, None, bytes]:
+    yield (destination := np.empty(count, np.uint8))
+    return destination.tobytes()

@@ -130,8 +130,13 @@ def apply_gradient(
     return StateUpdate(result, concatenate_buffers(encode_parts(log)), delta)
 
 
-def replay_update(state: StageState, layout: StageLayout, log: Buffer) -> StageState:
-    """Return the state that `log` produced from `state`, checked against the logged hashes."""
+def replay_update(
+    state: StageState, layout: StageLayout, log: Buffer, checks_hashes: bool = True
+) -> StageState:
+    """Return the state that `log` produced from `state`, checked against the logged hashes.
+
+    Each parameter of the result must depend on no other parameter of `state`: see `snapshot`.
+    """
     try:
         update = msgspec.msgpack.decode(log, type=_UpdateLog)
     except msgspec.DecodeError as error:
@@ -148,7 +153,8 @@ def replay_update(state: StageState, layout: StageLayout, log: Buffer) -> StageS
         codec = ReplicaCodec(layout, update.replica_codec)
         replica = codec.apply_delta(state.replica, update.replica_delta)
     result = create_state(update.version, weights, *moments, replica)
-    if (result.weights_hash, result.replica_hash) != (update.weights_hash, update.replica_hash):
+    hashes = (result.weights_hash, result.replica_hash)
+    if checks_hashes and hashes != (update.weights_hash, update.replica_hash):
         raise StateError(f"the replay of version {update.version} does not match the logged hashes")
     return result
 

@@ -6,12 +6,13 @@ for with a table of megabytes that it reallocates, and every step has new names.
 
 import asyncio
 import contextlib
-import functools
 import os
 import shutil
-from collections.abc import AsyncIterable, Iterable, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from collections import deque
+from collections.abc import AsyncIterable, Callable, Iterable, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
+from typing import BinaryIO
 
 from stagewise.files import (
     create_directory,
@@ -25,6 +26,7 @@ from stagewise.protocol.parts import Buffer
 
 _TEMPORARY_DIRECTORY_NAME = ".incomplete"
 _THREAD_COUNT = 4
+_MAX_QUEUED_CHUNK_COUNT = 8
 _SYNC_INTERVAL_BYTES = 128 << 20
 """Bounds the unwritten data of a stream, behind which the sync of a ledger record can wait."""
 
@@ -43,25 +45,23 @@ class SystemDisk:
         paths = {self._get_path(name): data for name, data in files.items()}
         await asyncio.wrap_future(self._executor.submit(self._write_files, paths))
 
-    async def write_stream(self, name: str, chunks: AsyncIterable[Buffer]) -> None:
+    async def write_stream(
+        self, chunks: AsyncIterable[Buffer], get_name: Callable[[], str]
+    ) -> None:
         self._delete_incomplete_files()
-        path, stack, unsynced_size = self._get_path(name), contextlib.ExitStack(), 0
-        directory = Path(os.path.dirname(path))
+        stack, writes = contextlib.ExitStack(), deque[Future[None]]()
         # With one thread, the clean-up after a cancellation follows the write that still runs.
         executor = ThreadPoolExecutor(1, "stream")
-        run_in_thread = functools.partial(asyncio.get_running_loop().run_in_executor, executor)
         try:
-            await run_in_thread(create_directory, self._temporary_directory)
-            await run_in_thread(create_directory, directory)
-            temporary_file = open_temporary_file(self._temporary_directory)
-            file = await run_in_thread(stack.enter_context, temporary_file)
+            file = await asyncio.wrap_future(executor.submit(self._open_stream, stack))
             async for chunk in chunks:
-                unsynced_size += await run_in_thread(file.write, chunk)
-                if unsynced_size >= _SYNC_INTERVAL_BYTES:
-                    await run_in_thread(sync_file, file)
-                    unsynced_size = 0
-            await run_in_thread(rename_file, file, path)
-            await run_in_thread(sync_directory, directory)
+                writes.append(executor.submit(_append_chunk, file, chunk))
+                if len(writes) > _MAX_QUEUED_CHUNK_COUNT:
+                    await _wait_for_write(writes.popleft())
+            for write in writes:
+                await _wait_for_write(write)
+            path = self._get_path(get_name())
+            await asyncio.wrap_future(executor.submit(_publish_file, file, path))
         finally:
             executor.submit(stack.close)
             executor.shutdown(wait=False)
@@ -97,6 +97,10 @@ class SystemDisk:
             raise ValueError(f"file name {name!r} is outside the node's directory")
         return path
 
+    def _open_stream(self, stack: contextlib.ExitStack) -> BinaryIO:
+        create_directory(self._temporary_directory)
+        return stack.enter_context(open_temporary_file(self._temporary_directory))
+
     def _measure_free_space(self) -> int:
         create_directory(self._directory)
         return shutil.disk_usage(self._directory).free
@@ -109,6 +113,25 @@ class SystemDisk:
             write_and_rename(path, data, self._temporary_directory)
         for directory in directories:
             sync_directory(directory)
+
+
+async def _wait_for_write(write: Future[None]) -> None:
+    """An iteration of a busy event loop takes longer than a write, so skip it if possible."""
+    if not write.done():
+        await asyncio.wrap_future(write)
+    write.result()
+
+
+def _append_chunk(file: BinaryIO, chunk: Buffer) -> None:
+    file.write(chunk)
+    if file.tell() % _SYNC_INTERVAL_BYTES < len(chunk):
+        sync_file(file)
+
+
+def _publish_file(file: BinaryIO, path: str) -> None:
+    create_directory(directory := Path(os.path.dirname(path)))
+    rename_file(file, path)
+    sync_directory(directory)
 
 
 def _read_file(path: str, offset: int, size: int | None) -> bytes | None:

@@ -46,8 +46,10 @@ class Disk(Protocol):
         After a crash or an `OSError` (such as a full disk), any subset may have been written.
         """
 
-    async def write_stream(self, name: str, chunks: AsyncIterable[Buffer]) -> None:
-        """Like `write_files`, for one file of any size. If `chunks` raises, nothing is written."""
+    async def write_stream(
+        self, chunks: AsyncIterable[Buffer], get_name: Callable[[], str]
+    ) -> None:
+        """Like `write_files`, for one file that gets its name after the last chunk."""
 
     async def read_file(self, name: str, offset: int = 0, size: int | None = None) -> bytes | None:
         """Return up to `size` bytes from `offset` (default: all), or None if there is no file."""

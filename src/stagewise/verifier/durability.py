@@ -6,22 +6,23 @@ is of the initial state, so it is written while the workers download their weigh
 """
 
 import asyncio
+import itertools
 import logging
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TypeGuard
 
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import AttemptId, BlobId, StageCommit
 from stagewise.protocol.settings import hash_config
 from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.blobs import BlobStore, create_blob_id
 from stagewise.storage.errors import BlobUnavailableError
 from stagewise.storage.ledger_state import LedgerState, StoredStage
-from stagewise.training.snapshot import SnapshotDecoder, encode_snapshot
-from stagewise.training.state import StageState, StateUpdate, create_initial_state, replay_update
+from stagewise.training.snapshot import StateBuilder, encode_live_snapshot
+from stagewise.training.state import StageState, StateUpdate, create_initial_state
 from stagewise.transport.host import Host
 from stagewise.transport.peers import get_verifier_addresses
 
@@ -55,10 +56,10 @@ class StageStorage:
         run_blocking = self._host.run_blocking
         if stored is None:
             return await run_blocking(create_initial_state, self._layout, self._config)
-        state = await self._load_snapshot(stored.snapshot)
+        builder = await self._blobs.stream_blob(stored.snapshot, lambda: StateBuilder(self._layout))
         for blob_id in stored.updates:
-            log = await self._blobs.fetch_blob(blob_id)
-            state = await run_blocking(replay_update, state, self._layout, log)
+            await run_blocking(builder.replay_log, await self._blobs.fetch_blob(blob_id))
+        state = await run_blocking(builder.get_state)
         if not is_same_version(state, stored):
             raise RequestError(
                 "hash_mismatch",
@@ -102,8 +103,7 @@ class StageStorage:
                 logger.warning("stage %d writes a new snapshot: %s", stage_index, error)
                 update_id = self._new_snapshot = None
         if update_id is None:
-            parts = encode_snapshot(update.state)
-            snapshot = await self._write_snapshot(update.state.version, parts, attempt_number)
+            snapshot = await self._write_snapshot(lambda: update.state, attempt_number)
             await self._blobs.replicate_blobs(blobs, [snapshot.blob_id], placement.backup)
         return StageCommit(
             weights_hash=update.state.weights_hash,
@@ -129,15 +129,14 @@ class StageStorage:
             stored.snapshot_version + offset
         ) // interval
 
-    async def store_background_snapshot(self, ledger: LedgerState, state: StageState) -> None:
-        """Hold `state` only until it is on this disk. A retry does not write another file."""
+    async def store_background_snapshot(
+        self, ledger: LedgerState, get_state: Callable[[], StageState]
+    ) -> None:
+        """`get_state` returns the committed state. A retry does not write another file."""
         stage_index, snapshot = self._layout.stage_index, self._unreplicated_snapshot
-        version, parts = state.version, encode_snapshot(state)
-        del state
         if not _is_adoptable(snapshot, ledger.stages[stage_index], ledger.attempt_count):
             expiry = ledger.attempt_count + SNAPSHOT_LIFETIME_ATTEMPTS
-            snapshot = await self._write_snapshot(version, parts, expiry)
-        parts.clear()
+            snapshot = await self._write_snapshot(get_state, expiry)
         self._unreplicated_snapshot = snapshot
         backup = ledger.placements[stage_index].backup
         try:
@@ -190,13 +189,12 @@ class StageStorage:
         updates = stored.updates[snapshot.version - stored.snapshot_version :] if stored else ()
         return snapshot, [snapshot.blob_id, *updates]
 
-    async def _load_snapshot(self, blob_id: BlobId) -> StageState:
-        decoder = await self._blobs.stream_blob(blob_id, SnapshotDecoder)
-        return await self._host.run_blocking(decoder.get_state)
-
-    async def _write_snapshot(self, version: int, parts: list[Buffer], expiry: int) -> _Snapshot:
-        blob_id = await self._host.run_blocking(create_blob_id, expiry, *parts)
-        await self._blobs.write_in_background(blob_id, parts)
+    async def _write_snapshot(self, get_state: Callable[[], StageState], expiry: int) -> _Snapshot:
+        parts = encode_live_snapshot(get_state)
+        version, first_part = get_state().version, next(parts)
+        blob_id = await self._blobs.write_in_background(
+            expiry, itertools.chain([first_part], parts)
+        )
         return _Snapshot(blob_id, version)
 
 

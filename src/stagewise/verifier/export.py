@@ -23,6 +23,7 @@ from stagewise.verifier.durability import STORAGE_ERRORS, StageStorage, is_same_
 from stagewise.verifier.hosting import HostedStage
 
 LIFETIME_ATTEMPTS = 256
+PART_SIZE = 1 << 22
 
 
 class WeightExporter:
@@ -47,11 +48,11 @@ class WeightExporter:
         stored = msgspec.msgpack.decode(request.stored_stage, type=StoredStage)
         # Rounding the expiry lets repeated exports of one version share a file.
         expiry = (attempt_count // LIFETIME_ATTEMPTS + 2) * LIFETIME_ATTEMPTS
-        blob_id = f"{expiry}-{stored.weights_hash}"
         try:
             async with self._lock:
                 weights = (await self._get_state(request.stage_index, stored)).weights
-                await self._blobs.write_in_background(blob_id, [view_bytes(weights)])
+                parts = map(view_bytes, weights.split(PART_SIZE))
+                blob_id = await self._blobs.write_in_background(expiry, parts)
         except (*STORAGE_ERRORS, StateError) as error:
             raise RequestError("unavailable", str(error)) from error
         return ExportedWeights(blob_id)

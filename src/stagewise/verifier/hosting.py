@@ -213,7 +213,7 @@ class HostedStage:
                     await storage.repair_copies(self._ledger)
                     repaired_trigger, next_repair_time = trigger, loop.time() + REPAIR_SECONDS
                 if storage.is_snapshot_due(self._ledger):
-                    await storage.store_background_snapshot(self._ledger, stage.state)
+                    await storage.store_background_snapshot(self._ledger, lambda: stage.state)
                     self._has_snapshot = True
             except STORAGE_ERRORS as error:
                 logger.info("stage %d cannot copy its state: %s", self._layout.stage_index, error)

@@ -162,8 +162,11 @@ class FakeFiles(_DiskClient):
     async def write_files(self, files: Mapping[str, Buffer]) -> None:
         await self._run_operation(functools.partial(self._write_files, dict(files)))
 
-    async def write_stream(self, name: str, chunks: AsyncIterable[Buffer]) -> None:
-        await self.write_files({name: b"".join([chunk async for chunk in chunks])})
+    async def write_stream(
+        self, chunks: AsyncIterable[Buffer], get_name: Callable[[], str]
+    ) -> None:
+        content = b"".join([chunk async for chunk in chunks])
+        await self.write_files({get_name(): content})
 
     async def read_file(self, name: str, offset: int = 0, size: int | None = None) -> bytes | None:
         data = await self._run_operation(lambda: self._disk.files.get(name))

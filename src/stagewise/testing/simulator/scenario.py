@@ -17,6 +17,8 @@ _SMALL_CONSTANTS = {
     "storage.chain.CHECKPOINT_INTERVAL": 4,
     "storage.chain.MAX_BATCH_COUNT": 2,
     "storage.chain.SCRUB_PASS_SECONDS": 5.0,
+    "training.snapshot.RANGE_SIZE": 500,
+    "storage.blobs.BACKGROUND_BYTES_PER_SECOND": 500_000,
     "verifier.durability.SNAPSHOT_LIFETIME_ATTEMPTS": 2,
     "verifier.attempt.tasks.INSPECTION_BATCH_ELEMENTS": 1024,
     "verifier.node.SCRUB_SECONDS": 5.0,
