@@ -105,3 +105,19 @@ for a fifth of a step, while the pipeline fills and drains and the step is store
 
 With 30 workers a stage, random routing leaves about one microbatch in a message, and each message
 wakes a process whose caches are cold. The interpreter is then 41% of the samples and the kernels 13%.
+
+## Audits, in float32 only
+
+The bfloat16 kernels are gone, and audits double a worker's arithmetic. These are the workers' CPU
+milliseconds for 256 microbatches of a middle `home` stage, in a cluster of 3 stages with 8 workers
+each. Each column is one run. The first had a load average of 39 and the others about 23.
+
+| | Before | Prefetch the next panel; visit the weight gradient in row order | Also compute only sampled blocks |
+|---|--:|--:|--:|
+| Products of forward and backward tasks | 987 | 677 | 662 |
+| Weight gradients of claims and audits | 530 | 468 | 165 |
+| Whole processes | 5,169 | 4,376 | 4,142 |
+
+Alternating on cold weights, prefetching raised the forward product of 32 rows from 78 to 104 GFLOP/s.
+It gained nothing measurable at 544 rows. Bands of 128 rows slowed the weight gradient, from 90 to 72,
+so that has its own loop order.

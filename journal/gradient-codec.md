@@ -57,3 +57,17 @@ That scales poorly so far. At real size, 30 uploads and the optimizer take 41 s 
 23 s on four, on a machine with twice as many runnable threads as cores. The target is 5 s on 16
 cores. Each decode writes a new 1.6 GB tensor, which the sum then reads again. The next option is to
 decode, check and accumulate one chunk at a time.
+
+## Checking a payload against exact values
+
+An audit needs each code's cell to within 2e-4 of its block's RMS.
+
+| Change | Cost |
+|---|---|
+| The encoder rotates in float32 with PyTorch. The int16 kernel's error was as large as the tolerance. | 6.3 ms for `int1` on `home`, against 3.9 |
+| Codes of several bits store their step in one byte. Otherwise a single coordinate's cell depends on its whole block. | 0.06 bits a value; the noise is unchanged |
+| `bfloat16` stores rotated coordinates. Unrotated, a rotated sample would need about 50 times the tolerance. | The verifier decodes such an upload whole |
+
+An inflated scale offset would flush small blocks to zero, so it makes the payload non-finite. An `int8`
+hand-off's cell is capped by its block's largest value and by the smallest outlier. Otherwise a sender
+could leave a massive activation in its block, and round the neighbours to zero.
