@@ -29,9 +29,11 @@ from stagewise.training.state import StageState, apply_gradient, create_initial_
 from stagewise.verifier.attempt.gradient_sum import compute_squared_norm, sum_uploads
 
 HOME_UPLOADS = [
-    *("int2:32", "int2:26", "int1:22", "int1:20", "int1:20", "int1:18", "int1:16"),
-    *(f"int0.5:{share}" for share in (16, 15, 14, 13, 12, 12, 10, 10)),
+    *(f"int2:{share}" for share in (32, 26, 22)),
+    *(f"int1:{share}" for share in (20, 20, 18, 16, 16, 15, 14)),
+    *(f"int0.5:{share}" for share in (13, 12, 12, 10, 10)),
 ]
+"""About what `auto` selects on `home`."""
 VALIDATION_INTERVAL_STEPS = 50
 FINAL_SAMPLE_COUNT = 4096
 

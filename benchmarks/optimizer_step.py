@@ -41,6 +41,7 @@ def main() -> None:
                 f"peak memory {resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20:.1f} GiB",
                 flush=True,
             )
+        del state, log
 
 
 if __name__ == "__main__":

@@ -31,7 +31,7 @@ def lose_reply(call_leader):
 
 
 def test_configure_changes_the_rate_and_the_codecs_under_running_workers(tmp_path, monkeypatch):
-    overrides = [*CONSTANT_RATE, "storage.snapshot_interval_steps=100000", f"{RATE_KEY}=0.003"]
+    overrides = [*CONSTANT_RATE, "storage.snapshot_interval_steps=2000", f"{RATE_KEY}=0.003"]
     sizes = {"stage_count": 2, "workers_per_stage": 3, "steps": 100_000}
     with start_cluster(tmp_path, overrides=overrides, **sizes) as cluster:
         cluster.wait_for_steps(3)
