@@ -53,21 +53,21 @@ def test_late_delta_matters_only_where_the_flow_arrives_first():
 
 
 def test_slow_upload_matters_only_without_spare_time():
-    links = create_links(uplink=1.5e5)
+    links = create_links(uplink=1e5)
     model = create_model(links)
     assert model.compute_upload_delay(links[0]) < 0 < model.compute_upload_delay(links[15])
-    assert compute_relative_share(model, links) < 0.1
+    assert compute_relative_share(model, links) < 0.03
     model.spare_times.append(1.0)
-    assert compute_relative_share(model, links) > 0.2
+    assert compute_relative_share(model, links) > 0.1
 
 
 def test_spare_time_buys_bits_and_a_slow_peer_does_not():
     links = create_links(uplink=1e4)
     model = create_model(links)
-    assert model.choose_gradient_codec(links[0], is_early=True) == "int0.5"
+    assert model.choose_gradient_codec(links[0], is_early=True) == "int1"
     model.spare_times.append(1.0)
     assert model.choose_gradient_codec(links[0], is_early=True) == "int2"
-    assert model.choose_gradient_codec(links[0], is_early=False) == "int0.5"
+    assert model.choose_gradient_codec(links[0], is_early=False) == "int1"
 
 
 def test_few_fibre_links_do_not_make_every_other_delta_late():

@@ -39,18 +39,10 @@ from stagewise.numerics.buffers import allocate_floats
 from stagewise.numerics.parallel import map_index_ranges
 from stagewise.protocol.parts import Buffer
 
-INTEGER_CODECS = ("int0.25", "int0.5", "int1", "int2", "int4", "int8")
+INTEGER_CODECS = ("int0.5", "int1", "int2", "int4", "int8")
 """In order of size. The number is the bits for each value, without the scales."""
-RELATIVE_ERRORS = {
-    "int0.25": 2.3,
-    "int0.5": 1.46,
-    "int1": 0.755,
-    "int2": 0.366,
-    "int4": 0.106,
-    "int8": 0.0092,
-}
+RELATIVE_ERRORS = {"int0.5": 1.46, "int1": 0.755, "int2": 0.366, "int4": 0.106, "int8": 0.0092}
 MAX_BLOCK_SIZE = 128
-MIN_CODE_COUNT = 16
 
 
 class GradientCodec:
@@ -73,9 +65,7 @@ class GradientCodec:
         if name not in INTEGER_CODECS:
             raise ValueError(f"unknown gradient codec {name!r}")
         bit_count = float(name.removeprefix("int"))
-        # The scale of a few codes is heavy-tailed, so a small block keeps at least half of them.
-        min_count = min(self.block_size / 2, MIN_CODE_COUNT)
-        self.code_count = math.ceil(max(self.block_size * min(bit_count, 1), min_count))
+        self.code_count = math.ceil(self.block_size * min(bit_count, 1))
         self._packing = BlockPacking(self.block_count, self.code_count, math.ceil(bit_count))
         self._scales = ScaleCodec(self.block_count, code_size=1 if bit_count <= 2 else 2)
         self._has_steps = bit_count > 1

@@ -21,19 +21,20 @@ from stagewise.verifier.scheduling.routing import (
 )
 
 TIME_SAMPLE_COUNT = 4
-BUDGET_CODEC = "int0.5"
+# Smaller uploads shorten the step, but their noise raises the loss: journal/overlapped-steps.md.
+BUDGET_CODEC = "int1"
 # Overheads below this multiple of the stage's median are scheduling noise.
 OVERHEAD_TOLERANCE = 3.0
 MIN_OVERHEAD_SECONDS = 0.002
 # Shorter transfers count as equal: the worker's computation takes as long.
 MIN_BUSY_SECONDS = 0.003
-# All work on a microbatch takes as long as 2.5 weight gradients, and it has two hand-offs.
-GRADIENTS_PER_HAND_OFF = 1.25
+# All work on a microbatch takes as long as 3 weight gradients, and it has two hand-offs.
+GRADIENTS_PER_HAND_OFF = 1.5
 # An upload may end one budget after the start of Reduce. At a stage with spare time it gets only
 # this fraction, so that the checks of all stages do not coincide.
 LATER_STAGE_BUDGET_RATIO = 0.75
 # A shadow share has no upload if that would take more budgets than this.
-MAX_SHADOW_BUDGET_RATIO = 4
+MAX_SHADOW_BUDGET_RATIO = 2
 
 
 class CapacityModel:
@@ -75,8 +76,8 @@ class CapacityModel:
         return choose_gradient_codec(self._upload_sizes, link.uplink, target_seconds)
 
     def compute_upload_delay(self, link: WorkerLink) -> float:
-        """Return by how many seconds the worker's upload in `BUDGET_CODEC` exceeds the target."""
-        return self._budget_size / link.uplink - self._get_upload_target(is_early=True)
+        """Return by how many seconds the worker's smallest upload exceeds the target."""
+        return self._min_upload_size / link.uplink - self._get_upload_target(is_early=True)
 
     def can_upload_shadow_share(self, link: WorkerLink) -> bool:
         max_seconds = MAX_SHADOW_BUDGET_RATIO * self._upload_budget_seconds
