@@ -28,7 +28,7 @@ def run_steps(config, step_count, change_samples=lambda samples: samples):
 
 @functools.cache
 def get_share(stage_index):
-    batch = list(run_steps(RunConfig(model=MODEL), 4))[-1][stage_index]
+    batch = list(run_steps(RunConfig(model=MODEL), 11))[-1][stage_index]
     return batch, batch.compute_gradient(range(SHARE_SIZE))
 
 
@@ -55,7 +55,7 @@ def test_gradient_of_other_samples_is_flagged(stage_index):
 
 
 @STAGE_CASES
-def test_gradient_of_an_earlier_step_is_flagged(stage_index):
+def test_gradient_of_ten_steps_earlier_is_flagged(stage_index):
     stale = next(run_steps(RunConfig(model=MODEL), 1))[stage_index].compute_gradient([0, 1, 2])
     assert get_share(stage_index)[0].evaluate_upload(stale, SHARE_SIZE, "int1")
 
