@@ -35,7 +35,7 @@ def compute_deviation(codec_name, sent, repeated):
 
 
 @CODEC_CASES
-@pytest.mark.parametrize("factor", [0, 1e-20, 1, 1e12])
+@pytest.mark.parametrize("factor", [0, 1e-42, 1e-20, 1, 1e12, 1e21, 1e35])
 def test_quantization_and_float32_rounding_are_within_the_tolerance(codec_name, factor):
     values = factor * create_values(4, 64, 320) ** 3
     assert compute_deviation(codec_name, values, values * (1 + 1e-5)) <= TOLERANCE

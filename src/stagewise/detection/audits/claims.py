@@ -52,9 +52,22 @@ def measure_cells(
 ) -> np.ndarray:
     """Return the centers, radii and units of decoded hand-offs, as [3, batch, measurements].
 
-    Token losses have one channel, and their unit is at least one nat.
+    A corrupt input can give an honest result any magnitude, including one whose square overflows.
     """
-    probe, channel_count = HandOffProbe(seed, centers.shape, first_row), centers.shape[2]
+    probe = HandOffProbe(seed, centers.shape, first_row)
+    columns = _compute_columns(probe, centers, radii)
+    if np.isfinite(columns).all():
+        return columns
+    limit = np.finfo(np.float32).max
+    centers, radii = (item.clip(-limit, limit).astype(np.float64) for item in (centers, radii))
+    columns = _compute_columns(probe, centers, radii)
+    # A NaN must not widen a claim, so it becomes a claim of zero that nothing confirms.
+    return np.where(np.isfinite(columns).all(0), columns, MIN_UNIT)
+
+
+def _compute_columns(probe: HandOffProbe, centers: np.ndarray, radii: np.ndarray) -> np.ndarray:
+    """Token losses have one channel, and their unit is at least one nat."""
+    channel_count = centers.shape[2]
     measured = probe.measure_values(centers)
     projection_radii = PROJECTION_RADIUS_FACTOR * np.sqrt(np.square(radii) @ probe.multipliers**2)
     sizes = np.sqrt(np.vecdot(centers, centers) / channel_count)[..., None]
@@ -64,6 +77,4 @@ def measure_cells(
         np.concatenate((probe.sample_channels(radii), projection_radii), 2),
         np.abs(measured) + sizes + floors + MIN_UNIT,
     )
-    # An overflow must not widen a claim, so it becomes a claim of zero that nothing confirms.
-    stacked = np.stack(columns).reshape(3, len(centers), -1)
-    return np.where(np.isfinite(stacked).all(0), stacked, MIN_UNIT)
+    return np.stack(columns).reshape(3, len(centers), -1)
