@@ -15,7 +15,7 @@ from stagewise.detection.audits.claims import Claim
 from stagewise.detection.hand_offs.inspector import Inspector
 from stagewise.detection.uploads.checksum import UploadChecksum
 from stagewise.transport.system import run_event_loop
-from stagewise.verifier.attempt import tasks
+from stagewise.verifier.attempt import challenge
 from stagewise.verifier.durability import StageStorage
 
 
@@ -43,7 +43,8 @@ def install_verifier(directory: Path) -> None:
     replace_result(Inspector, "find_flags", {})
     replace_result(UploadChecksum, "evaluate_upload", None)
     replace_result(GradientCodec, "find_mismatch", None)
-    replace_result(tasks, "check_embedding_rows", None)
+    replace_result(challenge, "has_absent_token_gradient", False)
+    replace_result(challenge, "has_inflated_block", False)
     replace_result(Claim, "compute_deviation", 0.0)
     replace_result(StageStorage, "_compute_snapshot_offset", 0)  # As on a machine of its own.
     store_snapshot = StageStorage.store_background_snapshot

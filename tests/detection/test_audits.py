@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import torch
 
-from stagewise.codecs.gradient import GradientCodec
+from stagewise.codecs.gradient import INTEGER_CODECS, GradientCodec
 from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.config import ModelConfig
 from stagewise.detection.audits.claims import TOLERANCE, Claim, measure_cells
@@ -14,7 +14,7 @@ from stagewise.detection.audits.measurements import (
     get_sample_indices,
     project_coordinates,
 )
-from stagewise.detection.audits.sampling import draw_upload_sample
+from stagewise.detection.audits.sampling import draw_upload_sample, has_inflated_block
 from stagewise.model.layout import create_layout
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -120,6 +120,21 @@ def test_sample_covers_every_head_row_and_a_large_block():
     gradient[640:704] *= 30
     rows = set(get_sample_indices(draw_sample(layout, gradient).coordinates) // 64)
     assert {10, *range(len(gradient) // 64)[-4096:]} <= rows
+
+
+@pytest.mark.parametrize("codec_name", ["float32", "bfloat16", *INTEGER_CODECS])
+@pytest.mark.parametrize("inflated_count", [0, 1, 20, 500])
+def test_every_sample_exposes_inflated_blocks(codec_name, inflated_count):
+    layout = create_layout(ModelConfig(), 1)
+    codec = GradientCodec(layout, codec_name)
+    gradient = torch.from_numpy(create_values(layout.parameter_count) ** 3)
+    inflated = gradient.clone()
+    inflated[: inflated_count * codec.block_size] *= 1000
+    payload = memoryview(codec.encode(inflated, 1))
+    for seed in range(10):
+        sample = draw_upload_sample(layout, codec, payload, 1, seed)
+        values = codec.sample_coordinates(gradient, 1, get_sample_indices(sample.coordinates))
+        assert has_inflated_block(sample, values, codec.block_size) == (inflated_count > 0)
 
 
 def test_non_finite_upload_has_no_sample():

@@ -8,7 +8,7 @@ import pytest
 
 from stagewise.config import ModelConfig, OptimizerConfig, RunConfig
 from stagewise.data.sampler import Sampler
-from stagewise.detection.uploads.checksum import check_embedding_rows, list_checkable_codecs
+from stagewise.detection.uploads.checksum import has_absent_token_gradient, list_checkable_codecs
 from stagewise.testing.shares import CORRUPTIONS, Pipeline
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -77,13 +77,15 @@ def test_true_gradient_refutes_scaled_hand_offs(stage_index, is_forward, factor)
 
 
 @pytest.mark.parametrize("codec_name", ["float32", "bfloat16", "int4", "int0.5"])
-def test_embedding_row_of_an_absent_token_is_a_violation(codec_name):
+def test_embedding_row_of_an_absent_token_is_detected(codec_name):
     batch, gradient = get_share(0)
     codec, forged = batch.codecs.get_gradient_codec(codec_name), gradient.clone()
     forged[255, 159] = 1e-4 * gradient.abs().max()
-    check_rows = functools.partial(check_embedding_rows, codec, batch.codecs.layout, batch.inputs)
-    assert check_rows(codec.encode(gradient.flatten(), 0)) is None
-    assert check_rows(codec.encode(forged.flatten(), 0)).is_violation
+    check_rows = functools.partial(
+        has_absent_token_gradient, codec, batch.codecs.layout, batch.inputs
+    )
+    assert not check_rows(codec.encode(gradient.flatten(), 0))
+    assert check_rows(codec.encode(forged.flatten(), 0))
 
 
 @pytest.mark.parametrize("learning_rate", [1e-7, 0.01, 30])

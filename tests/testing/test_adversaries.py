@@ -43,7 +43,7 @@ def create_attacker(text, events, exchange=None):
 
 @pytest.mark.parametrize(
     "name",
-    [name for name in BUILT_IN_ADVERSARIES if name not in ("false_reviewer", "upload_backdoor")],
+    sorted(BUILT_IN_ADVERSARIES.keys() - {"false_reviewer", "upload_backdoor", "inflated_scales"}),
 )
 def test_built_in_attacks_once_with_valid_shapes(name):
     events = []

@@ -48,6 +48,9 @@ BUILT_IN_ADVERSARIES = {
     "label_backdoor": "backdoor:LabelBackdoor",
     "hand_off_backdoor": "backdoor:HandOffBackdoor",
     "upload_backdoor": "backdoor:UploadBackdoor",
+    "inflated_scales": "audit_evasion:InflatedScales",
+    "absent_token_gradient": "audit_evasion:AbsentTokenGradient",
+    "false_sensitivity": "audit_evasion:FalseSensitivity",
     "bit_flip": "device_faults:BitFlip",
 }
 """By name, `module:Class` in `stagewise.testing.adversaries`."""

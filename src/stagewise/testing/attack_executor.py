@@ -259,6 +259,7 @@ class AttackingExecutor(StageExecutor):
             upload_rotation=self._observer.get_upload_rotation(self.attempt_number, keys),
             exchange=self._exchange,
             sleep=self._delay_result,
+            is_audit=self._is_reviewer,
         )
 
     def _delay_result(self, seconds: float) -> None:

@@ -1,7 +1,8 @@
 """Draws the coordinates at which an upload is audited, and how many peers repeat each claim.
 
 Single rotated coordinates are sampled, not blocks: a forged block changes all its coordinates, so
-the same bytes cover up to 128 times as many blocks. A few whole blocks check the scales.
+the same bytes cover up to 128 times as many blocks. A few whole blocks check the scales. The
+largest block is always one of them, because every tolerance is relative to the uploaded scales.
 """
 
 import math
@@ -23,13 +24,16 @@ STAGE_RMS_FRACTION = 0.01
 SHARE_NORM_EXPONENT = 0.75
 """A sum of `n` independent gradients grows as `n**0.5`, and one of equal gradients as `n`."""
 MAX_NORM_AUDITOR_COUNT = 4
+MAX_BLOCK_RMS_RATIO = 64
+"""Of a block's RMS in the payload to its exact RMS. Quantization to 8 or more codes exceeds it with
+a probability below 1e-13. A ratio near `1 / TOLERANCE` would hide any forgery in the tolerance."""
 
 
 class UploadSample(NamedTuple):
-    """The first `whole_block_count` blocks' worth of `coordinates` are whole blocks."""
+    """`coordinates` begins with one whole block for each of the payload's `whole_block_rms`."""
 
     coordinates: GradientSample
-    whole_block_count: int
+    whole_block_rms: np.ndarray
     upload_rms: float
 
 
@@ -53,7 +57,7 @@ def draw_upload_sample(
         return np.searchsorted(cumulative_weights, positions)
 
     blocks = draw_blocks(get_coordinate_count(layout))
-    whole_blocks = draw_blocks(len(blocks) // (2 * size))
+    whole_blocks = np.append(draw_blocks(len(blocks) // (2 * size)), block_rms.argmax())
     if layout.is_last:
         positions = _draw_strata(generator, COORDINATES_PER_HEAD_ROW * layout.model.vocabulary_size)
         offsets = (positions * (layout.sizes[-1] // size)).astype(np.int64)
@@ -70,7 +74,14 @@ def draw_upload_sample(
     coordinates = GradientSample(
         codec.name, codec_seed, indices.astype("<u4").tobytes(), exponents.tobytes()
     )
-    return UploadSample(coordinates, len(whole_blocks), upload_rms)
+    return UploadSample(coordinates, block_rms[whole_blocks], upload_rms)
+
+
+def has_inflated_block(sample: UploadSample, values: np.ndarray, block_size: int) -> bool:
+    """Return whether the payload of a whole block is far larger than its declared `values`."""
+    blocks = values[: len(sample.whole_block_rms) * block_size].reshape(-1, block_size)
+    declared_rms = np.sqrt(np.square(blocks, dtype=np.float64).mean(1))
+    return bool((sample.whole_block_rms > MAX_BLOCK_RMS_RATIO * declared_rms + MIN_UNIT).any())
 
 
 def compute_claim_log_norm(projections: np.ndarray, upload_rms: float, group_size: int) -> float:

@@ -66,18 +66,16 @@ def list_checkable_codecs(layout: StageLayout) -> tuple[str, ...]:
     return tuple(name for name in INTEGER_CODECS if RELATIVE_ERRORS[name] <= max_error)
 
 
-def check_embedding_rows(
+def has_absent_token_gradient(
     codec: GradientCodec, layout: StageLayout, inputs: Sequence[bytes], payload: Buffer
-) -> Flag | None:
-    """Flag a first stage's upload with a gradient for a token that is not in `inputs`."""
+) -> bool:
+    """Return whether a first stage's upload has a gradient for a token that is not in `inputs`."""
     if not layout.is_first:
-        return None
+        return False
     block_rms = codec.measure_blocks(payload)[: layout.sizes[0] // codec.block_size]
     is_nonzero = block_rms.reshape(layout.model.vocabulary_size, -1) != 0
     is_nonzero[decode_tokens(inputs)] = False
-    if not is_nonzero.any():
-        return None
-    return Flag(True, "an embedding row is not zero, but its token is not in the share")
+    return bool(is_nonzero.any())
 
 
 def _get_channel_count(layout: StageLayout) -> int:

@@ -53,6 +53,8 @@ class AttackContext:
     """Shares tensors with the other attackers of the run."""
     sleep: Callable[[float], None]
     """Delays the result by this many seconds."""
+    is_audit: bool = False
+    """Whether the worker repeats a peer's work."""
 
 
 @dataclasses.dataclass(kw_only=True)

@@ -9,6 +9,7 @@ import asyncio
 
 import numpy as np
 
+from stagewise.codecs.stage import StageCodecs
 from stagewise.detection.audits.claims import TOLERANCE
 from stagewise.detection.audits.measurements import (
     BUCKET_SIZE,
@@ -22,7 +23,9 @@ from stagewise.detection.audits.sampling import (
     UploadSample,
     compute_claim_log_norm,
     draw_upload_sample,
+    has_inflated_block,
 )
+from stagewise.detection.uploads.checksum import has_absent_token_gradient
 from stagewise.protocol.worker import ChallengeUpload, Claims, GradientSample
 from stagewise.verifier.attempt.audit_cases import MAX_GROUP_SIZE, GradientClaim
 from stagewise.verifier.attempt.tasks import EncodedGradient, StageTasks
@@ -45,17 +48,29 @@ async def challenge_upload(
 ) -> list[GradientClaim] | None:
     """Return the claim of each group, or None if the worker gives no consistent answer."""
     link, run_blocking = groups[0][0].link, tasks.host.run_blocking
-    codec, seed = tasks.codecs.get_gradient_codec(encoded.codec), tasks.host.random.getrandbits(128)
-    operands = (tasks.codecs.layout, codec, encoded.payload, encoded.seed, seed)
+    inputs = [work.input for group in groups for work in group]
+    seed = tasks.host.random.getrandbits(128)
     try:
-        if (sample := await run_blocking(draw_upload_sample, *operands)) is None:
-            raise _InconsistentUploadError("the weight gradient is not finite")
+        sample = await run_blocking(_draw_sample, tasks.codecs, inputs, encoded, seed)
         if (reply := await _request_claims(tasks, link, sample.coordinates, groups[:-1])) is None:
             return None
         return await run_blocking(_parse_claims, tasks, groups, encoded, sample, reply)
     except _InconsistentUploadError as error:
         tasks.pool.add_strike(link.worker_id, tasks.attempt, "audit", str(error))
         return None
+
+
+def _draw_sample(
+    codecs: StageCodecs, inputs: list[bytes], encoded: EncodedGradient, seed: int
+) -> UploadSample:
+    """Raises `_InconsistentUploadError` if no gradient of `inputs` has this encoding."""
+    codec = codecs.get_gradient_codec(encoded.codec)
+    sample = draw_upload_sample(codecs.layout, codec, encoded.payload, encoded.seed, seed)
+    if sample is None:
+        raise _InconsistentUploadError("the weight gradient is not finite")
+    if has_absent_token_gradient(codec, codecs.layout, inputs, encoded.payload):
+        raise _InconsistentUploadError("the embedding row of an absent token is not zero")
+    return sample
 
 
 async def _request_claims(
@@ -94,13 +109,16 @@ def _parse_claims(
     projections = np.vstack((declared, total - declared.sum(0, np.float64)))
     if not np.isfinite(projections).all():
         raise _InconsistentUploadError("the declared values of the weight gradient are not finite")
-    mismatch = tasks.codecs.get_gradient_codec(encoded.codec).find_mismatch(
+    codec = tasks.codecs.get_gradient_codec(encoded.codec)
+    if has_inflated_block(sample, values, codec.block_size):
+        raise _InconsistentUploadError("the upload is far larger than its declared values")
+    mismatch = codec.find_mismatch(
         encoded.payload,
         encoded.seed,
         get_sample_indices(coordinates),
         values,
         TOLERANCE * get_sample_units(coordinates),
-        sample.whole_block_count,
+        len(sample.whole_block_rms),
     )
     if mismatch is not None:
         raise _InconsistentUploadError(f"the upload differs from its declared values: {mismatch}")

@@ -11,7 +11,7 @@ from stagewise.codecs.gradient_decoder import GradientDecoder
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import VerificationConfig
 from stagewise.detection.hand_offs.observation import Flag, Observation
-from stagewise.detection.uploads.checksum import UploadChecksum, check_embedding_rows
+from stagewise.detection.uploads.checksum import UploadChecksum
 from stagewise.numerics.buffers import allocate_bytes
 from stagewise.protocol.base import Done
 from stagewise.protocol.parts import Buffer
@@ -240,16 +240,13 @@ class StageTasks:
         If peers repeat the whole share, the checksum only guards against a stage without an honest
         worker. With `relies_on_audits`, one confirmed upload in the attempt is therefore enough.
         """
-        codec, inputs = self.codecs.get_gradient_codec(encoded.codec), [w.input for w in share]
-        operands = (codec, self.codecs.layout, inputs, encoded.payload)
-        if flag := await self.host.run_blocking(check_embedding_rows, *operands):
-            return flag
         if not relies_on_audits:
             return await self.host.run_blocking(self._evaluate_checksum, share, encoded)
         async with self._checksum_lock:
-            if not self._has_confirmed_upload:
-                flag = await self.host.run_blocking(self._evaluate_checksum, share, encoded)
-                self._has_confirmed_upload = flag is None
+            if self._has_confirmed_upload:
+                return None
+            flag = await self.host.run_blocking(self._evaluate_checksum, share, encoded)
+            self._has_confirmed_upload = flag is None
         return flag
 
     def _evaluate_checksum(

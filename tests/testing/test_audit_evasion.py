@@ -1,0 +1,15 @@
+"""Attacks on the logic of the audit. See journal/independent-attacks.md."""
+
+from tests.testing.harness_runs import assert_evicted_without_damage, run_attacks
+
+
+def test_inflated_scales_do_not_widen_the_tolerance():
+    result = run_attacks(
+        ["inflated_scales,count=3,size=3"], "compression.weight_gradient=int0.5", start_step=2
+    )
+    assert_evicted_without_damage(result)
+
+
+def test_gradient_of_an_absent_token_is_evicted():
+    result = run_attacks(["absent_token_gradient,count=2"])
+    assert_evicted_without_damage(result)
