@@ -22,6 +22,8 @@ import numpy as np
 from stagewise.protocol.records import AnyRecord, Commit, Eviction, Refusal
 from stagewise.storage.files import read_records
 
+ROTATION_STEP_COUNT = 8
+
 
 def compute_join_seconds(directory: Path, records: list[AnyRecord]) -> float:
     """Return the time from the launch to the first attempt, which waits for every worker.
@@ -33,6 +35,19 @@ def compute_join_seconds(directory: Path, records: list[AnyRecord]) -> float:
     return first.unix_time - attempt_seconds - (directory / "run.toml").stat().st_mtime
 
 
+def count_distinct_workers(commits: list[Commit], roles: list[str]) -> float:
+    """Return the mean number of workers that have one of `roles` within `ROTATION_STEP_COUNT`."""
+    # The records of the baseline commit have no auditors.
+    by_step = [
+        {key for stage in commit.stages for role in roles for key in getattr(stage, role, ())}
+        for commit in commits
+    ]
+    starts = range(max(1, len(commits) - ROTATION_STEP_COUNT + 1))
+    return statistics.mean(
+        len(set().union(*by_step[start : start + ROTATION_STEP_COUNT])) for start in starts
+    )
+
+
 def summarize_run(directory: Path, warmup_step_count: int) -> dict:
     summary = json.loads((directory / "summary.json").read_text())
     records = list(read_records(directory / "nodes" / "coordinator-0", 0))
@@ -41,17 +56,25 @@ def summarize_run(directory: Path, warmup_step_count: int) -> dict:
     workers = summary["workers"]
     attackers = [worker for worker in workers if worker["attack"]]
     contributor_counts = [sum(len(stage.contributors) for stage in c.stages) for c in commits]
+    honest_count = len(workers) - len(attackers)
+    latencies = [sum(commit.phase_seconds.values()) for commit in commits]
     result = {
         "goodput": sum(commit.admitted_count for commit in commits[1:]) / sum(step_seconds),
         "goodput_whole_run": summary["goodput"],
+        "mean_step_seconds": statistics.mean(step_seconds),
         "median_step_seconds": statistics.median(step_seconds),
         "p99_step_seconds": float(np.percentile(step_seconds, 99)),
+        "median_latency_seconds": statistics.median(latencies),
+        "p99_latency_seconds": float(np.percentile(latencies, 99)),
         **{
             f"{phase}_seconds": statistics.median(c.phase_seconds[phase] for c in commits)
             for phase in commits[0].phase_seconds
         },
         "join_seconds": compute_join_seconds(directory, records),
         "contributor_fraction": statistics.mean(contributor_counts) / len(workers),
+        "rotating_fraction": count_distinct_workers(commits, ["contributors"]) / honest_count,
+        "credited_fraction": count_distinct_workers(commits, ["contributors", "auditors"])
+        / honest_count,
         "refusal_count": sum(isinstance(record, Refusal) for record in records),
         "dropped_microbatch_count": summary["dropped_microbatch_count"],
         "attacker_count": len(attackers),

@@ -187,7 +187,7 @@ def parse_options() -> argparse.Namespace:
     hooks.add_argument(
         "--hook",
         metavar="MODULE:FUNCTION",
-        help="runs first in each node process, such as step_cost:disable_checks",
+        help="runs first in each node process, such as mixed_links:use_mixed_link",
     )
     parser.add_argument(
         "--linger-seconds",
