@@ -50,12 +50,12 @@ def measure_hand_offs(batch: StageBatch, detector: StageDetector, step: int, cou
         "stale": lambda values: values.roll(1, 0),
         "one token": negate_last_token,
     }
-    size, flagged = len(WORKER_IDS), set()
+    size, dropped = len(WORKER_IDS), set()
     for is_forward in (True,) if layout.is_first else (True, False):
         name = ("loss" if layout.is_last else "activation") if is_forward else "input gradient"
         row = f"{name}, {describe_position(batch)}"
         flags = batch.find_flags(inspector, WORKER_IDS, is_forward)
-        flagged.update(flags)
+        dropped.update(index for index, flag in flags.items() if flag.is_violation)
         counts[row, "honest"] += len(flags) / size, count_violations(flags) / size, 1
         for column, corrupt in () if step % ATTACK_INTERVAL else corruptions.items():
             of_one, of_all = (
@@ -67,7 +67,7 @@ def measure_hand_offs(batch: StageBatch, detector: StageDetector, step: int, cou
             fraction = np.mean([index in of_one for index in range(SHARE_SIZE)])
             counts[row, column] += fraction, count_violations(of_all) / size, 1
     forward, backward = (
-        [item for item in observations if item.microbatch not in flagged]
+        [item for item in observations if item.microbatch not in dropped]
         for observations in batch.observe_results(inspector, WORKER_IDS)
     )
     detector.end_attempt(inspector, forward, backward, [])

@@ -65,13 +65,18 @@ class OpenAttempt:
         return problem or (None if is_complete else "their audits did not finish")
 
     def update_baselines(self, clean: list[int]) -> ShadowSources | None:
-        """Fold the microbatches that passed everywhere into the detector, at most once."""
+        """Fold the microbatches that passed everywhere into the detector, at most once.
+
+        An outlier counts once peers have reproduced it. Otherwise the baselines would never learn
+        a minority of the data, which would drift away from them until it is dropped.
+        """
+        accepted, generator = self.reduction.accepted, self.tasks.host.random
+        confirmed = {work for audit in accepted for work in audit.share}
         work_items = [self.shares.work_items[index] for index in clean]
-        work_items = [work for work in work_items if not work.is_flagged]
+        work_items = [work for work in work_items if work in confirmed or not work.is_flagged]
         if self._has_updated_baselines or not work_items:
             return None
         self._has_updated_baselines = True
-        accepted, generator = self.reduction.accepted, self.tasks.host.random
         self.tasks.pool.detector.end_attempt(
             self.tasks.inspector,
             list_observations(work_items, Direction.FORWARD),

@@ -74,7 +74,9 @@ class ShareAudit:
         draws = [generator.random() < tasks.verification.audit_fraction for _ in groups]
         record = tasks.pool.detector.get_record(self.link.worker_id)
         # A dispute without a quorum needs the checksum's verdict.
-        is_doubted = tasks.pool.detector.is_suspect(self.link.worker_id) or record.needs_shadow_share
+        is_doubted = (
+            tasks.pool.detector.is_suspect(self.link.worker_id) or record.needs_shadow_share
+        )
         relies_on_audits = all(draws) and not is_doubted
         claims, self._flag = await asyncio.gather(
             challenge_upload(tasks, groups, self.encoded),
