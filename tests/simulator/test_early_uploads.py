@@ -13,6 +13,7 @@ from stagewise.testing.simulator.world import ViolationError
 from stagewise.verifier.attempt import open_attempt, upload_requests
 from stagewise.verifier.attempt.upload_requests import UploadRequests
 from stagewise.verifier.scheduling.capacity import CapacityModel
+from tests.simulator.attacks import force_attack
 
 pytestmark = pytest.mark.usefixtures("single_thread")
 
@@ -43,6 +44,7 @@ def test_honest_uploads_hold_exactly_the_admitted_microbatches(seed):
 
 
 def test_upload_with_a_dropped_microbatch_is_caught(monkeypatch):
+    force_attack(monkeypatch, "zeros,target=input_gradient")
     fetch_upload = UploadRequests.fetch_upload
 
     def fetch_superset(requests, work_items):

@@ -20,6 +20,7 @@ from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import STALE_EPOCH_CODE, LedgerMirror
 from stagewise.storage.quorum import Quorum
 from stagewise.testing.simulator.disk import FakeDisk
+from stagewise.testing.simulator.loop import get_current_process
 from stagewise.testing.simulator.scenario import create_scenario
 from stagewise.testing.simulator.simulation import Simulation, run_seed
 from stagewise.testing.simulator.world import ViolationError
@@ -53,12 +54,17 @@ def skip_backup(monkeypatch):
 
 
 def prepare_on_an_outdated_state(monkeypatch):
-    run_phase = Verifier._run_phase
+    run_phase, handle_request = Verifier._run_phase, LedgerMirror.handle_request
+
+    async def delay_first_mirror(mirror, message):
+        await asyncio.sleep(0.2 if get_current_process().name == "verifier-0" else 0)
+        return await handle_request(mirror, message)
 
     def run_without_waiting(verifier, request):
         is_prepare = isinstance(request, Prepare)
         return run_phase(verifier, replace(request, ledger_length=0) if is_prepare else request)
 
+    monkeypatch.setattr(LedgerMirror, "handle_request", delay_first_mirror)
     monkeypatch.setattr(Verifier, "_run_phase", run_without_waiting)
 
 
