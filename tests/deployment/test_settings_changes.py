@@ -19,7 +19,11 @@ from tests.deployment.update_logs import read_learning_rates
 from tests.storage.records import write_ledger
 
 RATE_KEY = "optimizer.learning_rate"
-CONSTANT_RATE = ["optimizer.warmup_steps=0", "optimizer.final_learning_rate_fraction=1"]
+CONSTANT_RATE = [
+    "optimizer.warmup_steps=0",
+    "optimizer.final_learning_rate_fraction=1",
+    "training.overlap_ramp_steps=0",
+]
 
 
 def lose_reply(call_leader):
@@ -59,7 +63,9 @@ def test_configure_changes_the_rate_and_the_codecs_under_running_workers(tmp_pat
 
     for rates in read_learning_rates(cluster.run_directory):
         assert min(rates) < first_step < max(rates)
-        assert rates == pytest.approx({step: 3e-3 if step < first_step else 1e-3 for step in rates})
+        # Four steps in flight halve the rate.
+        expected = {step: 1.5e-3 if step < first_step else 5e-4 for step in rates}
+        assert rates == pytest.approx(expected)
     assert "The audit passed" in invoke_command("audit", tmp_path)
 
     records = list(read_records(read_longest_ledger(cluster.run_directory)[0]))
