@@ -92,7 +92,7 @@ class GradientCodec:
             BlockRotation(self.block_size, seed, values.device).invert_in_place(values)
             data = view_bytes(values)
         if self.name in FLOAT_TYPES:
-            return create_float_decoder(data, 4)
+            return create_float_decoder(data)
         packed, scales = data[self._codes_offset :], self._decode_scales(data)
         return create_integer_decoder(packed, scales, self._packing, self.block_size, seed)
 
@@ -120,7 +120,9 @@ class GradientCodec:
             chunks = blocks.split(CHUNK_BLOCK_COUNT)
             rms = torch.cat([chunk.double().square_().mean(1) for chunk in chunks]).sqrt_()
             return rms.masked_fill_(rms > MAX_SCALE, math.inf).float().numpy()
-        scale_per_rms = GAUSSIAN_STEPS[self._packing.bit_count] / 2 * (1 + self.relative_error**2)
+        bit_count = self._packing.bit_count
+        gain = (1 + RELATIVE_ERRORS[f"int{bit_count}"] ** 2) * self.block_size / self.code_count
+        scale_per_rms = GAUSSIAN_STEPS[bit_count] / 2 * gain
         return self._decode_scales(data) / np.float32(scale_per_rms)
 
     def sample_coordinates(self, flat: Tensor, seed: int, indices: np.ndarray) -> np.ndarray:

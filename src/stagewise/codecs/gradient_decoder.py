@@ -100,10 +100,6 @@ def decode_values(
         words = payload[4 * start : 4 * (start + len(output))].view(np.uint32)
         for index in range(len(words)):
             patterns[index] = words[index]
-    elif bit_count == 16:
-        halves = payload[2 * start : 2 * (start + len(output))].view(np.uint16)
-        for index in range(len(halves)):
-            patterns[index] = halves[index] << 16
     else:
         _dequantize_blocks(operands, start, output)
     for index in range(len(sums)):
@@ -147,12 +143,12 @@ class GradientDecoder:
         return output[:, offset : offset + stop - first]
 
 
-def create_float_decoder(payload: Buffer, item_size: int) -> GradientDecoder:
-    """`item_size` is 2 for bfloat16 values and 4 for float32 values."""
+def create_float_decoder(payload: Buffer) -> GradientDecoder:
+    """`payload` holds float32 values."""
     data, empty = np.frombuffer(memoryview(payload).toreadonly(), np.uint8), np.empty(0, np.float32)
     rotation = (*_NO_ROTATION, empty, np.float32(1))
-    operands = (data, 8 * item_size, 1, empty, np.empty((0, 0), np.int8), rotation)
-    return GradientDecoder(operands, len(data) // item_size, block_size=1)
+    operands = (data, 32, 1, empty, np.empty((0, 0), np.int8), rotation)
+    return GradientDecoder(operands, len(data) // 4, block_size=1)
 
 
 def create_integer_decoder(
