@@ -54,17 +54,24 @@ def skip_backup(monkeypatch):
 
 
 def prepare_on_an_outdated_state(monkeypatch):
+    """The previous commit reaches the verifier while it runs the optimizer."""
+    store_step = StageStorage.store_step
     run_phase, handle_request = Verifier._run_phase, LedgerMirror.handle_request
 
     async def delay_first_mirror(mirror, message):
         await asyncio.sleep(0.2 if get_current_process().name == "verifier-0" else 0)
         return await handle_request(mirror, message)
 
+    async def store_late(*arguments):
+        await asyncio.sleep(0.5)
+        return await store_step(*arguments)
+
     def run_without_waiting(verifier, request):
         is_prepare = isinstance(request, Prepare)
         return run_phase(verifier, replace(request, ledger_length=0) if is_prepare else request)
 
     monkeypatch.setattr(LedgerMirror, "handle_request", delay_first_mirror)
+    monkeypatch.setattr(StageStorage, "store_step", store_late)
     monkeypatch.setattr(Verifier, "_run_phase", run_without_waiting)
 
 
