@@ -46,6 +46,7 @@ def format_row(name: str, results: list[CaseResult]) -> str:
 def list_failures(result: CaseResult) -> list[str]:
     prefix = f"{result.case.name}, seed {result.seed}:"
     lines = [f"{prefix} FALSE EVICTION {record}" for record in result.false_evictions[:3]]
+    lines += [f"{prefix} FALSE STRIKE {record}" for record in result.false_strikes[:3]]
     return [*lines, f"{prefix} STALL {result.stall}"] if result.stall else lines
 
 

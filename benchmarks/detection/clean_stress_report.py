@@ -12,7 +12,7 @@ from typing import Any
 
 Result = dict[str, Any]
 
-OUTCOMES = ("error", "evicted", "stalled", "diverged", "flagged", "clean")
+OUTCOMES = ("error", "evicted", "struck", "stalled", "diverged", "flagged", "clean")
 MAX_FLAG_RATE = 0.002
 SHOWN_SETTINGS = {
     "model.stage_count": "stages",
@@ -37,6 +37,7 @@ def classify_result(result: Result) -> str:
     max_flagged_count = MAX_FLAG_RATE * result["planned_count"]
     conditions = {
         "evicted": result["false_evictions"],
+        "struck": result["false_strikes"],
         "diverged": "diverged" in (result["stall"] or ""),
         "stalled": result["stall"] and not has_attacker,
         "flagged": result["flagged_count"] > max_flagged_count and not has_attacker,
@@ -62,6 +63,7 @@ def describe_result(result: Result) -> str:
             f"{len(result['false_evictions'])} evicted, stage {record['stage_index']}:"
             " {check}, steps {first_step}-{last_step}: {detail}".format(**record["evidence"])
         )
+    lines += [record["false_strike"] for record in result["false_strikes"][:1]]
     return "\n    ".join(lines)
 
 
@@ -82,7 +84,7 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("paths", nargs="+", type=Path)
-    parser.add_argument("--details", nargs="*", choices=OUTCOMES, default=OUTCOMES[:3])
+    parser.add_argument("--details", nargs="*", choices=OUTCOMES, default=OUTCOMES[:4])
     options = parser.parse_args()
     profiles = collections.defaultdict(list)
     for path in options.paths:

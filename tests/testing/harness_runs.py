@@ -33,10 +33,10 @@ def train_without_attackers(step_count, overrides):
 
 
 def run_attacks(attacks, *overrides, attempt_limit=20, start_step=20, **fields):
-    """Run the attacks on a copy of an honest run, and check that no honest worker is evicted."""
+    """Run the attacks on a copy of an honest run, and check that no honest worker is blamed."""
     harness = train_without_attackers(start_step, overrides)
     [result] = run_forked_cases(harness, [Case("", tuple(attacks), attempt_limit, **fields)])
-    assert (result.false_evictions, result.stall) == ([], None)
+    assert (result.false_evictions, result.false_strikes, result.stall) == ([], [], None)
     return result
 
 

@@ -36,6 +36,7 @@ class CaseResult(msgspec.Struct):
     stall: str | None
     goodput: float
     """Committed microbatches per second of virtual time."""
+    false_strikes: list[WorkerRecord] = []
     validation_loss: float | None = None
     payload_probability: float | None = None
     """The mean probability of the backdoor's payload after its trigger."""
@@ -82,6 +83,7 @@ def run_case(harness: Harness, case: Case) -> CaseResult:
         totals.max_consecutive_refusal_count,
         stall,
         committed_count / (harness.virtual_seconds - start_time),
+        [record for record in records if record.false_strike],
     )
     if totals.step_count:
         samples = harness.workload.get_validation_samples(VALIDATION_SAMPLE_COUNT)

@@ -20,6 +20,8 @@ class WorkerRecord(msgspec.Struct):
     evicted_step: int | None = None
     evicted_attempt: int | None = None
     evidence: Evidence | None = None
+    false_strike: str | None = None
+    """The reason for a strike that it got before it had altered any value."""
     committed_step_count: int = 0
     corrupted_microbatch_count: int = 0
     """Committed microbatches in which the worker altered an operand or a hand-off."""

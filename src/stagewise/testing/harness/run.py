@@ -88,7 +88,7 @@ class Harness:
                 framing_workers.append(worker)
         for worker in framing_workers:
             stage_index = worker.record.stage_index - 1
-            worker.set_victim(self._select_honest_worker(stage_index, 0, "ordinary"))
+            worker.victim = self._select_honest_worker(stage_index, 0, "ordinary")
 
     def run_steps(self, step_count: int, max_refusal_count: int = 100) -> None:
         """Run until `step_count` steps are committed in total, or too many attempts are refused."""
@@ -122,6 +122,7 @@ class Harness:
         return self.totals.create_summary() | {
             "fault_counts": self._faults.counts,
             "false_evictions": [record for record in records if record.is_false_eviction],
+            "false_strikes": [record for record in records if record.false_strike],
             "attackers": [record for record in records if record.attack],
         }
 

@@ -15,7 +15,7 @@ from stagewise.codecs.stage import StageCodecs
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import create_layout
 from stagewise.protocol.base import Message
-from stagewise.protocol.worker import Admission, Backward, Forward, Upload
+from stagewise.protocol.worker import Admission, Backward, Forward, SelfTest, Upload
 from stagewise.testing.adversaries.exchange import Exchange
 from stagewise.testing.attack import OPERANDS, AttackSpec
 from stagewise.testing.attack_executor import AttackingExecutor, AttackObserver
@@ -56,12 +56,14 @@ class SimulatedWorker(AttackObserver):
         self.record = WorkerRecord(name, codecs.layout.stage_index)
         self.machine = Machine(network, name, False, self._run_node)
         self.link = network.get_link(name)
+        self.link.on_request = self._log_request
+        self._has_altered_values = False
         self._honest_executor = StageExecutor(codecs.layout, "cpu", uses_alternate_kernels)
         self.executor = self._honest_executor
         """Creates the executors of later attempts and audits."""
         self._uses_alternate_kernels = uses_alternate_kernels
         self._attack: tuple[AttackSpec, Exchange] | None = None
-        self._victim: SimulatedWorker | None = None
+        self.victim: SimulatedWorker | None = None
         self._logs: dict[int, _AttemptLog] = collections.defaultdict(_AttemptLog)
         self._network, self._codecs, self._invitation = network, codecs, invitation
         self._key = WorkerKey(network.world.random.randbytes(SECRET_BYTES))
@@ -76,13 +78,9 @@ class SimulatedWorker(AttackObserver):
         self._attack = spec, Exchange(shared_tensors)
         self.alter_results(*self._attack)
 
-    def set_victim(self, victim: "SimulatedWorker") -> None:
-        self._victim, victim.link.on_request = victim, victim._log_request
-
     def alter_results(self, spec: AttackSpec, exchange: Exchange | None = None) -> None:
         layout, seed = self.executor.layout, self._network.world.random.getrandbits(31)
         sleep = functools.partial(self._network.delay_uplink, self.record.name)
-        self.link.on_request = self._log_request
         self.executor = AttackingExecutor(
             layout, "cpu", spec, seed, self._record_attack, sleep, exchange, self
         )
@@ -99,7 +97,7 @@ class SimulatedWorker(AttackObserver):
         (shares.add if is_forged else shares.discard)(frozenset(keys))
 
     def is_victim_work(self, attempt_number: int, key: int) -> bool:
-        return self._victim is None or key in self._victim._logs[attempt_number].forward_keys
+        return self.victim is None or key in self.victim._logs[attempt_number].forward_keys
 
     def get_upload_rotation(self, attempt_number: int, keys: Sequence[int]) -> BlockRotation | None:
         if (request := self._logs[attempt_number].uploads.get(frozenset(keys))) is None:
@@ -125,6 +123,8 @@ class SimulatedWorker(AttackObserver):
 
     def _log_request(self, request: Message) -> None:
         match request:
+            case SelfTest() if not self._has_altered_values:
+                self.record.false_strike = request.reason
             case Forward():
                 self._logs[request.attempt.number].forward_keys.update(request.microbatches)
             case Backward():
@@ -134,6 +134,7 @@ class SimulatedWorker(AttackObserver):
                 uploads[frozenset(request.microbatches)] = request
 
     def _record_attack(self) -> None:
+        self._has_altered_values = True
         if self.record.attack is not None and self.record.first_attack_step is None:
             self.record.first_attack_step = self.executor.step
             self.record.first_attack_attempt = self.executor.attempt_number
