@@ -1,3 +1,3 @@
 """Pipeline-parallel training on untrusted machines, with every hand-off verified."""
 
-__version__ = "0.3.0"
+__version__ = "0.4.0"
