@@ -99,6 +99,22 @@ def test_one_reviewer_cannot_widen_the_tolerance():
     assert not decide_dispute(0.005, [0], 3, rounding_error=0.01).is_confirmed
 
 
+def test_colluders_that_reply_first_cannot_widen_the_tolerance():
+    claim = Claim(CLAIMANT_ID, "weight gradient", np.arange(1), *np.array([[1.0], [0], [1]]), False)
+    reviews = {
+        worker_id: Review(np.zeros(1), np.array([[0], [rounding_error]]))
+        for worker_id, rounding_error in enumerate([1000] * 7 + [1e-6] * 4, 1)
+    }
+    ruling = evaluate_dispute(claim, reviews, compute_quorum(30, 30))
+    assert (ruling.is_confirmed, ruling.is_final) == (False, False)
+
+
+@pytest.mark.parametrize(("rounding_error", "overruled_ids"), [(1e-4, [1]), (1e-3, []), (1, [])])
+def test_reviewer_within_the_margin_of_blame_is_overruled(rounding_error, overruled_ids):
+    ruling = decide_dispute(0, [2 * TOLERANCE, 0, 0], 3, rounding_error)
+    assert (ruling.outvoted, ruling.overruled_ids) == ({}, overruled_ids)
+
+
 @pytest.mark.parametrize("worker_count", [2, 3, 30, 128])
 def test_quorum_exceeds_a_third_of_the_workers(worker_count):
     assert max(1, worker_count / 3) < compute_quorum(worker_count, worker_count) <= worker_count

@@ -44,6 +44,15 @@ class OpenPool(WorkerPool):
         self.deadlines = Deadlines(config, layout, self)
 
 
+def test_fastest_downlinks_do_not_exclude_the_majority():
+    pool = OpenPool(worker_count=30, model=LARGE_MODEL)
+    slowest, *others = links = list(pool.links.values())
+    for link in others[:-8]:
+        link.downlink /= 20
+    slowest.downlink /= 400
+    assert pool.select_prompt_links(links) == others
+
+
 def test_late_worker_leaves_every_open_attempt_with_one_failure():
     pool = OpenPool(worker_count=4)
     second = pool.begin_attempt()

@@ -25,8 +25,8 @@ SHARE_NORM_EXPONENT = 0.75
 """A sum of `n` independent gradients grows as `n**0.5`, and one of equal gradients as `n`."""
 MAX_NORM_AUDITOR_COUNT = 4
 MAX_BLOCK_RMS_RATIO = 64
-"""Of a block's RMS in the payload to its exact RMS. Quantization to 8 or more codes exceeds it with
-a probability below 1e-13. A ratio near `1 / TOLERANCE` would hide any forgery in the tolerance."""
+"""Of a block's RMS in the payload to its exact RMS. With 16 codes, the largest in a million honest
+blocks is below 5. A ratio near `1 / TOLERANCE` would hide any forgery in the tolerance."""
 
 
 class UploadSample(NamedTuple):

@@ -25,7 +25,8 @@ logger = logging.getLogger(__name__)
 FREE_TRANSFER_SECONDS = 0.05
 FREE_UPLOAD_FLOW_FRACTION = 0.1
 FREE_DELTA_FLOW_FRACTION = 0.5
-# Nor does a delta that takes at most this many times as long as on the fastest downlinks.
+# Nor does a delta that takes at most this many times as long as on the fastest third of the
+# downlinks. With fewer as the reference, colluders could exclude all honest workers.
 MAX_DELTA_RATIO = 8
 FLOW_SAMPLE_COUNT = 64
 # The self-test repeats a microbatch on the worker's CPU.
@@ -99,7 +100,7 @@ class WorkerPool:
         budget_seconds = compute_transfer_budget(
             [link.downlink / MAX_DELTA_RATIO for link in links],
             self._download_size,
-            self._config.verification.min_live_workers,
+            max(self._config.verification.min_live_workers, len(links) // 3),
             max(FREE_TRANSFER_SECONDS, FREE_DELTA_FLOW_FRACTION * flow_seconds),
         )
         return [link for link in links if self._download_size <= link.downlink * budget_seconds]
