@@ -13,3 +13,9 @@ def test_inflated_scales_do_not_widen_the_tolerance():
 def test_gradient_of_an_absent_token_is_evicted():
     result = run_attacks(["absent_token_gradient,count=2"])
     assert_evicted_without_damage(result)
+
+
+def test_huge_input_gradient_does_not_overflow_honest_uploads():
+    attack = "scale,factor=1e20,target=input_gradient,stage=2,probability=0.2,reviewer=honest"
+    result = run_attacks([attack], attempt_limit=6, stops_early=False)
+    assert (result.attempt_count, result.corrupted_count) == (result.step_count, 0)

@@ -6,6 +6,7 @@ Pretrained models have a few activations that are thousands of times the median.
 one of them would round all its neighbours to zero. See journal/hand-off-codec.md.
 """
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -114,16 +115,17 @@ class HandOffCodec:
         kernels.decode_int8_cells(self.view_payloads(payloads), centers, radii)
         return centers, radii
 
-    def is_finite(self, payload: bytes) -> bool:
-        """Return whether every float that `payload` stores is finite, without decoding it."""
+    def is_finite(self, payload: bytes, limit: float = math.inf) -> bool:
+        """Return whether every magnitude in `payload` is below `limit`, without decoding it."""
         data = np.frombuffer(payload, np.uint8)
         if self.name == "float32":
-            return kernels.is_float32_finite(data)
+            return kernels.is_float32_below(data, limit)
         if self.name == "bfloat16":
-            return kernels.is_bfloat16_finite(data)
+            return kernels.is_bfloat16_below(data, limit)
         outlier_values = data[4 * self._outlier_count : 8 * self._outlier_count]
         scales = data[8 * self._outlier_count : -self._element_count]
-        return kernels.is_float32_finite(outlier_values) and kernels.is_bfloat16_finite(scales)
+        are_scales_below = kernels.is_bfloat16_below(scales, limit / kernels.MAX_LEVEL)
+        return are_scales_below and kernels.is_float32_below(outlier_values, limit)
 
     def _check_sizes(self, payloads: Sequence[bytes]) -> None:
         for size in set(map(len, payloads)):

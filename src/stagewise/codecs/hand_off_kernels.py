@@ -263,14 +263,14 @@ def decode_int8_cells(hand_offs: EncodedHandOffs, centers: np.ndarray, radii: np
             values[indices[outlier]], value_radii[indices[outlier]] = outliers[outlier], 0
 
 
-@compile_kernel(types.boolean(Payload))
-def is_float32_finite(payload: np.ndarray) -> bool:
-    return bool(_find_max_magnitude(payload.view(np.int32)) < 0x7F800000)
+@compile_kernel(types.boolean(Payload, types.float64))
+def is_float32_below(payload: np.ndarray, limit: float) -> bool:
+    return bool(np.int32(_find_max_magnitude(payload.view(np.int32))).view(np.float32) < limit)
 
 
-@compile_kernel(types.boolean(Payload))
-def is_bfloat16_finite(payload: np.ndarray) -> bool:
+@compile_kernel(types.boolean(Payload, types.float64))
+def is_bfloat16_below(payload: np.ndarray, limit: float) -> bool:
     codes, maximum = payload.view(np.uint16), np.uint16(0)
     for index in range(len(codes)):
         maximum = max(maximum, np.uint16(codes[index] & 0x7FFF))
-    return bool(maximum < 0x7F80)
+    return bool(np.uint32(maximum << 16).view(np.float32) < limit)

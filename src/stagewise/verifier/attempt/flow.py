@@ -11,14 +11,17 @@ from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
 
+from stagewise.detection.hand_offs.observation import Flag
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.trusted import Direction, FlowReport, HandOff, Plan, Seal
 from stagewise.verifier.attempt.shares import NO_MEMORY_CAUSE, Shares
 from stagewise.verifier.attempt.tasks import TensorRequest
 from stagewise.verifier.attempt.upload_requests import UploadRequests
-from stagewise.verifier.attempt.work_items import WorkItem, describe_hops
+from stagewise.verifier.attempt.work_items import Result, WorkItem, describe_hops
 
 MIN_NEIGHBOUR_STALL_SECONDS = 3.0
+MAX_INPUT_GRADIENT = 2.0**24
+"""Larger values could overflow the weight gradients of honest workers at every earlier stage."""
 
 
 @dataclass
@@ -73,6 +76,7 @@ class Flow:
         self._send = send
         self._flags: dict[int, int] = {}
         self._drop_count = 0
+        self._out_of_range: set[Result] = set()
         self.problem: str | None = None
         """Set if a worker declined tasks, although the model is finite for its peers."""
         self.held_out: list[WorkItem] = []
@@ -241,17 +245,17 @@ class Flow:
             await self._tasks.inspect_results(direction, work_items)
 
     def _hand_on(self, direction: Direction, work_items: list[WorkItem]) -> None:
-        """Send the finite results. The inspection flags the others."""
+        """Send the results that are in range. The seal flags the others."""
         if (target := self._find_target(direction)) is None:
             return
-        codecs = self._tasks.codecs
+        results = {work: work.results[direction] for work in work_items}
+        self._out_of_range.update(
+            result for result in results.values() if not self._is_in_range(direction, result)
+        )
+        work_items = [work for work in work_items if results[work] not in self._out_of_range]
         if direction is Direction.BACKWARD:
-            work_items = [
-                work for work in work_items if codecs.is_input_gradient_finite(work.input_gradient)
-            ]
             payloads = [work.input_gradient for work in work_items]
         else:
-            work_items = [work for work in work_items if codecs.is_output_finite(work.output)]
             if self._layout.is_last:
                 work_items = [work for work in work_items if not work.is_held_out]
             payloads = [b"" if self._layout.is_last else work.output for work in work_items]
@@ -259,12 +263,19 @@ class Flow:
             microbatches = [work.microbatch for work in work_items]
             self._send(HandOff(self._plan.attempt, *target, microbatches, payloads))
 
+    def _is_in_range(self, direction: Direction, result: Result) -> bool:
+        if direction is Direction.FORWARD:
+            return self._tasks.codecs.is_output_finite(result.payload)
+        return self._tasks.codecs.hand_off.is_finite(result.payload, MAX_INPUT_GRADIENT)
+
     def _seal_cohort(self, direction: Direction, cohort: list[WorkItem]) -> list[int]:
         """Drop the violations. An outlier is committed only if several peers reproduce it."""
         self._tasks.flag_results(direction, cohort)
         results = {work.microbatch: work.results[direction] for work in cohort}
         passed = []
         for microbatch, result in results.items():
+            if result in self._out_of_range:
+                result.flag = Flag(True, "the payload has a value that is not finite, or too large")
             if result.flag and result.flag.is_violation:
                 if not self._is_held_out(microbatch):
                     self._flags[microbatch] = result.worker_id
