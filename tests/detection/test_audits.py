@@ -109,12 +109,6 @@ def test_colluders_that_reply_first_cannot_widen_the_tolerance():
     assert (ruling.is_confirmed, ruling.is_final) == (False, False)
 
 
-@pytest.mark.parametrize(("rounding_error", "overruled_ids"), [(1e-4, [1]), (1e-3, []), (1, [])])
-def test_reviewer_within_the_margin_of_blame_is_overruled(rounding_error, overruled_ids):
-    ruling = decide_dispute(0, [2 * TOLERANCE, 0, 0], 3, rounding_error)
-    assert (ruling.outvoted, ruling.overruled_ids) == ({}, overruled_ids)
-
-
 @pytest.mark.parametrize("worker_count", [2, 3, 30, 128])
 def test_quorum_exceeds_a_third_of_the_workers(worker_count):
     assert max(1, worker_count / 3) < compute_quorum(worker_count, worker_count) <= worker_count

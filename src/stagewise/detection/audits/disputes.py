@@ -38,9 +38,7 @@ class Ruling(NamedTuple):
     """Whether a quorum stands behind it. Otherwise more reviews may change it."""
     outvoted: dict[int, float]
     """The relative error of each worker that is wrong: the claimant, or reviewers."""
-    is_reproducible: bool
-    overruled_ids: list[int]
-    """The reviewers that contradict a claim which a quorum confirms, however slightly."""
+    is_reproducible: bool = True
 
 
 def compute_quorum(enrolled_count: int, connected_count: int) -> int:
@@ -68,16 +66,13 @@ def evaluate_dispute(claim: Claim, reviews: Mapping[int, Review], quorum: int) -
         rounding_error = descending[max(quorum - 2, len(descending) // 2)]
     is_reproducible = rounding_error <= MAX_ROUNDING_ERROR or claim.result_name == "weight gradient"
     tolerance = max(TOLERANCE, rounding_error if is_reproducible else 0.0)
-    dissenting_ids = [key for key, deviation in deviations.items() if not deviation <= tolerance]
-    vote_count = 1 + len(reviews) - len(dissenting_ids)
+    vote_count = 1 + sum(deviation <= tolerance for deviation in deviations.values())
     if len(reviews) < quorum and claim.is_violation and vote_count == 1:
         majority = len(reviews) // 2 + 1  # The statistics stand in for the missing reviewers.
     outvoted = _find_outvoted(claim, reviews, deviations, rounding_errors, majority)
     is_refuted = claim.worker_id in outvoted
     is_confirmed = not is_refuted and 2 * vote_count > len(reviews) + 1
-    is_final = is_refuted or vote_count >= majority
-    overruled_ids = dissenting_ids if is_confirmed and is_final and is_reproducible else []
-    return Ruling(is_confirmed, is_final, outvoted, is_reproducible, overruled_ids)
+    return Ruling(is_confirmed, is_refuted or vote_count >= majority, outvoted, is_reproducible)
 
 
 def _find_outvoted(
