@@ -30,6 +30,8 @@ Each row changes one thing. The model changed between the groups, so compare wit
 | Results compressed to 0.52 of their size, as 6-bit hand-offs would be | | 10% less | Not built: it widens the cells within which an audit accepts any value |
 | The median worker uploads `int0.5`, not `int1` | 1.48 | 1.32 | Rejected: see below |
 | The median worker uploads `int2` | 1.48 | 2.14 | Rejected |
+| One upload time of 0.6 s for all stages (mean of three seeds) | 1.47 | 1.41 | Not built: no verifier knows the other stages' links |
+| Slow workers get a flow's first tasks; smaller audit groups; more audits on reserve workers; one bulk request at a time; `participation = 0.65` (three seeds) | 1.47 | 1.45 to 1.49 | Rejected |
 | Device time weighted 1.5, 2 or 2.5 weight gradients a hand-off, not 1.25 | 1.48 | 1.46, 1.54, 1.59 | 1.5, which is also the count of passes |
 
 ## Smaller uploads

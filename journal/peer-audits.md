@@ -48,3 +48,12 @@ of 8 times the quorum's own spread, perturbation included. A claim within the re
 sensitivity is confirmed, so one reviewer cannot widen the tolerance. The first version refused every
 result that was uncertain by more than 2%, which would have stalled memorized data. That limit now
 applies only to hand-offs.
+
+## Strikes for a corrupt input
+
+On `home` with 48 mixed attackers, a step took 2.9 s, against 1.7 s without them, long after their
+eviction. Up to 17 of a stage's 30 workers had a strike, so all their later work had a second auditor.
+Corrupt hand-offs had produced gradients of about 1e21. The honest results' squares overflowed
+float32 at the verifier, which replaced such a claim by zero, and a quorum then refuted it. No worker
+was evicted, so no test noticed. Such claims are now measured in float64, and the attack runs count
+honest strikes as well as evictions.

@@ -195,7 +195,7 @@ class Auditors:
         seconds = {
             link: MIN_AUDIT_SECONDS
             + link.compute_transfer_seconds(cost)
-            * (1 + sum(request.cost.kind is RequestKind.AUDIT for request in link.pending))
+            + sum(request.cost.request_size for request in link.pending) / link.downlink
             for link in links
         }
         median = statistics.median(seconds.values() or [0])
