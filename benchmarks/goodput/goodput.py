@@ -52,6 +52,8 @@ def summarize_run(directory: Path, warmup_step_count: int) -> dict:
     summary = json.loads((directory / "summary.json").read_text())
     records = list(read_records(directory / "nodes" / "coordinator-0", 0))
     commits = [record for record in records if isinstance(record, Commit)][warmup_step_count:]
+    # The last steps are faster, because no new attempt competes with them.
+    commits = commits[: len(commits) - getattr(commits[-1], "staleness", 0)]
     step_seconds = [end.unix_time - start.unix_time for start, end in itertools.pairwise(commits)]
     workers = summary["workers"]
     attackers = [worker for worker in workers if worker["attack"]]
