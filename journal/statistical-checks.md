@@ -23,6 +23,8 @@ median. Of 1.6 million honest results there, 3 were violations.
 | No baseline rule at the first stage, where an honest slope went from 1 to 11 | Three hostile workers committed constant activations in 20 of 20 attempts. Such jumps need a log gain above 2.5, so the rule now applies below 2. |
 | A baseline rule for the gain | A huge output raised its own standard error, and so its threshold. The checksum refutes it anyway. |
 | Loss thresholds that ignore the size of the logits | 238 honest violations, nearly all in extreme runs. |
+| No outlier enters the baseline | An honest run on memorized data stalled at step 83. The whitening never learned one of two kinds of sample, whose slope drifted from 1.5 to 2.7. With reproduced outliers included, it ran 220 steps without a violation, and honest outliers fell by about 40%. |
+| The loss rule at any correlation | 1 of 60 fresh extreme runs had a cohort of violations, at a loss of 70 and a correlation of 0. The rule now needs 0.3. |
 | Widening the loss thresholds by the cohort's median input | 58% of hostile cohorts against 48%, but ten times the honest flags. Not used. |
 
 Ablation, as percent flagged with one hostile worker / violations with all hostile

@@ -18,6 +18,8 @@ LOSS_MARGIN = 0.1
 """In nats, around the bounds of the gate."""
 MIN_LABEL_COUNT = 7
 """The losses of a sample with fewer distinct labels can all be equal."""
+MIN_BASELINE_CORRELATION = 0.3
+"""Below this, the alignments say too little about the losses for the baseline rule."""
 
 
 class LossFeature(IntEnum):
@@ -71,6 +73,8 @@ def find_impossible_losses(
 
 def compute_loss_widenings(features: np.ndarray, centers: np.ndarray) -> np.ndarray:
     """Return how repetitive or unlike the baseline's `centers` each input and its labels are."""
+    if centers[LossFeature.CORRELATION] < MIN_BASELINE_CORRELATION:
+        return np.full(len(features), np.inf)
     shifts = np.abs(features - centers)
     distances = (
         shifts[:, LossFeature.MEAN_ALIGNMENT] / np.exp(centers[LossFeature.ALIGNMENT_DEVIATION])
