@@ -155,6 +155,19 @@ def test_a_rare_kind_of_request_keeps_its_deadline():
     assert len(pool.active) == 4
 
 
+def test_forward_tasks_do_not_set_the_deadline_of_the_first_backward_task():
+    pool = OpenPool(worker_count=4, model=LARGE_MODEL)
+    for link in pool.links.values():
+        link.compute_peaks[RequestKind.HAND_OFF] = ComputePeak(1.0, 1)
+    deadlines = []
+    for pass_count in (1, 3):
+        link.pending.appendleft(
+            mock.Mock(cost=RequestCost(RequestKind.HAND_OFF, pass_count=pass_count))
+        )
+        deadlines.append(pool.deadlines.compute_deadline(link))
+    assert deadlines == [2.5, 6.5]
+
+
 def answer_requests(cost: RequestCost, reply_seconds: list[float]) -> dict[int, float]:
     """Let each worker answer 20 requests at its interval. Return when each late one is replaced."""
 

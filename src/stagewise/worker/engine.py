@@ -41,7 +41,7 @@ ExecutorFactory = Callable[[StageLayout], StageExecutor]
 
 # Larger batches gain little arithmetic efficiency, and delay the first result of the batch.
 MAX_BATCH_SIZE = 8
-MAX_BATCH_TOKEN_COUNT = 1024
+MAX_BATCH_TOKEN_COUNT = 512
 
 
 def can_batch(batch: Sequence[Message], request: Message, max_size: int = MAX_BATCH_SIZE) -> bool:

@@ -75,7 +75,9 @@ class Deadlines:
     def _estimate_compute_seconds(self, link: WorkerLink, cost: RequestCost) -> float:
         """Scale the peers' time to the size of the request, and allow for a slower device."""
         estimates = {
-            peer: peak.seconds * max(1, cost.microbatch_count / peak.microbatch_count)
+            peer: peak.seconds
+            * max(1, cost.microbatch_count / peak.microbatch_count)
+            * max(1, cost.pass_count / peak.pass_count)
             for peer in self._pool.links.values()
             if (peak := peer.compute_peaks.get(cost.kind)) is not None
         }
