@@ -80,7 +80,7 @@ unchanged. With cold caches, the three passes of 12 single microbatches took 21 
 
 ## Uploads at real size
 
-`python benchmarks/wire.py weights`, on 6 cores, with the one-pass checksum. Each row adds one change.
+`python benchmarks/real_size/wire.py weights`, on 6 cores, with the one-pass checksum. Each row adds one change.
 
 | Change | Check and sum | Optimize |
 |---|--:|--:|

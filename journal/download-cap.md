@@ -2,7 +2,7 @@
 
 ## Problem
 
-`benchmarks/worker_caps.py` measured 1.35 times the cap over 2 s at 6 Mbit/s, and 1.08 over 10 s. The
+`benchmarks/operations/worker_caps.py` measured 1.35 times the cap over 2 s at 6 Mbit/s, and 1.08 over 10 s. The
 worker delayed its reads, but three buffers in front of the reads filled at line rate: the socket's,
 the TLS layer's and the link's queue. The excess was about 525 KB.
 

@@ -6,7 +6,7 @@ An audit accepts a relative difference of 2e-4. The plan assumed that two float3
 agree to about 1e-6. That holds for norms: the self-test's error is 5e-7 on `tiny` and 1.2e-6 on a `7b`
 stage, against its limit of 2e-5. An audit looks at single values, and their maximum is far larger.
 
-`benchmarks/float32_agreement.py` compares the CPU kernels with PyTorch's on single microbatches. It
+`benchmarks/detection/float32_agreement.py` compares the CPU kernels with PyTorch's on single microbatches. It
 reports the maximum over all values: hand-offs relative to their token's RMS, and rotated coordinates
 of the weight gradient relative to their block's RMS plus 0.01 of the stage's.
 

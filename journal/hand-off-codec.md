@@ -9,7 +9,7 @@ than either. Pretrained models make this hard. On Python source, SmolLM2-135M ha
 
 ## Options
 
-`benchmarks/codec_pretrained.py`: SmolLM2-135M, 4 sequences of 128 tokens, 14 hand-offs, the codec
+`benchmarks/training/codec_pretrained.py`: SmolLM2-135M, 4 sequences of 128 tokens, 14 hand-offs, the codec
 applied in both directions. Noise is per token, divided by the norm of output minus input. The
 gradient error is that of the whole model's weight gradient. The exact loss is 2.604.
 

@@ -60,7 +60,7 @@ threshold, and `free` never returns such pages. Allocating those chunks for good
 was the largest single gain.
 
 Returning memory costs page faults, so the launcher does it only when its estimate of the workers
-exceeds 60% of the machine's memory. Full clusters, with `benchmarks/launcher_memory.py`:
+exceeds 60% of the machine's memory. Full clusters, with `benchmarks/operations/launcher_memory.py`:
 
 | Preset | Mode | Worker | Verifier | All nodes |
 |---|---|---|---|---|

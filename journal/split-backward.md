@@ -14,7 +14,7 @@ have to equal a forward batch, and hand-offs do not arrive that way.
 
 ## Measurements
 
-`python benchmarks/executor.py`: thread CPU time in ms for one share of a middle stage, float32,
+`python benchmarks/kernels/executor.py`: thread CPU time in ms for one share of a middle stage, float32,
 median of 40, weights rotated out of the cache. One core of an AMD EPYC with AVX-512, PyTorch 2.13,
 other jobs running.
 

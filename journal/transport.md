@@ -1,7 +1,7 @@
 # Transport
 
 The `tiny` profile is bound by the cost of a message, `wire` by the cost of a byte, and `home` needs
-480 emulated links on one machine. All figures are from `python benchmarks/transport.py` on a shared
+480 emulated links on one machine. All figures are from `python benchmarks/kernels/transport.py` on a shared
 32-core VM with a load average of 5 to 170, so single runs differ by up to 2 ×. CPU time is that of
 one process for sending one message and receiving one, TLS included.
 

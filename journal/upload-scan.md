@@ -26,7 +26,7 @@ read each again. Smaller tiles had been slower, because each cost two calls from
 
 ### Each change
 
-`taskset -c 0-15 python benchmarks/wire.py weights`, three alternating runs on that machine. The
+`taskset -c 0-15 python benchmarks/real_size/wire.py weights`, three alternating runs on that machine. The
 second row is the third's code with `MAX_BYTE_PRODUCT_BITS = 0`, one step in each run.
 
 | Version | Check and sum | CPU seconds | Total |

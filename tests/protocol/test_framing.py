@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from benchmarks.fuzz_parsers import TARGET_NAMES, run_fuzzer
+from benchmarks.faults.fuzz_parsers import TARGET_NAMES, run_fuzzer
 from stagewise.protocol.framing import (
     HEADER,
     MAX_PREALLOCATED_BYTES,

@@ -1,6 +1,6 @@
 """Time one optimizer step and its replay, as a verifier runs them.
 
-python benchmarks/optimizer_step.py --preset 7b --threads 16 --set optimizer.name=muon
+python benchmarks/kernels/optimizer_step.py --preset 7b --threads 16 --set optimizer.name=muon
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """Measure 16 verifier processes that pass hand-offs of 512 x 4,096 values over TLS.
 
-    taskset -c 0-15 python benchmarks/wire_chain.py [--microbatches 128] [--hand-off int8]
+    taskset -c 0-15 python benchmarks/real_size/wire_chain.py [--microbatches 128] [--hand-off int8]
 
 The nodes are those of `stagewise local`, with three changes that exist only in this benchmark:
 

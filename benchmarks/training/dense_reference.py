@@ -1,6 +1,6 @@
 """Train a preset in one process, synchronously, with autograd and no compression.
 
-    python benchmarks/dense_reference.py --preset home --steps 1000 --set optimizer.name=adamw
+    python benchmarks/training/dense_reference.py --preset home --set optimizer.name=adamw
 
 It prints the figure that `validation_loss` in a cluster's `summary.json` is compared with.
 """

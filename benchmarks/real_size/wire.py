@@ -1,8 +1,8 @@
 """Time one verifier's work at the size of the 7B run, with no network.
 
     export OMP_NUM_THREADS=1  # as `stagewise verifier` sets for itself
-    taskset -c 0-3 python benchmarks/wire.py hand-offs [--hand-off int8]
-    taskset -c 0-15 python benchmarks/wire.py weights [--weight-gradient int4]
+    taskset -c 0-3 python benchmarks/real_size/wire.py hand-offs [--hand-off int8]
+    taskset -c 0-15 python benchmarks/real_size/wire.py weights [--weight-gradient int4]
 
 `hand-offs` inspects and flags a step's 512 results of 512 x 4,096 values, and measures them for the
 audits. It keeps all payloads as a verifier does. The tensors are synthetic and the verdicts are

@@ -1,6 +1,6 @@
 """Times each command as a user runs it, on a small run and on large inputs.
 
-    python -m benchmarks.command_times --step-count 50000 --corpus-gigabytes 4
+    python -m benchmarks.operations.command_times --step-count 50000 --corpus-gigabytes 4
 
 The large ledger is a synthetic history of 480 workers, served by one coordinator and two
 verifiers. A start ends when the coordinator leads the run. Prints the median and the maximum.
@@ -17,7 +17,7 @@ from pathlib import Path
 import click
 import numpy as np
 
-from benchmarks.worker_caps import run_command, start_command
+from benchmarks.operations.worker_caps import run_command, start_command
 from stagewise.deployment.control import get_run_status
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.launcher.resources import reserve_addresses

@@ -1,7 +1,7 @@
 """Time the codecs and the optimizer step on one middle stage.
 
 export MALLOC_MMAP_THRESHOLD_=33554432 MALLOC_TRIM_THRESHOLD_=-1  # as in a verifier
-python benchmarks/codec_speed.py --shape home --threads 1
+python benchmarks/kernels/codec_speed.py --shape home --threads 1
 """
 
 import argparse

@@ -1,7 +1,7 @@
 """Measure the step time and the CPU time of each role in a local cluster with no attackers.
 
-    taskset -c 0-15 python benchmarks/step_cost.py --set local.workers_per_stage=1
-    python benchmarks/step_cost.py --preset home
+    taskset -c 0-15 python benchmarks/goodput/step_cost.py --set local.workers_per_stage=1
+    python benchmarks/goodput/step_cost.py --preset home
 
 Prints one JSON line.
 """

@@ -1,6 +1,6 @@
 """Measure codec noise on the activations and gradients of a pretrained model.
 
-Usage: python benchmarks/codec_pretrained.py [HuggingFaceTB/SmolLM2-135M]
+Usage: python benchmarks/training/codec_pretrained.py [HuggingFaceTB/SmolLM2-135M]
 
 The detector judges a stage's output minus its input, so hand-off noise is reported relative to
 that difference, for each token. Needs the `huggingface` extra.

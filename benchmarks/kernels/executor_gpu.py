@@ -1,7 +1,7 @@
 """Time a stage of the 7B model on a GPU, and let GPU and CPU workers share the stages of a run.
 
-    python benchmarks/executor_gpu.py stage
-    python benchmarks/executor_gpu.py cluster
+    python benchmarks/kernels/executor_gpu.py stage
+    python benchmarks/kernels/executor_gpu.py cluster
 
 `stage` sends a worker's engine the requests of overlapping steps, with the audit of one share.
 It reports the median milliseconds of each kind of request in a step, the part of a step outside the

@@ -1,7 +1,7 @@
 """Measure the longest event loop stall of each node, in a local cluster with large stages.
 
-    python benchmarks/wire_stalls.py
-    python benchmarks/wire_stalls.py --set model.stage_count=1 --set model.layer_count=2 \
+    python benchmarks/real_size/wire_stalls.py
+    python benchmarks/real_size/wire_stalls.py --set model.stage_count=1 --set model.layer_count=2 \
         --set model.hidden_size=4096 --set model.intermediate_size=11008
 
 A verifier that stalls for `cluster.failover_seconds` loses its stages. The default cluster has two

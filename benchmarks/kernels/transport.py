@@ -1,6 +1,6 @@
 """Message rate, bulk throughput, join time and link accuracy, between two processes on loopback.
 
-python benchmarks/transport.py [throughput] [join] [link]
+python benchmarks/kernels/transport.py [throughput] [join] [link]
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """Measures the ledger on a synthetic history of 16 stages with 30 contributors each.
 
-    python -m benchmarks.ledger --step-count 50000
+    python -m benchmarks.operations.ledger --step-count 50000
 
 All nodes run in this process, with real SQLite files, TLS connections and, optionally, etcd.
 """

@@ -2,7 +2,7 @@
 
 A parser must accept its input or raise its own error type. Any other exception ends the run.
 
-    python benchmarks/fuzz_parsers.py --cases 1000000
+    python benchmarks/faults/fuzz_parsers.py --cases 1000000
 """
 
 import argparse

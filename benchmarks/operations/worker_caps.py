@@ -1,7 +1,7 @@
 """Measures a volunteer's rate caps, joining and draining, through the command line.
 
     unshare -rn sh -c 'ip link set lo up mtu 1500; sysctl -w net.ipv4.tcp_tso_rtt_log=0
-        python benchmarks/worker_caps.py --upload-mbit 4 --download-mbit 6'
+        python benchmarks/operations/worker_caps.py --upload-mbit 4 --download-mbit 6'
 
 In that network namespace, loopback has the packet size and the bursts of an internet path.
 One of three verifiers is paused throughout. Rates come from the kernel's TCP counters, through

@@ -1,6 +1,6 @@
 """Measures the replication of one large blob, and of small blobs beside it.
 
-    python -m benchmarks.blob_transfer --large-mib 3072
+    python -m benchmarks.operations.blob_transfer --large-mib 3072
 
 Both verifiers run in this process, with real disks and a TLS connection.
 """

@@ -1,7 +1,7 @@
 """Measure how far two honest float32 workers are from each other, and from float64.
 
-    python benchmarks/float32_agreement.py random trained memorized high_rate pretrained
-    python benchmarks/float32_agreement.py wide --device cuda
+    python benchmarks/detection/float32_agreement.py random trained memorized high_rate pretrained
+    python benchmarks/detection/float32_agreement.py wide --device cuda
 
 `default` is the executor that a CPU worker selects. `other` is the other implementation of
 `Operations`, or the one of `--device`. Each figure is the maximum over all stages and microbatches:

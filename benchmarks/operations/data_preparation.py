@@ -1,7 +1,7 @@
 """Measures the throughput and peak memory of `stagewise prepare-data` in each input format.
 
-    python benchmarks/data_preparation.py --megabytes 2000
-    python benchmarks/data_preparation.py --formats jsonl --tokenizer HuggingFaceTB/SmolLM2-135M
+    python benchmarks/operations/data_preparation.py --megabytes 2000
+    python benchmarks/operations/data_preparation.py --tokenizer HuggingFaceTB/SmolLM2-135M
 
 The corpus repeats the interpreter's standard library in documents of 4,000 characters. Its files
 are in the page cache when they are read. Each result is checked against the expected token count.

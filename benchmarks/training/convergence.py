@@ -1,6 +1,6 @@
 """Measure the validation loss of stale gradients and compression, without a network.
 
-    python benchmarks/convergence.py --preset home --processes 8 --set optimizer.name=adamw
+    python benchmarks/training/convergence.py --preset home --processes 8 --set optimizer.name=adamw
 
 The executors, all three codecs and the optimizer are the production code. Unlike in a cluster, all
 stages have the same shares, and every step has the full staleness of its depth.

@@ -1,6 +1,6 @@
 """CPU time of a worker's share: the split backward pass against optimistic autograd.
 
-Usage: python benchmarks/executor.py
+Usage: python benchmarks/kernels/executor.py
 
 The optimistic variant accumulates into `.grad` during each backward pass, and repeats the forward
 and backward passes of the remaining microbatches if one is dropped. Each repetition uses another

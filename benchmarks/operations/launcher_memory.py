@@ -1,6 +1,6 @@
 """Measures the start-up time and the memory of a local cluster, by role.
 
-    python benchmarks/launcher_memory.py --preset home --steps 3 --set local.memory_limit_gib=24
+    python benchmarks/operations/launcher_memory.py --preset home --steps 3
 
 Memory is the proportional set size, which divides each shared page among its users. Linux only.
 """

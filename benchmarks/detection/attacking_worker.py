@@ -1,6 +1,6 @@
 """Join your own deployment as a worker with a built-in adversary, to rehearse an eviction.
 
-    python benchmarks/attacking_worker.py INVITATION noise,start_step=5
+    python benchmarks/detection/attacking_worker.py INVITATION noise,start_step=5
 
 ATTACK is an argument of `stagewise local --attack`. Its `stage` and `count` have no effect:
 `stagewise invite --stage` selects the stage. The worker's key is not saved.
