@@ -85,11 +85,11 @@ def summarize_run(directory: Path, warmup_step_count: int) -> dict:
         # On several machines, the attempts above cover only the attackers of the first one.
         "last_eviction_step": max((w["evicted_step"] or 0 for w in attackers), default=0),
         "honest_evictions": [
-            f"stage {workers[conviction.worker_id]['stage_index']}: {conviction.evidence}"
+            f"stage {workers[decision.worker_id]['stage_index']}: {decision.evidence}"
             for record in records
             if isinstance(record, Eviction)
-            for conviction in record.convictions
-            if not workers[conviction.worker_id]["attack"]
+            for decision in record.convictions
+            if not workers[decision.worker_id]["attack"]
         ],
         "validation_loss": summary["validation_loss"],
     }

@@ -2,7 +2,7 @@
 
 Usage: python benchmarks/training/codec_pretrained.py [HuggingFaceTB/SmolLM2-135M]
 
-The detector judges a stage's output minus its input, so hand-off noise is reported relative to
+The detector evaluates a stage's output minus its input, so hand-off noise is reported relative to
 that difference, for each token. Needs the `huggingface` extra.
 """
 

@@ -16,10 +16,10 @@ from stagewise.dashboard.monitor import run_monitor
 from stagewise.dashboard.replay import get_position
 from stagewise.protocol.records import (
     AttemptId,
-    Conviction,
     Enrolment,
     Epoch,
     Eviction,
+    EvictionDecision,
     Genesis,
     Refusal,
     Rollback,
@@ -65,7 +65,7 @@ def test_event_log_has_one_line_for_each_event(tmp_path):
         Epoch(1, "coordinator-0"),
         Enrolment((WorkerIdentity(4, 2, b"key", "invitation", name),)),
         Refusal(AttemptId(1, 0, 0), "too few microbatches", 2, (), 999.0),
-        Eviction((Conviction(4, EVIDENCE),)),
+        Eviction((EvictionDecision(4, EVIDENCE),)),
         create_commit(0),
     ]
     publish_records(tmp_path, records, stalls=(Stall(3, "no worker"),))

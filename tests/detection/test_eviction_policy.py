@@ -31,8 +31,8 @@ def test_periodic_strikes_evict_across_restarts(period, strike_count):
         detector = create_detector(detector.encode_state())
         assert not detector.is_evicted(WORKER_ID)
     add_strike(detector, (strike_count - 1) * period)
-    (conviction,) = detector.get_convictions()
-    assert (conviction.worker_id, conviction.evidence.first_step) == (WORKER_ID, 0)
+    (decision,) = detector.get_eviction_decisions()
+    assert (decision.worker_id, decision.evidence.first_step) == (WORKER_ID, 0)
 
 
 def test_fault_counts_once_in_all_attempts_that_were_open():
@@ -71,7 +71,7 @@ def test_failures_lengthen_the_backoff_but_never_evict():
         detector.pass_shadow_share(WORKER_ID)
     assert tuple(backoffs[: len(BACKOFF_ATTEMPTS)]) == BACKOFF_ATTEMPTS
     assert backoffs[-2:] == [BACKOFF_ATTEMPTS[-1], BACKOFF_ATTEMPTS[0]]
-    assert detector.get_convictions() == []
+    assert detector.get_eviction_decisions() == []
 
 
 def test_durable_eviction_deletes_the_record():

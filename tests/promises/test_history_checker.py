@@ -6,7 +6,14 @@ from collections.abc import Callable
 import pytest
 from msgspec.structs import replace
 
-from stagewise.protocol.records import Commit, Conviction, Enrolment, Epoch, Eviction, Evidence
+from stagewise.protocol.records import (
+    Commit,
+    Enrolment,
+    Epoch,
+    Eviction,
+    EvictionDecision,
+    Evidence,
+)
 from stagewise.testing.attack import AttackSpec
 from stagewise.testing.history.checker import find_violations
 from stagewise.testing.history.events import (
@@ -92,7 +99,7 @@ def insert_record(history: History, record, index: int | None = None) -> History
 
 
 def evict_at_end(history: History, evidence: Evidence = EVIDENCE) -> History:
-    eviction = Eviction((Conviction(get_contributor(history), evidence),))
+    eviction = Eviction((EvictionDecision(get_contributor(history), evidence),))
     return insert_record(history, eviction, len(history.records))
 
 
@@ -214,7 +221,7 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
     (
         "P3",
         "contributed to",
-        lambda h: insert_record(h, Eviction((Conviction(get_contributor(h), EVIDENCE),))),
+        lambda h: insert_record(h, Eviction((EvictionDecision(get_contributor(h), EVIDENCE),))),
     ),
     ("P3", "after its eviction", send_task_after_eviction),
     ("P3", "before it was confirmed", announce_eviction_early),

@@ -10,10 +10,10 @@ from stagewise.protocol.records import (
     Assignment,
     AttemptId,
     Commit,
-    Conviction,
     Enrolment,
     Epoch,
     Eviction,
+    EvictionDecision,
     Evidence,
     Genesis,
     Placement,
@@ -38,7 +38,7 @@ def create_worker(worker_id: int, stage_index: int = 0) -> WorkerIdentity:
 
 
 def create_eviction(worker_id: int) -> Eviction:
-    return Eviction((Conviction(worker_id, Evidence("scale", 0, 1, 9.0, 5.0, "detail")),))
+    return Eviction((EvictionDecision(worker_id, Evidence("scale", 0, 1, 9.0, 5.0, "detail")),))
 
 
 def create_first_records(

@@ -20,7 +20,7 @@ from stagewise.protocol.records import (
     ROUTES_FORMAT_VERSION,
     AttemptId,
     Commit,
-    Conviction,
+    EvictionDecision,
     Refusal,
     StepRoutes,
     create_eviction,
@@ -259,14 +259,14 @@ class Attempt:
     async def _record_evictions(
         self, reports: Iterable[FlowReport | ReduceReport | Aborted]
     ) -> None:
-        convictions: list[Conviction] = [
-            conviction
+        decisions: list[EvictionDecision] = [
+            decision
             for report in reports
-            for conviction in report.convictions
-            if conviction.worker_id not in self._ledger.state.evictions
+            for decision in report.eviction_decisions
+            if decision.worker_id not in self._ledger.state.evictions
         ]
-        if convictions:
-            await self._ledger.append(create_eviction(convictions, self._host.get_unix_time()))
+        if decisions:
+            await self._ledger.append(create_eviction(decisions, self._host.get_unix_time()))
 
     def _check_admitted_count(self, seal: AttemptSeal) -> None:
         planned_count = len(self._sample_ids)

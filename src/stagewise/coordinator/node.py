@@ -16,7 +16,7 @@ from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import (
     OPERATOR_CHECK,
-    Conviction,
+    EvictionDecision,
     Evidence,
     Pause,
     Record,
@@ -153,8 +153,8 @@ class Coordinator:
         if isinstance(message, EvictWorker):
             step = self._ledger.state.committed_step_count
             evidence = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, message.reason)
-            convictions = [Conviction(message.worker_id, evidence)]
-            return self._append_record(create_eviction(convictions, self._host.get_unix_time()))
+            decisions = [EvictionDecision(message.worker_id, evidence)]
+            return self._append_record(create_eviction(decisions, self._host.get_unix_time()))
         if isinstance(message, RevokeInvitations):
             return self._append_record(Revocation(message.invitation_ids))
         raise RequestError("unexpected_message", f"a coordinator does not accept {type(message)}")

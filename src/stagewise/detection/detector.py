@@ -16,7 +16,7 @@ from stagewise.detection.hand_offs.inspector import Inspector
 from stagewise.detection.hand_offs.observation import Observation
 from stagewise.detection.state import DetectorState, decode_state, encode_state
 from stagewise.model.layout import StageLayout
-from stagewise.protocol.records import AttemptId, Conviction, Evidence
+from stagewise.protocol.records import AttemptId, EvictionDecision, Evidence
 
 _EMPTY_RECORD = WorkerRecord()
 
@@ -99,7 +99,7 @@ class StageDetector:
         if (record := self.state.records.get(worker_id)) is not None:
             self.state.records[worker_id] = eviction_policy.pass_shadow_share(record)
 
-    def get_convictions(self) -> list[Conviction]:
+    def get_eviction_decisions(self) -> list[EvictionDecision]:
         """Return each decision to evict, until it is durable."""
         decisions = (eviction_policy.decide_eviction(*item) for item in self.state.records.items())
         return [decision for decision in decisions if decision is not None]

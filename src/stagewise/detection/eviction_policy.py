@@ -9,7 +9,7 @@ Time is counted in attempts. Both scores fall with time alone, never with good r
 
 import msgspec
 
-from stagewise.protocol.records import Conviction, Evidence
+from stagewise.protocol.records import EvictionDecision, Evidence
 
 MAX_STRIKE_SCORE = 4
 STRIKE_DECAY_ATTEMPTS = 50
@@ -89,7 +89,7 @@ def count_extra_auditors(record: WorkerRecord, attempt_number: int) -> int:
     return (record.evidence is not None) + is_suspect(record, attempt_number)
 
 
-def decide_eviction(worker_id: int, record: WorkerRecord) -> Conviction | None:
+def decide_eviction(worker_id: int, record: WorkerRecord) -> EvictionDecision | None:
     if record.evidence is None or record.strikes.value <= MAX_STRIKE_SCORE:
         return None
-    return Conviction(worker_id, record.evidence)
+    return EvictionDecision(worker_id, record.evidence)

@@ -46,7 +46,7 @@ class Evidence(msgspec.Struct, frozen=True):
     """When the eviction was recorded. `create_eviction` sets it."""
 
 
-class Conviction(msgspec.Struct, frozen=True):
+class EvictionDecision(msgspec.Struct, frozen=True):
     """A decision to evict a worker. It takes effect in an `Eviction` record."""
 
     worker_id: int
@@ -179,15 +179,17 @@ class Revocation(Record, frozen=True):
 class Eviction(Record, frozen=True):
     """Workers, their keys and their invitations are banned for the rest of the run."""
 
-    convictions: tuple[Conviction, ...]
+    convictions: tuple[EvictionDecision, ...]
 
 
-def create_eviction(convictions: Iterable[Conviction], unix_time: float) -> Eviction:
-    """Return the record of `convictions`, with `unix_time` in the evidence of each."""
+def create_eviction(decisions: Iterable[EvictionDecision], unix_time: float) -> Eviction:
+    """Return the record of `decisions`, with `unix_time` in the evidence of each."""
     return Eviction(
         tuple(
-            Conviction(item.worker_id, msgspec.structs.replace(item.evidence, unix_time=unix_time))
-            for item in convictions
+            EvictionDecision(
+                item.worker_id, msgspec.structs.replace(item.evidence, unix_time=unix_time)
+            )
+            for item in decisions
         )
     )
 

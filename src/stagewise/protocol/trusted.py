@@ -14,7 +14,7 @@ import enum
 import msgspec
 
 from stagewise.protocol.base import Message
-from stagewise.protocol.records import AttemptId, BlobId, Conviction, Hop, StageCommit
+from stagewise.protocol.records import AttemptId, BlobId, EvictionDecision, Hop, StageCommit
 from stagewise.protocol.status import WorkerState
 
 
@@ -71,7 +71,7 @@ class FlowReport(Message, frozen=True):
     """The microbatches that were untainted and passed here in both directions."""
     flags: dict[int, int]
     """For each microbatch whose first flag was raised here, the responsible worker."""
-    convictions: list[Conviction]
+    eviction_decisions: list[EvictionDecision]
     unflagged_drop_count: int = 0
     """The microbatches that ended here without a flag: declined, or an evicted worker's."""
 
@@ -92,7 +92,7 @@ class ReduceReport(Message, frozen=True):
     squared_norm: float
     """Of the sum of the weight gradients."""
     loss_sum: float
-    convictions: list[Conviction]
+    eviction_decisions: list[EvictionDecision]
     held_out_losses: dict[int, float] = msgspec.field(default_factory=dict)
     """By held-out microbatch that audits confirmed here, its loss. 0 except at the last stage."""
 
@@ -126,7 +126,7 @@ class Aborted(Message, frozen=True):
     """The reply to `Abort`."""
 
     detector: BlobId | None
-    convictions: list[Conviction]
+    eviction_decisions: list[EvictionDecision]
     problem: str | None = None
     """What the stage's workers did wrong in the attempt, if anything."""
 

@@ -241,12 +241,12 @@ class LedgerState(msgspec.Struct):
             self.moved_records[worker.worker_id] = move.record
 
     def _apply_eviction(self, record: Eviction) -> None:
-        for conviction in record.convictions:
-            worker = self.workers[conviction.worker_id]
+        for decision in record.convictions:
+            worker = self.workers[decision.worker_id]
             self.eligible_worker_ids[worker.stage_index].discard(worker.worker_id)
             self.evictions.setdefault(
                 worker.worker_id,
-                EvictedWorker(conviction.evidence, self.committed_step_count, self.attempt_count),
+                EvictedWorker(decision.evidence, self.committed_step_count, self.attempt_count),
             )
 
     def _apply_commit(self, record: Commit) -> None:

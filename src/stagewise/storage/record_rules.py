@@ -54,9 +54,9 @@ def validate_record(state: LedgerState, record: Record) -> None:
         case Rebalance():
             _validate_rebalance(state, record)
         case Eviction():
-            for conviction in record.convictions:
-                if conviction.worker_id not in state.workers:
-                    raise RecordError(f"worker {conviction.worker_id} is not enrolled")
+            for decision in record.convictions:
+                if decision.worker_id not in state.workers:
+                    raise RecordError(f"worker {decision.worker_id} is not enrolled")
         case Assignment():
             _validate_stage_count(state, "placements", len(record.placements))
             if any(placement.owner == placement.backup for placement in record.placements):

@@ -126,7 +126,7 @@ class Stage:
         backup = ledger.placements[request.stage_index].backup
         blob_id = await self._storage.store_detector(request.attempt, detector_state, backup)
         self._stored_detector = blob_id
-        return Aborted(blob_id, self._detector.get_convictions(), problem)
+        return Aborted(blob_id, self._detector.get_eviction_decisions(), problem)
 
     def follow_ledger(self, ledger: LedgerState) -> bool:
         """Adopt what the ledger confirms. Return False if the stage must be loaded anew."""

@@ -1,7 +1,7 @@
 """Adversaries that shape a hand-off so that it resembles an honest one.
 
 A residual stage returns its reference (the input, or the output gradient) plus an update. The
-detector judges that update, so these adversaries keep the reference and forge only the update.
+detector evaluates that update, so these adversaries keep the reference and forge only the update.
 """
 
 import abc

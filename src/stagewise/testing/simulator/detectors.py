@@ -1,4 +1,4 @@
-"""Checks that verifiers judge with the recorded detector state, and keep their baselines clean.
+"""Checks that verifiers evaluate with the recorded detector state, and keep their baselines clean.
 
 The state in a verifier's memory does not show on the network, so this checker also observes the
 calls to each detector.

@@ -105,8 +105,8 @@ class Flow:
         hops = dict(
             zip(passed, await self._tasks.map_batches(describe_hops, work_items), strict=True)
         )
-        convictions = self._tasks.pool.detector.get_convictions()
-        return FlowReport(hops, self._flags, convictions, self._drop_count - len(self._flags))
+        decisions = self._tasks.pool.detector.get_eviction_decisions()
+        return FlowReport(hops, self._flags, decisions, self._drop_count - len(self._flags))
 
     def find_stall_cause(self) -> str | None:
         """Name a neighbour that the coordinator may still reach, but this verifier does not."""

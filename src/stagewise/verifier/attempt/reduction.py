@@ -92,10 +92,10 @@ class Reduction:
             for index in admitted
             if len(worker_ids := work_items[index].worker_ids) > 1
         }
-        convictions = self._tasks.pool.detector.get_convictions()
+        decisions = self._tasks.pool.detector.get_eviction_decisions()
         losses = self._held_out_audit.compute_losses()
         return ReduceReport(
-            sorted(self._rejected), added_workers, squared_norm, loss_sum, convictions, losses
+            sorted(self._rejected), added_workers, squared_norm, loss_sum, decisions, losses
         )
 
     def _audit_others(self, microbatches: Container[int]) -> None:
