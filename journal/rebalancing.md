@@ -26,3 +26,10 @@ three of the unpinned runs had no move and no refusal. The full 16 × 30 shape w
   empty its stage.
 - A suspect does not move. A hostile worker can therefore stay where it is, at the cost of a strike every
   50 attempts, but it cannot select a destination.
+
+## Workers of release 0.3.0
+
+Its ledger does not say whether an invitation named a stage. We first treated all its workers as pinned,
+so an upgraded run never rebalanced. Treating all as unpinned would undo `invite --stage`. A worker
+presents its invitation at every join, so the verifier now reports one that names no stage, and the
+coordinator appends an `Unpinning` record, once for each worker.

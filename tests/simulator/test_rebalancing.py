@@ -5,10 +5,11 @@ from dataclasses import replace
 import msgspec
 import pytest
 
+from stagewise.coordinator import enrolment
 from stagewise.detection.detector import StageDetector
 from stagewise.detection.eviction_policy import WorkerRecord
 from stagewise.detection.state import decode_state
-from stagewise.protocol.records import Rebalance
+from stagewise.protocol.records import Rebalance, WorkerIdentity
 from stagewise.protocol.settings import apply_stored_settings, flatten_config
 from stagewise.testing.simulator import simulation
 from stagewise.testing.simulator.scenario import create_scenario
@@ -66,6 +67,12 @@ def list_lost_records(seed, monkeypatch):
 @pytest.mark.parametrize("seed", range(8))
 def test_steps_commit_again_and_records_move_with_their_workers(seed, monkeypatch):
     assert not list_lost_records(seed, monkeypatch)
+
+
+def test_workers_that_enrolled_without_is_pinned_move(monkeypatch):
+    """Release 0.3.0 stored only the first five fields of an identity."""
+    monkeypatch.setattr(enrolment, "WorkerIdentity", lambda *fields: WorkerIdentity(*fields[:5]))
+    assert not list_lost_records(0, monkeypatch)
 
 
 def test_lost_record_is_caught(monkeypatch):

@@ -7,7 +7,11 @@ import logging
 from stagewise.config import RunConfig
 from stagewise.coordinator.attempt import Attempt
 from stagewise.coordinator.deferred_records import DeferredRecords
-from stagewise.coordinator.enrolment import bind_invitations, create_identities
+from stagewise.coordinator.enrolment import (
+    bind_invitations,
+    create_identities,
+    list_unpinned_workers,
+)
 from stagewise.coordinator.health import POLL_SECONDS, HealthMonitor
 from stagewise.coordinator.placement import PlacementPlan, place_stages
 from stagewise.coordinator.rebalancing import WorkerCensus, plan_moves
@@ -21,6 +25,7 @@ from stagewise.protocol.records import (
     Placement,
     Rebalance,
     Settings,
+    Unpinning,
     WorkerMove,
 )
 from stagewise.protocol.settings import get_shared_settings
@@ -271,6 +276,8 @@ class Leader:
                     await self._ledger.append(Enrolment(identities))
             if worker_ids := bind_invitations(applications, state):
                 await self._ledger.append(InvitationBinding(worker_ids))
+            if unpinned_ids := list_unpinned_workers(applications, state):
+                await self._ledger.append(Unpinning(unpinned_ids))
 
     def _describe_activity(self) -> str:
         run_state = self.get_run_state()

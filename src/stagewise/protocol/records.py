@@ -63,7 +63,11 @@ class WorkerIdentity(msgspec.Struct, frozen=True):
     name: str
     """Chosen by the volunteer; untrusted text."""
     is_pinned: bool = True
-    """False only if the worker's invitation is known to name no stage."""
+    """Whether its invitation names a stage. Release 0.3.0 did not record it: see `Unpinning`."""
+
+    def needs_unpinning(self, invitation_id: str, stage_index: int | None) -> bool:
+        """Return whether an invitation with these fields shows that `is_pinned` is wrong."""
+        return self.is_pinned and invitation_id == self.invitation_id and stage_index is None
 
 
 class WorkerMove(msgspec.Struct, frozen=True):
@@ -168,6 +172,12 @@ class InvitationBinding(Record, frozen=True):
 
     worker_ids: dict[str, int]
     """By invitation ID."""
+
+
+class Unpinning(Record, frozen=True):
+    """Workers of release 0.3.0 presented their invitations again, and these name no stage."""
+
+    worker_ids: tuple[int, ...]
 
 
 class Revocation(Record, frozen=True):
@@ -282,6 +292,7 @@ AnyRecord = (
     | Commit
     | Refusal
     | InvitationBinding
+    | Unpinning
     | Revocation
     | Restore
     | Rollback

@@ -32,6 +32,7 @@ from stagewise.protocol.records import (
     Rollback,
     Settings,
     StageCommit,
+    Unpinning,
     Validation,
     WorkerIdentity,
     WorkerMove,
@@ -200,6 +201,10 @@ class LedgerState(msgspec.Struct):
             case InvitationBinding():
                 self.bound_invitations.update(record.worker_ids)
                 self.used_invitation_ids.update(record.worker_ids)
+            case Unpinning():
+                for worker_id in record.worker_ids:
+                    worker = self.workers[worker_id]
+                    self._store_worker(msgspec.structs.replace(worker, is_pinned=False))
             case Revocation():
                 self.revoked_invitation_ids |= {*record.invitation_ids} - self.used_invitation_ids
                 self.used_invitation_ids.update(record.invitation_ids)
@@ -224,9 +229,12 @@ class LedgerState(msgspec.Struct):
         if record.data and (self.data is None or record.data.revision > self.data.revision):
             self.data = record.data
 
+    def _store_worker(self, worker: WorkerIdentity) -> None:
+        self.workers[worker.worker_id] = self.workers_by_key[worker.public_key] = worker
+
     def _apply_enrolment(self, record: Enrolment) -> None:
         for worker in record.workers:
-            self.workers[worker.worker_id] = self.workers_by_key[worker.public_key] = worker
+            self._store_worker(worker)
             self.used_invitation_ids.add(worker.invitation_id)
             self.eligible_worker_ids[worker.stage_index].add(worker.worker_id)
             self.committed_step_counts[worker.worker_id] = 0
@@ -234,7 +242,7 @@ class LedgerState(msgspec.Struct):
     def _move_worker(self, move: WorkerMove) -> None:
         previous = self.workers[move.worker_id]
         worker = msgspec.structs.replace(previous, stage_index=move.stage_index)
-        self.workers[worker.worker_id] = self.workers_by_key[worker.public_key] = worker
+        self._store_worker(worker)
         self.eligible_worker_ids[previous.stage_index].remove(worker.worker_id)
         self.eligible_worker_ids[worker.stage_index].add(worker.worker_id)
         if move.record:

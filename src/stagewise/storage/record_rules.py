@@ -23,6 +23,7 @@ from stagewise.protocol.records import (
     Rollback,
     Settings,
     StageCommit,
+    Unpinning,
 )
 from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.errors import RecordError
@@ -51,6 +52,9 @@ def validate_record(state: LedgerState, record: Record) -> None:
             validate_settings(state.model, state.settings, record.values)
         case Enrolment():
             _validate_enrolment(state, record)
+        case Unpinning():
+            if unknown_ids := set(record.worker_ids).difference(state.workers):
+                raise RecordError(f"worker {min(unknown_ids)} is not enrolled")
         case Rebalance():
             _validate_rebalance(state, record)
         case Eviction():

@@ -137,7 +137,7 @@ class Admissions:
             request.public_key, ticket.invitation_id, ticket.stage_index, name
         )
         try:
-            while ticket.invitation_id not in self._mirror.state.used_invitation_ids:
+            while _is_pending(application, self._mirror.state):
                 self.applications[ticket.invitation_id] = application
                 await self._mirror.wait_for_length(self._mirror.state.length + 1)
         finally:
@@ -188,6 +188,14 @@ class Admissions:
             raise RequestError("unavailable", "the settings have changed since the admission")
         hosted.stage.workers.add_worker(identity.worker_id, connection, declared)
         return Done()
+
+
+def _is_pending(application: Application, ledger: LedgerState) -> bool:
+    """Return whether the coordinator has yet to append a record for `application`."""
+    worker = ledger.workers_by_key.get(application.public_key)
+    if worker and worker.needs_unpinning(application.invitation_id, application.stage_index):
+        return True
+    return application.invitation_id not in ledger.used_invitation_ids
 
 
 def _check_ledger_continuity(ledger: LedgerState, request: Join) -> None:
