@@ -289,7 +289,7 @@ def replace_last_weight(run, value):
     weights = state.weights.clone()
     weights[-1] = value
     state = dataclasses.replace(state, version=STEP_COUNT, weights=weights)
-    data = b"".join(encode_snapshot(state))
+    data = b"".join(encode_snapshot(lambda: state))
     blob_id = create_blob_id(run.commit.attempt.number, data)
     for path in run.find_copies(run.commit.routes):
         path.with_name(blob_id).write_bytes(data)

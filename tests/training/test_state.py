@@ -18,7 +18,6 @@ from stagewise.model.layout import create_layout
 from stagewise.numerics import parallel
 from stagewise.training.snapshot import (
     StateBuilder,
-    encode_live_snapshot,
     encode_snapshot,
     rebuild_state,
 )
@@ -43,12 +42,12 @@ from stagewise.model.layout import create_layout
 from stagewise.training.snapshot import encode_snapshot, rebuild_state
 snapshot, *logs = [path.read_bytes() for path in sorted(pathlib.Path(sys.argv[1]).iterdir())]
 state = rebuild_state(create_layout(ModelConfig(), 0), snapshot, logs)
-sys.stdout.buffer.writelines(encode_snapshot(state))
+sys.stdout.buffer.writelines(encode_snapshot(lambda: state))
 """
 
 
 def serialize_state(state):
-    return b"".join(encode_snapshot(state))
+    return b"".join(encode_snapshot(lambda: state))
 
 
 def run_steps(config, step_count=4):
@@ -164,7 +163,7 @@ def test_steps_may_commit_while_a_snapshot_is_written(config, versions, monkeypa
     monkeypatch.setattr("stagewise.training.snapshot.RANGE_SIZE", LAYOUT.parameter_count // 4 + 1)
     initial_state, updates = run_steps(config)
     states, parts = [initial_state, *(update.state for update in updates)], []
-    for part in encode_live_snapshot(lambda: states[versions[len(parts)]]):
+    for part in encode_snapshot(lambda: states[versions[len(parts)]]):
         parts.append(bytes(part))
     snapshot, logs = b"".join(parts), [update.log for update in updates]
     for version in range(versions[-1], len(states)):

@@ -33,11 +33,7 @@ _Reader = Generator[np.ndarray, None, None]
 """Yields the arrays that the next bytes fill, each once the previous one is full."""
 
 
-def encode_snapshot(state: StageState) -> Iterator[Buffer]:
-    return encode_live_snapshot(lambda: state)
-
-
-def encode_live_snapshot(get_state: Callable[[], StageState]) -> Iterator[Buffer]:
+def encode_snapshot(get_state: Callable[[], StageState]) -> Iterator[Buffer]:
     """Yield one part for each range. The versions of `get_state` must not decrease."""
     for start in range(0, len(get_state().weights), RANGE_SIZE):
         yield _encode_range(get_state(), start)

@@ -21,7 +21,7 @@ from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.blobs import BlobStore, create_blob_id
 from stagewise.storage.errors import BlobUnavailableError
 from stagewise.storage.ledger_state import LedgerState, StoredStage
-from stagewise.training.snapshot import StateBuilder, encode_live_snapshot
+from stagewise.training.snapshot import StateBuilder, encode_snapshot
 from stagewise.training.state import StageState, StateUpdate, create_initial_state
 from stagewise.transport.host import Host
 from stagewise.transport.peers import get_verifier_addresses
@@ -190,7 +190,7 @@ class StageStorage:
         return snapshot, [snapshot.blob_id, *updates]
 
     async def _write_snapshot(self, get_state: Callable[[], StageState], expiry: int) -> _Snapshot:
-        parts = encode_live_snapshot(get_state)
+        parts = encode_snapshot(get_state)
         version, first_part = get_state().version, next(parts)
         blob_id = await self._blobs.write_in_background(
             expiry, itertools.chain([first_part], parts)
