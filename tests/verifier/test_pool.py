@@ -155,17 +155,23 @@ def test_a_rare_kind_of_request_keeps_its_deadline():
     assert len(pool.active) == 4
 
 
-def test_forward_tasks_do_not_set_the_deadline_of_the_first_backward_task():
-    pool = OpenPool(worker_count=4, model=LARGE_MODEL)
+def test_cheap_request_does_not_shorten_the_deadline_of_three_passes():
+    for kind in (RequestKind.HAND_OFF, RequestKind.GRADIENT, RequestKind.AUDIT):
+        pool = OpenPool(worker_count=4)
+        for link in pool.links.values():
+            link.compute_peaks[kind] = ComputePeak(0.1, 1)
+            link.overheads[RequestKind.HAND_OFF] = 1.0
+        wait_for_replies(pool, kind, seconds=4)
+        assert len(pool.active) == 4
+
+
+def test_round_trip_does_not_count_as_the_time_of_a_pass():
+    pool = OpenPool(worker_count=4)
     for link in pool.links.values():
-        link.compute_peaks[RequestKind.HAND_OFF] = ComputePeak(1.0, 1)
-    deadlines = []
-    for pass_count in (1, 3):
-        link.pending.appendleft(
-            mock.Mock(cost=RequestCost(RequestKind.HAND_OFF, pass_count=pass_count))
-        )
-        deadlines.append(pool.deadlines.compute_deadline(link))
-    assert deadlines == [2.5, 6.5]
+        link.compute_peaks[RequestKind.AUDIT] = ComputePeak(1.0, 1)
+        link.overheads = {RequestKind.HAND_OFF: 1.0, RequestKind.TRANSFER: 0.9}
+    wait_for_replies(pool, RequestKind.AUDIT, seconds=4)
+    assert len(pool.active) == 2
 
 
 def answer_requests(cost: RequestCost, reply_seconds: list[float]) -> dict[int, float]:

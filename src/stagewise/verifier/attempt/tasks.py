@@ -50,8 +50,6 @@ INSPECTION_BATCH_ELEMENTS = 2**17
 MULTIPLICATIONS_PER_VALUE = 256
 # On a faster uplink, compressing a result takes longer than sending the bytes that it saves.
 MAX_COMPRESSING_UPLINK_BYTES_PER_SECOND = 20e6
-# A large stage's backward task repeats the forward pass, and computes the weight gradient too.
-MAX_BACKWARD_PASS_COUNT = 3
 
 Value = TypeVar("Value")
 TensorRequest = Callable[[list[WorkItem]], Awaitable[list[WorkItem] | None]]
@@ -301,8 +299,7 @@ class StageTasks:
     ) -> list[WorkItem] | None:
         link, count = work_items[0].link, len(work_items)
         sizes = request.get_payload_size(), count * payload_size
-        pass_count = MAX_BACKWARD_PASS_COUNT if direction is Direction.BACKWARD else 1
-        cost = RequestCost(RequestKind.HAND_OFF, *sizes, count, pass_count)
+        cost = RequestCost(RequestKind.HAND_OFF, *sizes, count)
         if (reply := await link.send_request(request, Tensors, cost)) is None:
             return None
         payloads = reply.payloads

@@ -7,7 +7,7 @@ import statistics
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
 from stagewise.verifier.scheduling.delays import MIN_BUCKET_SECONDS, compute_max_delay
-from stagewise.verifier.scheduling.link import RequestCost, WorkerLink
+from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
 from stagewise.verifier.scheduling.pool import WorkerPool
 
 logger = logging.getLogger(__name__)
@@ -25,6 +25,14 @@ MAX_MEASUREMENT_SECONDS = 120.0
 MIN_FLOPS_PER_SECOND = 5e9
 # A worker controls its own measurements, so they extend its deadlines by at most this ratio.
 MAX_SLOWNESS_RATIO = 2
+# The most work of a large stage for each microbatch of a request, in forward passes. Earlier
+# requests of the same kind can have had less: a challenge of one microbatch has none.
+MAX_PASS_COUNTS = {
+    RequestKind.HAND_OFF: 3,
+    RequestKind.GRADIENT: 3,
+    RequestKind.AUDIT: 4,
+    RequestKind.ENCODING: 8,
+}
 
 
 class Deadlines:
@@ -75,11 +83,9 @@ class Deadlines:
     def _estimate_compute_seconds(self, link: WorkerLink, cost: RequestCost) -> float:
         """Scale the peers' time to the size of the request, and allow for a slower device."""
         estimates = {
-            peer: peak.seconds
-            * max(1, cost.microbatch_count / peak.microbatch_count)
-            * max(1, cost.pass_count / peak.pass_count)
+            peer: _predict_compute_seconds(peer, cost)
             for peer in self._pool.links.values()
-            if (peak := peer.compute_peaks.get(cost.kind)) is not None
+            if cost.kind in peer.compute_peaks
         }
         if not estimates:
             return 2 * self._timeout_seconds + cost.microbatch_count * self._max_pass_seconds
@@ -115,6 +121,16 @@ class Deadlines:
             kind = link.pending[0].cost.kind.name
             logger.info("worker %d is late: %s after %.2f s", link.worker_id, kind, waited_seconds)
             self._pool.deactivate_link(link)
+
+
+def _predict_compute_seconds(link: WorkerLink, cost: RequestCost) -> float:
+    peak, overheads = link.compute_peaks[cost.kind], link.overheads
+    # The overhead of a transfer is the round trip.
+    pass_seconds = overheads.get(RequestKind.HAND_OFF, 0) - overheads.get(RequestKind.TRANSFER, 0)
+    return max(
+        peak.seconds * max(1, cost.microbatch_count / peak.microbatch_count),
+        pass_seconds * MAX_PASS_COUNTS.get(cost.kind, 0) * cost.microbatch_count,
+    )
 
 
 def _is_awaited(link: WorkerLink) -> bool:

@@ -57,8 +57,6 @@ class RequestCost(NamedTuple):
     request_size: int = 0
     reply_size: int = 0
     microbatch_count: int = 1
-    pass_count: int = 1
-    """The most arithmetic for one microbatch, relative to the cheapest request of its kind."""
 
 
 class ComputePeak(NamedTuple):
@@ -66,7 +64,6 @@ class ComputePeak(NamedTuple):
 
     seconds: float
     microbatch_count: int
-    pass_count: int = 1
 
 
 @dataclass
@@ -229,8 +226,8 @@ class WorkerLink:
     def decay_peaks(self) -> None:
         """Lower the peaks that had a new sample. A rare kind of request keeps its deadline."""
         for kind in self._sampled_kinds:
-            peak = self.compute_peaks[kind]
-            self.compute_peaks[kind] = peak._replace(seconds=PEAK_DECAY * peak.seconds)
+            seconds, microbatch_count = self.compute_peaks[kind]
+            self.compute_peaks[kind] = ComputePeak(PEAK_DECAY * seconds, microbatch_count)
         self._sampled_kinds.clear()
 
     def abandon_requests(self) -> None:
@@ -289,7 +286,7 @@ class WorkerLink:
         latency = self._head_start_time - pending.send_time - reply_size / self.uplink
         self._latencies[cost.kind].append(max(0.0, latency) / cost.microbatch_count)
         overhead = max(0.0, seconds - self.compute_transfer_seconds(cost))
-        peak = ComputePeak(overhead, cost.microbatch_count, cost.pass_count)
+        peak = ComputePeak(overhead, cost.microbatch_count)
         self.compute_peaks[cost.kind] = max(self.compute_peaks.get(cost.kind, peak), peak)
         self._sampled_kinds.add(cost.kind)
         # An abandoned task already counts as a failure, and may have waited for any time.
