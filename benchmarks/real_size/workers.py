@@ -14,6 +14,7 @@ from stagewise.detection.audits.measurements import (
     CHANNELS_PER_SAMPLE,
     PROJECTION_COUNT,
 )
+from stagewise.detection.audits.sampling import count_declared_values
 from stagewise.model.layout import create_layout
 from stagewise.protocol import worker as messages
 from stagewise.protocol.base import Done, Message, RequestError
@@ -36,8 +37,8 @@ def draw_floats(count: int) -> bytes:
     return np.random.default_rng().standard_normal(count, np.float32).tobytes()
 
 
-def count_projections(sample: messages.GradientSample | None) -> int:
-    return -(-len(sample.unit_exponents) // BUCKET_SIZE) * PROJECTION_COUNT if sample else 0
+def count_projections(value_count: int) -> int:
+    return -(-value_count // BUCKET_SIZE) * PROJECTION_COUNT
 
 
 class Replies:
@@ -68,8 +69,9 @@ class Replies:
                 upload = self._uploads[request.seed]
                 return messages.WeightGradient(upload[request.offset :][: request.size])
             case messages.ChallengeUpload():
-                values = draw_floats(len(request.sample.unit_exponents)) if request.sample else b""
-                self._projection_count = count_projections(request.sample) or self._projection_count
+                value_count = count_declared_values(request.sample) if request.sample else 0
+                values = draw_floats(value_count)
+                self._projection_count = count_projections(value_count) or self._projection_count
                 projections = draw_floats(self._projection_count * len(request.groups))
                 return messages.Claims(values, projections)
             case messages.Audit():
@@ -91,7 +93,9 @@ class Replies:
         if operands.output_gradients is not None and not self._layout.is_first:
             token_measurement_count += hand_off_count
         token_count = len(operands.inputs) * model.sequence_length
-        return token_count * token_measurement_count + count_projections(request.gradient_sample)
+        return token_count * token_measurement_count + count_projections(
+            len(sample.unit_exponents) if (sample := request.gradient_sample) else 0
+        )
 
 
 async def run_worker(joiner: Joiner, replies: Replies, downloads_weights: bool) -> None:

@@ -110,9 +110,7 @@ def test_ranges_decode_and_sum_to_the_values_of_the_whole_payload(name, hidden_s
     codec, gradient = GradientCodec(layout, name), create_gradient(layout)
     payload = codec.encode(gradient, 3)
     expected = codec.decode(payload, 3)
-    # With 4 codes for a block of 8 values, the mean error is 1.81.
-    tolerance = 1.45 if (name, hidden_size) == ("int0.5", 8) else 1.2
-    assert compute_relative_error(expected, gradient) <= tolerance * codec.relative_error
+    assert compute_relative_error(expected, gradient) <= 1.2 * codec.relative_error
     decoder = codec.create_decoder(payload, 3)
     actual, total = torch.empty_like(gradient), gradient.clone()
     for start in range(0, len(gradient), 37 * hidden_size):

@@ -14,7 +14,12 @@ from stagewise.detection.audits.measurements import (
     get_sample_indices,
     project_coordinates,
 )
-from stagewise.detection.audits.sampling import draw_upload_sample, has_inflated_block
+from stagewise.detection.audits.sampling import (
+    count_declared_values,
+    draw_upload_sample,
+    extend_sample,
+    has_inflated_block,
+)
 from stagewise.model.layout import create_layout
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -132,19 +137,44 @@ def test_sample_covers_every_head_row_and_a_large_block():
     assert {10, *range(len(gradient) // 64)[-4096:]} <= rows
 
 
+def is_upload_inflated(layout, codec, uploaded, declared, seed):
+    payload = memoryview(codec.encode(uploaded, seed))
+    sample = draw_upload_sample(layout, codec, payload, seed, seed)
+    values = codec.sample_coordinates(declared, seed, get_sample_indices(sample.coordinates))
+    extended = extend_sample(sample.coordinates, values, sample.block_rms, codec.block_size)
+    assert len(extended.unit_exponents) == count_declared_values(sample.coordinates)
+    indices = get_sample_indices(extended)[len(values) :]
+    added = codec.sample_coordinates(declared, seed, indices)
+    return has_inflated_block(added, sample.block_rms[indices // codec.block_size])
+
+
 @pytest.mark.parametrize("codec_name", ["float32", "bfloat16", *INTEGER_CODECS])
-@pytest.mark.parametrize("inflated_count", [0, 1, 20, 500])
+@pytest.mark.parametrize("inflated_count", [1, 20, 500])
 def test_every_sample_exposes_inflated_blocks(codec_name, inflated_count):
-    layout = create_layout(ModelConfig(), 1)
+    layout = create_layout(ModelConfig(), 15)
     codec = GradientCodec(layout, codec_name)
-    gradient = torch.from_numpy(create_values(layout.parameter_count) ** 3)
-    inflated = gradient.clone()
-    inflated[: inflated_count * codec.block_size] *= 1000
-    payload = memoryview(codec.encode(inflated, 1))
-    for seed in range(10):
-        sample = draw_upload_sample(layout, codec, payload, 1, seed)
-        values = codec.sample_coordinates(gradient, 1, get_sample_indices(sample.coordinates))
-        assert has_inflated_block(sample, values, codec.block_size) == (inflated_count > 0)
+    uploaded = torch.from_numpy(create_values(layout.parameter_count) ** 3)
+    declared = uploaded.clone()
+    declared[-inflated_count * codec.block_size :] /= 1000
+    assert all(is_upload_inflated(layout, codec, uploaded, declared, seed) for seed in range(10))
+
+
+@pytest.mark.parametrize("codec_name", ["float32", "bfloat16", *INTEGER_CODECS])
+@pytest.mark.parametrize("hidden_size", [8, 16, 64, 262])
+def test_honest_blocks_are_not_inflated(codec_name, hidden_size):
+    model = ModelConfig(hidden_size=hidden_size, intermediate_size=8, head_count=1)
+    layout = create_layout(model, 15)
+    codec, generator = GradientCodec(layout, codec_name), np.random.default_rng(0)
+    blocks = generator.standard_normal((codec.block_count, codec.block_size))
+    factors = {
+        "heavy tails": generator.standard_cauchy(blocks.shape),
+        "sparse blocks": generator.random(blocks.shape) < 1 / codec.block_size,
+        "zero blocks": generator.random((len(blocks), 1)) < 0.01,
+        "underflow": 10 ** generator.uniform(-25, 3, (len(blocks), 1)),
+    }
+    for seed, (name, factor) in enumerate(factors.items()):
+        gradient = torch.from_numpy(blocks * factor).float().flatten()
+        assert not is_upload_inflated(layout, codec, gradient, gradient, seed), name
 
 
 def test_non_finite_upload_has_no_sample():

@@ -43,7 +43,10 @@ def create_attacker(text, events, exchange=None):
 
 @pytest.mark.parametrize(
     "name",
-    sorted(BUILT_IN_ADVERSARIES.keys() - {"false_reviewer", "upload_backdoor", "inflated_scales"}),
+    sorted(
+        BUILT_IN_ADVERSARIES.keys()
+        - {"false_reviewer", "upload_backdoor", "inflated_scales", "inflated_head_row"}
+    ),
 )
 def test_built_in_attacks_once_with_valid_shapes(name):
     events = []

@@ -43,6 +43,8 @@ INTEGER_CODECS = ("int0.5", "int1", "int2", "int4", "int8")
 """In order of size. The number is the bits for each value, without the scales."""
 RELATIVE_ERRORS = {"int0.5": 1.46, "int1": 0.755, "int2": 0.366, "int4": 0.106, "int8": 0.0092}
 MAX_BLOCK_SIZE = 128
+MIN_SUBSAMPLED_BLOCK_SIZE = 16
+"""With fewer than 8 codes, a block's scale has such a heavy tail that audits would refute it."""
 
 
 class GradientCodec:
@@ -64,6 +66,8 @@ class GradientCodec:
             return
         if name not in INTEGER_CODECS:
             raise ValueError(f"unknown gradient codec {name!r}")
+        if name == "int0.5" and self.block_size < MIN_SUBSAMPLED_BLOCK_SIZE:
+            name = "int1"
         bit_count = float(name.removeprefix("int"))
         self.code_count = math.ceil(self.block_size * min(bit_count, 1))
         self._packing = BlockPacking(self.block_count, self.code_count, math.ceil(bit_count))
@@ -141,7 +145,7 @@ class GradientCodec:
         """Return why `payload` encodes no gradient within `tolerances` of `values`, or None.
 
         The first `whole_block_count * block_size` of `indices` are whole blocks, whose scales and
-        steps are checked too. Each other index is among the first `code_count` of its block.
+        steps are checked too. Only the first `code_count` coordinates of a block have a code.
         """
         data = self._view_payload(payload)
         claims = Intervals(values.astype(np.float64), tolerances.astype(np.float64))

@@ -311,6 +311,7 @@ class Claims(Message, frozen=True):
     """The reply to `ChallengeUpload`, as float32 values."""
 
     values: bytes
+    """At the coordinates of the sample after `extend_sample`."""
     projections: bytes
     """One row for each group."""
 

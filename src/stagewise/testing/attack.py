@@ -49,6 +49,7 @@ BUILT_IN_ADVERSARIES = {
     "hand_off_backdoor": "backdoor:HandOffBackdoor",
     "upload_backdoor": "backdoor:UploadBackdoor",
     "inflated_scales": "audit_evasion:InflatedScales",
+    "inflated_head_row": "audit_evasion:InflatedHeadRow",
     "absent_token_gradient": "audit_evasion:AbsentTokenGradient",
     "false_sensitivity": "audit_evasion:FalseSensitivity",
     "bit_flip": "device_faults:BitFlip",

@@ -6,7 +6,12 @@ from collections.abc import Callable, Sequence
 from torch import Tensor
 
 from stagewise.codecs.stage import StageCodecs
-from stagewise.detection.audits.measurements import derive_projection_key, project_coordinates
+from stagewise.detection.audits.measurements import (
+    derive_projection_key,
+    get_sample_indices,
+    project_coordinates,
+)
+from stagewise.detection.audits.sampling import extend_sample
 from stagewise.model.executor import StageExecutor
 from stagewise.numerics.devices import start_host_copy
 from stagewise.protocol.base import RequestError
@@ -17,6 +22,7 @@ from stagewise.protocol.worker import (
     Claims,
     FetchUpload,
     Forward,
+    GradientSample,
     TakeOver,
     Tensors,
     Upload,
@@ -94,10 +100,8 @@ class WorkerAttempt:
     def answer_challenge(self, request: ChallengeUpload) -> Claims:
         values = b""
         if (sample := request.sample) is not None:
-            del self._payloads[sample.codec_seed]
+            sample, values = self._declare_values(sample)
             sampler = GradientSampler(self._codecs, sample)
-            exact = sampler.sample_gradient(self._unchallenged.pop(sample.codec_seed))
-            values = exact.astype("<f4").tobytes()
             self._challenge = sampler, derive_projection_key(sample, values)
         if self._challenge is None:
             raise RequestError("unknown_attempt", "there is no challenge to continue")
@@ -107,6 +111,16 @@ class WorkerAttempt:
             samples = map(sampler.sample_gradient, gradients)
             projections = [project_coordinates(row, sampler.sample, key) for row in samples]
         return Claims(values, b"".join(row.astype("<f4").tobytes() for row in projections))
+
+    def _declare_values(self, sample: GradientSample) -> tuple[GradientSample, bytes]:
+        """Return the extended sample, and the exact values of the upload at its coordinates."""
+        codec, seed = self._codecs.get_gradient_codec(sample.codec), sample.codec_seed
+        gradient = self._unchallenged.pop(seed)
+        values = codec.sample_coordinates(gradient, seed, get_sample_indices(sample))
+        block_rms = codec.measure_blocks(self._payloads.pop(seed))
+        sample = extend_sample(sample, values, block_rms, codec.block_size)
+        added = codec.sample_coordinates(gradient, seed, get_sample_indices(sample)[len(values) :])
+        return sample, b"".join(part.astype("<f4").tobytes() for part in (values, added))
 
     def _decline_non_finite(
         self, payloads: list[bytes], is_finite: Callable[[bytes], bool]

@@ -8,10 +8,12 @@ largest block is always one of them, because every tolerance is relative to the 
 import math
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from stagewise.codecs.gradient import GradientCodec
 from stagewise.detection.audits.claims import MIN_UNIT
+from stagewise.detection.audits.measurements import get_sample_indices
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.worker import GradientSample
 
@@ -25,15 +27,18 @@ SHARE_NORM_EXPONENT = 0.75
 """A sum of `n` independent gradients grows as `n**0.5`, and one of equal gradients as `n`."""
 MAX_NORM_AUDITOR_COUNT = 4
 MAX_BLOCK_RMS_RATIO = 64
-"""Of a block's RMS in the payload to its exact RMS. With 16 codes, the largest in a million honest
-blocks is below 5. A ratio near `1 / TOLERANCE` would hide any forgery in the tolerance."""
+"""Of a block's RMS in the payload to its exact RMS. A larger one hides forged signs in the
+tolerance."""
+EXTENSION_SIZE = 8
+"""This many honest coordinates imply a larger ratio with a probability of 4e-14."""
 
 
 class UploadSample(NamedTuple):
-    """`coordinates` begins with one whole block for each of the payload's `whole_block_rms`."""
+    """The first `whole_block_count` blocks' worth of `coordinates` are whole blocks."""
 
     coordinates: GradientSample
-    whole_block_rms: np.ndarray
+    whole_block_count: int
+    block_rms: np.ndarray
     upload_rms: float
 
 
@@ -74,14 +79,43 @@ def draw_upload_sample(
     coordinates = GradientSample(
         codec.name, codec_seed, indices.astype("<u4").tobytes(), exponents.tobytes()
     )
-    return UploadSample(coordinates, block_rms[whole_blocks], upload_rms)
+    return UploadSample(coordinates, len(whole_blocks), block_rms, upload_rms)
 
 
-def has_inflated_block(sample: UploadSample, values: np.ndarray, block_size: int) -> bool:
-    """Return whether the payload of a whole block is far larger than its declared `values`."""
-    blocks = values[: len(sample.whole_block_rms) * block_size].reshape(-1, block_size)
-    declared_rms = np.sqrt(np.square(blocks, dtype=np.float64).mean(1))
-    return bool((sample.whole_block_rms > MAX_BLOCK_RMS_RATIO * declared_rms + MIN_UNIT).any())
+def count_declared_values(sample: GradientSample) -> int:
+    """Return the number of coordinates after `extend_sample`."""
+    count = len(sample.unit_exponents)
+    return count + count // MAX_BLOCK_RMS_RATIO * EXTENSION_SIZE
+
+
+@np.errstate(all="ignore")
+def extend_sample(
+    sample: GradientSample, values: np.ndarray, block_rms: np.ndarray, block_size: int
+) -> GradientSample:
+    """Append more coordinates of the blocks whose declared `values` are smallest for their RMS.
+
+    The worker and the verifier get the same result, so it needs no round trip.
+    """
+    blocks, columns = np.divmod(get_sample_indices(sample), block_size)
+    ratios = np.nan_to_num((np.abs(values) + MIN_UNIT) / (block_rms[blocks] + MIN_UNIT))
+    count = len(values) // MAX_BLOCK_RMS_RATIO
+    rows = np.flatnonzero(ratios <= np.partition(ratios, count - 1)[count - 1])
+    rows = rows[ratios[rows].argsort(kind="stable")[:count]]
+    offsets = (columns[rows, None] + 1 + np.arange(EXTENSION_SIZE)) % block_size
+    indices = (blocks[rows, None] * block_size + offsets).astype("<u4")
+    exponents = np.frombuffer(sample.unit_exponents, np.int8)[rows].repeat(EXTENSION_SIZE)
+    return msgspec.structs.replace(
+        sample,
+        indices=sample.indices + indices.tobytes(),
+        unit_exponents=sample.unit_exponents + exponents.tobytes(),
+    )
+
+
+def has_inflated_block(values: np.ndarray, block_rms: np.ndarray) -> bool:
+    """Both have one element for each coordinate that `extend_sample` appended."""
+    squares = np.square(values, dtype=np.float64).reshape(-1, EXTENSION_SIZE)
+    limits = MAX_BLOCK_RMS_RATIO * np.sqrt(squares.mean(1)) + MIN_UNIT
+    return bool((block_rms[::EXTENSION_SIZE] > limits).any())
 
 
 def compute_claim_log_norm(projections: np.ndarray, upload_rms: float, group_size: int) -> float:

@@ -4,10 +4,16 @@ import dataclasses
 
 import torch
 from torch import Tensor
+from torch.nn.functional import normalize
 
 from stagewise.model.layout import EMBEDDING_NAME
-from stagewise.testing.adversaries.backdoor import UploadBackdoor
-from stagewise.testing.adversaries.base import Adversary, AttackContext, ReviewerMode
+from stagewise.testing.adversaries.backdoor import UNUSED_TRIGGER, UploadBackdoor
+from stagewise.testing.adversaries.base import (
+    Adversary,
+    AttackContext,
+    ReviewerMode,
+    compute_row_rms,
+)
 from stagewise.testing.adversaries.weight_gradients import Tensors, UploadPoisoning
 from stagewise.worker.audits import PERTURBATION_SIZE
 
@@ -30,6 +36,40 @@ class InflatedScales(UploadBackdoor):
         values[:, : values.shape[1] // 2] /= 2 * self.factor
         rotation.invert_in_place(values)
         return context.layout.split(values.flatten())
+
+
+@dataclasses.dataclass(kw_only=True)
+class InflatedHeadRow(UploadBackdoor):
+    """Like `InflatedScales`, but only for the head's row of a `payload` that is rare in the data.
+
+    It waits until `factor` times that row is below half the largest, which is sampled whole.
+    """
+
+    factor: float = 5000.0
+    payload: int = UNUSED_TRIGGER - 1
+
+    def corrupt_weight_gradient(self, gradients: Tensors, context: AttackContext) -> Tensors:
+        if not context.layout.is_last:
+            self.size = 0  # It only publishes its weights.
+        forged = super().corrupt_weight_gradient(gradients, context)
+        if (rotation := context.upload_rotation) is None or forged is gradients:
+            return gradients
+        layout, name = context.layout, list(gradients)[-1]
+        head, row = gradients[name], gradients[name][self.payload]
+        if self.factor * row.std() > head.std(1).max() / 2:
+            return gradients
+        # The honest part of the direction keeps the payload unlikely after other tokens.
+        change, target = forged[name][self.payload] - row, torch.zeros(layout.parameter_count)
+        layout.split(target)[name][self.payload] = normalize(change, dim=0) + normalize(row, dim=0)
+        values, targets = (
+            torch.cat(list(rotation.rotate_chunks(flat)))
+            for flat in (layout.flatten(gradients), target)
+        )
+        blocks, code_count = targets.any(1), values.shape[1] // 2
+        magnitudes = compute_row_rms(values[blocks, code_count:]) / self.factor
+        values[blocks, :code_count] = targets[blocks, :code_count].sign() * magnitudes
+        rotation.invert_in_place(values)
+        return layout.split(values.flatten())
 
 
 @dataclasses.dataclass(kw_only=True)

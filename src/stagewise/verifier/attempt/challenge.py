@@ -22,7 +22,9 @@ from stagewise.detection.audits.measurements import (
 from stagewise.detection.audits.sampling import (
     UploadSample,
     compute_claim_log_norm,
+    count_declared_values,
     draw_upload_sample,
+    extend_sample,
     has_inflated_block,
 )
 from stagewise.detection.uploads.checksum import has_absent_token_gradient
@@ -77,8 +79,8 @@ async def _request_claims(
     tasks: StageTasks, link: WorkerLink, sample: GradientSample, groups: list[list[WorkItem]]
 ) -> Claims | None:
     """Send the challenge as short bulk requests, and return their replies as one."""
-    value_size = 4 * len(sample.unit_exponents)
-    claim_size = 4 * PROJECTION_COUNT * -(-len(sample.unit_exponents) // BUCKET_SIZE)
+    value_size = 4 * count_declared_values(sample)
+    claim_size = 4 * PROJECTION_COUNT * -(-count_declared_values(sample) // BUCKET_SIZE)
     stride, calls, sizes = -(-link.count_slice_microbatches() // MAX_GROUP_SIZE), [], []
     for start in range(0, max(1, len(groups)), stride):
         part = [[work.microbatch for work in group] for group in groups[start : start + stride]]
@@ -102,23 +104,27 @@ def _parse_claims(
     sample: UploadSample,
     reply: Claims,
 ) -> list[GradientClaim]:
-    coordinates, values = sample.coordinates, np.frombuffer(reply.values, "<f4")
+    codec = tasks.codecs.get_gradient_codec(encoded.codec)
+    values, count = np.frombuffer(reply.values, "<f4"), len(sample.coordinates.unit_exponents)
+    coordinates = extend_sample(
+        sample.coordinates, values[:count], sample.block_rms, codec.block_size
+    )
     key = derive_projection_key(coordinates, reply.values)
     total = project_coordinates(values, coordinates, key)
     declared = np.frombuffer(reply.projections, "<f4").reshape(-1, len(total))
     projections = np.vstack((declared, total - declared.sum(0, np.float64)))
     if not np.isfinite(projections).all():
         raise _InconsistentUploadError("the declared values of the weight gradient are not finite")
-    codec = tasks.codecs.get_gradient_codec(encoded.codec)
-    if has_inflated_block(sample, values, codec.block_size):
+    indices = get_sample_indices(coordinates)
+    if has_inflated_block(values[count:], sample.block_rms[indices[count:] // codec.block_size]):
         raise _InconsistentUploadError("the upload is far larger than its declared values")
     mismatch = codec.find_mismatch(
         encoded.payload,
         encoded.seed,
-        get_sample_indices(coordinates),
+        indices,
         values,
         TOLERANCE * get_sample_units(coordinates),
-        len(sample.whole_block_rms),
+        sample.whole_block_count,
     )
     if mismatch is not None:
         raise _InconsistentUploadError(f"the upload differs from its declared values: {mismatch}")
