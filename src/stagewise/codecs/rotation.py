@@ -10,10 +10,13 @@ from collections.abc import Iterator
 
 import numpy as np
 import torch
+from numba import float32, int64
 from torch import Tensor
 
 from stagewise.codecs.blocks import CHUNK_BLOCK_COUNT
+from stagewise.jit import compile_kernel, create_input_type
 from stagewise.numerics.torch_matmul import multiply_matrices
+from stagewise.numerics.vectors import LANE_COUNT, broadcast_scalar, load_vector, sum_lanes
 
 ACCELERATOR_CHUNK_BLOCK_COUNT = 128 * CHUNK_BLOCK_COUNT
 """A CPU's chunk fits its cache. An accelerator's chunk amortizes the kernel launches."""
@@ -62,6 +65,24 @@ def create_block_signs(size: int, seed: int, dtype: torch.dtype, device: torch.d
     return _create_sign_table(2 * count, dtype, device)[start : start + count].view(-1, size)
 
 
+@compile_kernel(float32[::1](*[create_input_type(float32, 2)] * 3, int64[:, ::1]))
+def _sum_row_products(
+    values: np.ndarray, signs: np.ndarray, matrix: np.ndarray, table: np.ndarray
+) -> np.ndarray:
+    """Each column of `table` selects one row of `values`, of `signs` and of `matrix`."""
+    result, size = np.empty(table.shape[1], np.float32), values.shape[1]
+    for index in range(len(result)):
+        if not 0 <= table[0, index] < len(values):
+            raise IndexError("a sampled coordinate is outside the gradient")
+        total = broadcast_scalar(0)
+        for column in range(0, size, LANE_COUNT):
+            term = load_vector(values, table[0, index], column, size - column)
+            term *= load_vector(signs, table[1, index], column, size - column)
+            total += term * load_vector(matrix, table[2, index], column, size - column)
+        result[index] = sum_lanes(total)
+    return result
+
+
 class BlockRotation:
     """The seeded basis of a flat gradient: each block gets random signs and is then rotated."""
 
@@ -91,15 +112,15 @@ class BlockRotation:
         If `flat` has only some blocks, `rows` gives the position of each index's block in it.
         """
         values = flat.detach().reshape(-1, self._block_size)
-        device_indices = torch.from_numpy(indices.astype(np.int64)).to(flat.device)
-        block_indices = device_indices // self._block_size
-        table = (
-            block_indices if rows is None else torch.from_numpy(rows).to(flat.device),
-            block_indices % CHUNK_BLOCK_COUNT,
-            device_indices % self._block_size,
-        )
-        coordinates = []
-        for blocks, sign_rows, columns in torch.stack(table).split(self._chunk_block_count // 4, 1):
+        block_indices = indices // self._block_size
+        value_rows = block_indices if rows is None else rows
+        offsets = indices - block_indices * self._block_size
+        table = np.array((value_rows, block_indices % CHUNK_BLOCK_COUNT, offsets), np.int64)
+        if flat.is_cpu:
+            operands = (values.contiguous(), self._signs, self._matrix)
+            return _sum_row_products(*(item.numpy() for item in operands), table)
+        coordinates, device_table = [], torch.from_numpy(table).to(flat.device)
+        for blocks, sign_rows, columns in device_table.split(self._chunk_block_count // 4, 1):
             terms = values.index_select(0, blocks).mul_(self._signs.index_select(0, sign_rows))
             coordinates.append(terms.mul_(self._matrix.index_select(0, columns)).sum(1))
         return torch.cat(coordinates).cpu().numpy()

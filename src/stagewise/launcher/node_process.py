@@ -20,11 +20,12 @@ from stagewise.launcher.messages import NodeSpec, WorkerSpec
 from stagewise.launcher.topology import schedule_link_change
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
+from stagewise.numerics.parallel import set_task_thread_count
 from stagewise.testing.adversaries.exchange import DirectoryExchange
 from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.attack_executor import AttackingExecutor
 from stagewise.transport.identity import WorkerKey
-from stagewise.transport.system import create_host, run_event_loop
+from stagewise.transport.system import count_cores, create_host, run_event_loop
 from stagewise.worker.errors import EvictedError
 from stagewise.worker.node import run_worker
 
@@ -37,6 +38,7 @@ def run_node_process(run_directory: RunDirectory, spec: NodeSpec) -> int:
         pkgutil.resolve_name(spec.hook)(run_directory, spec)
     if spec.worker is not None:
         return _run_worker_process(run_directory, spec, spec.worker)
+    set_task_thread_count(count_cores())
     serve_node = serve_coordinator if spec.role == "coordinator" else serve_verifier
     run_until_signal(serve_node(run_directory, spec.name, spec.link))
     return 0

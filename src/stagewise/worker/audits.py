@@ -34,11 +34,13 @@ class GradientSampler:
         self.sample = sample
         self._codec = codec = codecs.get_gradient_codec(sample.codec)
         self._indices = get_sample_indices(sample)
-        blocks, self._rows = np.unique(self._indices // codec.block_size, return_inverse=True)
-        is_sparse = len(blocks) <= MAX_SELECTED_FRACTION * codec.block_count
-        self.blocks = (
-            BlockSelection(blocks * codec.block_size, codec.block_size) if is_sparse else None
-        )
+        block_indices = self._indices // codec.block_size
+        is_sampled = np.zeros(codec.block_count, bool)
+        is_sampled[block_indices] = True
+        self.blocks, self._rows = None, block_indices
+        if len(blocks := np.flatnonzero(is_sampled)) <= MAX_SELECTED_FRACTION * codec.block_count:
+            self.blocks = BlockSelection(blocks * codec.block_size, codec.block_size)
+            self._rows = np.searchsorted(blocks, block_indices)
 
     def sample_gradient(self, gradient: Tensor) -> np.ndarray:
         codec = self._codec
@@ -84,9 +86,11 @@ def _perturb_weights(weights: Tensor, seed: int, sign: int) -> Tensor:
     return noise.mul_(sign * PERTURBATION_SIZE).add_(1).mul_(weights)
 
 
+@np.errstate(over="ignore")
 def _measure_hand_offs(result: Tensor, seed: int, first_row: int) -> np.ndarray:
     values = result.numpy().reshape(*result.shape[:2], -1)
-    return HandOffProbe(seed, values.shape, first_row).measure_values(values).ravel()
+    probe = HandOffProbe(seed, values.shape, first_row)
+    return probe.measure_values(values).astype(np.float32).ravel()
 
 
 def _measure_repetition(reviewer: StageExecutor, codecs: StageCodecs, request: Audit) -> np.ndarray:

@@ -4,8 +4,10 @@ from dataclasses import dataclass
 from typing import Literal
 
 import numpy as np
+from numba import float64
 
-from stagewise.detection.audits.measurements import HandOffProbe
+from stagewise.detection.audits.measurements import PROBE_TYPES, TOKENS_TYPE, HandOffProbe
+from stagewise.jit import compile_kernel
 
 TOLERANCE = 2e-4
 """The relative difference up to which two results are equal. See journal/peer-audits.md."""
@@ -55,26 +57,49 @@ def measure_cells(
     A corrupt input can give an honest result any magnitude, including one whose square overflows.
     """
     probe = HandOffProbe(seed, centers.shape, first_row)
-    columns = _compute_columns(probe, centers, radii)
+    columns = _compute_columns(probe, centers, radii).astype(np.float32)
     if np.isfinite(columns).all():
         return columns
     limit = np.finfo(np.float32).max
-    centers, radii = (item.clip(-limit, limit).astype(np.float64) for item in (centers, radii))
-    columns = _compute_columns(probe, centers, radii)
+    columns = _compute_columns(probe, centers.clip(-limit, limit), radii.clip(-limit, limit))
     # A NaN must not widen a claim, so it becomes a claim of zero that nothing confirms.
     return np.where(np.isfinite(columns).all(0), columns, MIN_UNIT)
 
 
 def _compute_columns(probe: HandOffProbe, centers: np.ndarray, radii: np.ndarray) -> np.ndarray:
-    """Token losses have one channel, and their unit is at least one nat."""
-    channel_count = centers.shape[2]
     measured = probe.measure_values(centers)
-    projection_radii = PROJECTION_RADIUS_FACTOR * np.sqrt(np.square(radii) @ probe.multipliers**2)
-    sizes = np.sqrt(np.vecdot(centers, centers) / channel_count)[..., None]
-    floors = MEAN_TOKEN_FRACTION * sizes.mean(1, keepdims=True) if channel_count > 1 else 1
-    columns = (
-        measured,
-        np.concatenate((probe.sample_channels(radii), projection_radii), 2),
-        np.abs(measured) + sizes + floors + MIN_UNIT,
-    )
-    return np.stack(columns).reshape(3, len(centers), -1)
+    columns = _bound_measurements(measured, centers, radii, probe.channels, probe.multipliers)
+    return columns.reshape(3, len(centers), -1)
+
+
+@compile_kernel(
+    float64[:, :, :, ::1](float64[:, :, ::1], TOKENS_TYPE, TOKENS_TYPE, *PROBE_TYPES),
+    fastmath={"reassoc"},
+)
+def _bound_measurements(
+    measured: np.ndarray,
+    centers: np.ndarray,
+    radii: np.ndarray,
+    channels: np.ndarray,
+    multipliers: np.ndarray,
+) -> np.ndarray:
+    """Token losses have one channel, and their unit is at least one nat."""
+    batch_size, token_count, channel_count = centers.shape
+    columns, sizes = np.empty((3, *measured.shape)), np.empty(token_count)
+    for row in range(batch_size):
+        for token in range(token_count):
+            energy = squared_radius = 0.0
+            for channel in range(channel_count):
+                center = np.float64(centers[row, token, channel])
+                radius = np.float64(radii[row, token, channel]) * multipliers[channel]
+                energy += center * center
+                squared_radius += radius * radius
+            sizes[token] = np.sqrt(energy / channel_count)
+            for sample in range(channels.shape[2]):
+                columns[1, row, token, sample] = radii[row, token, channels[row, token, sample]]
+            columns[1, row, token, -1] = PROJECTION_RADIUS_FACTOR * np.sqrt(squared_radius)
+        floor = MEAN_TOKEN_FRACTION * sizes.mean() if channel_count > 1 else 1.0
+        for token, sample in np.ndindex(measured.shape[1:]):
+            columns[0, row, token, sample] = value = measured[row, token, sample]
+            columns[2, row, token, sample] = abs(value) + sizes[token] + floor + MIN_UNIT
+    return columns

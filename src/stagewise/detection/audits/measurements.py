@@ -4,9 +4,14 @@ All coefficients come from BLAKE3, so they are the same on every platform. A wor
 only after it has sent the tensors that the seed measures.
 """
 
+import functools
+import math
+
 import numpy as np
 from blake3 import blake3
+from numba import float32, float64, uint32
 
+from stagewise.jit import compile_kernel, create_input_type
 from stagewise.protocol.worker import GradientSample
 
 CHANNELS_PER_SAMPLE = 256
@@ -15,10 +20,32 @@ PROJECTION_COUNT = 16
 """For each bucket of sampled coordinates. A worker can try many seeds for its claims, so one
 projection would not bind it."""
 
+TOKENS_TYPE = create_input_type(float32, 3)
+PROBE_TYPES = (uint32[:, :, ::1], float32[::1])
+"""Of `HandOffProbe.channels` and `HandOffProbe.multipliers`."""
 
-def _draw_multipliers(key: bytes, count: int) -> np.ndarray:
-    """Return values that are uniform in (-1, 1), and never zero."""
-    return (np.frombuffer(blake3(key).digest(count), np.uint8) - np.float32(127.5)) / 128
+
+@functools.lru_cache(maxsize=4)
+def _draw_multipliers(key: bytes, *shape: int) -> np.ndarray:
+    """Return columns of norm 1, whose values are uniform around zero, and never zero."""
+    draws = np.ndarray(shape, np.uint8, blake3(key).digest(math.prod(shape))) - np.float32(127.5)
+    return draws / np.sqrt(np.vecdot(draws.T, draws.T))
+
+
+@compile_kernel(float64[:, :, ::1](TOKENS_TYPE, *PROBE_TYPES), fastmath={"reassoc"})
+def _measure_tokens(
+    values: np.ndarray, channels: np.ndarray, multipliers: np.ndarray
+) -> np.ndarray:
+    batch_size, token_count, sample_count = channels.shape
+    result = np.empty((batch_size, token_count, sample_count + 1))
+    for row, token in np.ndindex(batch_size, token_count):
+        for sample in range(sample_count):
+            result[row, token, sample] = values[row, token, channels[row, token, sample]]
+        projection = 0.0
+        for channel in range(len(multipliers)):
+            projection += np.float64(values[row, token, channel]) * multipliers[channel]
+        result[row, token, sample_count] = projection
+    return result
 
 
 class HandOffProbe:
@@ -32,17 +59,14 @@ class HandOffProbe:
         draws = np.frombuffer(
             stream.digest(batch_size * row_size, seek=first_row * row_size), "<u4"
         )
-        self._channels = (draws % channel_count).reshape(batch_size, token_count, -1)
-        multipliers = _draw_multipliers(b"multipliers %d" % seed, channel_count)
-        self.multipliers = (multipliers / np.linalg.norm(multipliers))[:, None]
+        self.channels = (draws % channel_count).reshape(batch_size, token_count, -1)
+        self.multipliers = _draw_multipliers(b"multipliers %d" % seed, channel_count)
+        self._shape = shape
 
-    def sample_channels(self, values: np.ndarray) -> np.ndarray:
-        return np.take_along_axis(values, self._channels, 2)
-
-    @np.errstate(all="ignore")
     def measure_values(self, values: np.ndarray) -> np.ndarray:
-        """Return [batch, tokens, samples + 1]. The projection is the last column."""
-        return np.concatenate((self.sample_channels(values), values @ self.multipliers), 2)
+        """Return float64 [batch, tokens, samples + 1]. The projection is the last column."""
+        values = np.ascontiguousarray(values, np.float32).reshape(self._shape)
+        return _measure_tokens(values, self.channels, self.multipliers)
 
 
 def get_sample_indices(sample: GradientSample) -> np.ndarray:
@@ -61,6 +85,7 @@ def derive_projection_key(sample: GradientSample, values: bytes) -> bytes:
 @np.errstate(all="ignore")
 def project_coordinates(values: np.ndarray, sample: GradientSample, key: bytes) -> np.ndarray:
     """Reduce the sampled coordinates of a gradient to a few values of the order of 1."""
-    normalized = np.pad(values / get_sample_units(sample), (0, -len(values) % BUCKET_SIZE))
-    matrix = _draw_multipliers(key, BUCKET_SIZE * PROJECTION_COUNT).reshape(BUCKET_SIZE, -1)
-    return (normalized.reshape(-1, BUCKET_SIZE) @ (matrix / np.linalg.norm(matrix, axis=0))).ravel()
+    normalized = np.zeros(len(values) + -len(values) % BUCKET_SIZE, values.dtype)
+    np.divide(values, get_sample_units(sample), out=normalized[: len(values)])
+    matrix = _draw_multipliers(key, BUCKET_SIZE, PROJECTION_COUNT)
+    return (normalized.reshape(-1, BUCKET_SIZE) @ matrix).ravel()

@@ -26,7 +26,7 @@ def sum_uploads(layout: StageLayout, decoders: Sequence[GradientDecoder]) -> Ten
             decoder.decode_range(start, tile, values)
 
     tiles = [(start,) for start in range(0, len(values), stride)]
-    map_tasks(add_tile, tiles, get_task_thread_count(layout.parameter_count))
+    map_tasks(add_tile, tiles, get_task_thread_count(len(decoders) * layout.parameter_count))
     return total
 
 
