@@ -29,7 +29,7 @@ MAX_SLOWNESS_RATIO = 2
 # requests of the same kind can have had less: a challenge of one microbatch has none.
 MAX_PASS_COUNTS = {
     RequestKind.HAND_OFF: 3,
-    RequestKind.GRADIENT: 3,
+    RequestKind.GRADIENT: 5,  # A challenge has the work of an audit, and samples the upload too.
     RequestKind.AUDIT: 4,
     RequestKind.ENCODING: 8,
 }
