@@ -25,8 +25,12 @@ from stagewise.storage.files import read_records
 def read_cpu_seconds(cluster: LocalCluster) -> Counter[str]:
     seconds = Counter()
     for name, spec in cluster.nodes.items():
-        times = psutil.Process(cluster.get_pid(name)).cpu_times()
+        process = psutil.Process(cluster.get_pid(name))
+        times = process.cpu_times()
         seconds[spec.role] += times.user + times.system
+        if spec.role == "verifier":
+            thread = next(thread for thread in process.threads() if thread.id == process.pid)
+            seconds["verifier_event_loop"] += thread.user_time + thread.system_time
     return seconds
 
 

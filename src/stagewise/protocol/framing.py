@@ -169,7 +169,7 @@ class FrameParser:
 
     def estimate_bytes_per_second(self) -> float | None:
         """Return the sender's rate, or None before the first large frame."""
-        return self._rate_estimator.estimate_bytes_per_second()
+        return self._rate_estimator.bytes_per_second
 
     def _begin_frame(self, prefix: memoryview, size: int) -> None:
         """Keep the `prefix` of a frame, or of a header, of `size` bytes."""

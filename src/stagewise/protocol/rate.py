@@ -1,6 +1,7 @@
 """Estimates a sender's rate from the arrival times of its frames."""
 
 from collections import deque
+from collections.abc import Iterable
 
 # Smaller frames arrive in too few packets to show a rate.
 MIN_TIMED_FRAME_BYTES = 4096
@@ -22,38 +23,36 @@ class RateEstimator:
         self._record_samples: deque[tuple[int, float]] = deque(maxlen=_RATE_SAMPLE_COUNT)
         """The samples that cover at least one whole TLS record."""
         self._long_samples: deque[tuple[int, float]] = deque(maxlen=_LONG_SAMPLE_COUNT)
-        self._bytes_per_second: float | None = None
-        """The estimate from the current samples, if it has been computed."""
+        self._trimmed_rate = 0.0
+        self.bytes_per_second: float | None = None
+        """The sender's rate, or None before the first sample."""
 
     def add_sample(self, byte_count: int, seconds: float) -> None:
-        self._bytes_per_second = None
-        self._rate_samples.append((byte_count, seconds))
-        if byte_count >= TLS_RECORD_BYTES:
-            self._record_samples.append((byte_count, seconds))
-        if byte_count >= _LONG_FRAME_BYTES:
-            self._long_samples.append((byte_count, seconds))
+        """Update the estimate with the first-to-last-byte time of a large frame.
 
-    def estimate_bytes_per_second(self) -> float | None:
-        """Estimate the sender's rate from the first-to-last-byte times of recent large frames.
-
-        A busy receiver shortens some samples, down to zero, and lengthens others by as much. A
-        ratio of sums cancels these errors, and trimming both tails removes process pauses.
         A frame within one TLS record takes no time at any rate, and a burst of short frames can
         arrive in one read, so longer frames take precedence.
         """
-        if self._bytes_per_second is not None or not self._rate_samples:
-            return self._bytes_per_second
-        samples = sorted(
-            self._long_samples or self._record_samples or self._rate_samples,
-            key=lambda sample: sample[1] / sample[0],
-        )
-        trimmed_count = (len(samples) + 5) // 8
-        samples = samples[trimmed_count : len(samples) - trimmed_count]
-        byte_count = sum(size for size, _ in samples)
-        seconds = sum(duration for _, duration in samples)
-        estimate = byte_count / max(seconds, byte_count / MAX_BYTES_PER_SECOND)
-        recent = list(self._rate_samples)[-_DECLINE_SAMPLE_COUNT:]
+        self._rate_samples.append(sample := (byte_count, seconds))
+        if byte_count >= TLS_RECORD_BYTES:
+            self._record_samples.append(sample)
+        if byte_count >= _LONG_FRAME_BYTES:
+            self._long_samples.append(sample)
+        samples = self._long_samples or self._record_samples or self._rate_samples
+        if samples[-1] is sample:
+            self._trimmed_rate = _compute_trimmed_rate(samples)
+        estimate, recent = self._trimmed_rate, list(self._rate_samples)[-_DECLINE_SAMPLE_COUNT:]
         if all(size * _DECLINE_RATIO < estimate * duration for size, duration in recent):
             estimate = max(size / duration for size, duration in recent)
-        self._bytes_per_second = estimate
-        return estimate
+        self.bytes_per_second = estimate
+
+
+def _compute_trimmed_rate(samples: Iterable[tuple[int, float]]) -> float:
+    """A busy receiver shortens some samples, down to zero, and lengthens others by as much.
+
+    A ratio of sums cancels these errors, and trimming both tails removes process pauses.
+    """
+    ordered = sorted(samples, key=lambda sample: sample[1] / sample[0])
+    trimmed_count = (len(ordered) + 5) // 8
+    sizes, durations = zip(*ordered[trimmed_count : len(ordered) - trimmed_count], strict=True)
+    return sum(sizes) / max(sum(durations), sum(sizes) / MAX_BYTES_PER_SECOND)

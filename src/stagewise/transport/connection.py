@@ -92,6 +92,8 @@ class Connection:
         self.close_reason: str | None = None
         self.sent_byte_count = 0
         self.received_byte_count = 0
+        self.receive_bytes_per_second: float | None = None
+        """A recent estimate of the peer's uplink. None until it has sent a large frame."""
         self._stream = stream
         self._clock = clock
         self._loop = asyncio.get_running_loop()
@@ -140,11 +142,6 @@ class Connection:
         return self._closed
 
     @property
-    def receive_bytes_per_second(self) -> float | None:
-        """A recent estimate of the peer's uplink. None until it has sent a large frame."""
-        return self._parser.estimate_bytes_per_second()
-
-    @property
     def queued_byte_count(self) -> int:
         """The bytes that were sent but have not yet reached the operating system."""
         return 0 if self.is_closed else self._stream.get_write_buffer_size()
@@ -190,6 +187,7 @@ class Connection:
         self.received_byte_count += len(chunk)
         try:
             for kind, call_id, body in self._parser.parse_chunk(chunk, self._clock()):
+                self.receive_bytes_per_second = self._parser.estimate_bytes_per_second()
                 self._dispatch_frame(kind, call_id, body)
                 if self.close_reason is not None:
                     return

@@ -62,8 +62,10 @@ class Deadlines:
         links = self._pool.links.values()
         waits = [
             link.waited_seconds
-            for link in filter(_is_awaited, links)
-            if link.waited_seconds > max(stall_seconds, self.compute_deadline(link))
+            for link in links
+            if link.waited_seconds > stall_seconds
+            and _is_awaited(link)
+            and link.waited_seconds > self.compute_deadline(link)
         ]
         if not waits:
             return None
