@@ -3,41 +3,54 @@ import torch
 
 from stagewise.config import ModelConfig
 from stagewise.model.layout import create_layout
-from stagewise.numerics import parallel
+from stagewise.numerics import parallel, quantized_matmul
 from stagewise.training import muon
+from stagewise.training.reference_optimizer import _orthogonalize_matrix
 
 LAYOUT = create_layout(ModelConfig(stage_count=1, layer_count=2, key_value_head_count=2), 0)
 
 
-def compute_torch_direction(momentum):
-    weights = torch.zeros_like(momentum)
-    weights.grad = momentum.clone()
-    torch.optim.Muon([weights], lr=1, momentum=0, adjust_lr_fn="match_rms_adamw").step()
-    return -weights
+def test_reference_keeps_the_singular_vectors_and_maps_the_values_near_one():
+    random_matrix = torch.randn(300, 200, generator=torch.manual_seed(0))
+    left, _, right = torch.linalg.svd(random_matrix, full_matrices=False)
+    for largest in torch.linspace(0.1, 1, 50):
+        values = torch.cat((torch.logspace(-2.39, -1, 199), largest[None]))
+        result = left.T @ _orthogonalize_matrix(1e-4 * left * values @ right) @ right.T
+        assert 0.65 < result.diag().min() < result.diag().max() < 1.2
+        assert (result - result.diag().diag()).abs().max() < 1e-3
 
 
-@pytest.mark.parametrize("allows_bfloat16", [False, True])
+@pytest.mark.parametrize(("allows_int16", "tolerance"), [(False, 1e-4), (True, 0.005)])
 @pytest.mark.parametrize("is_large", [False, True])
-def test_matrices_match_torch_muon_and_others_are_unchanged(is_large, allows_bfloat16, monkeypatch):
-    monkeypatch.setattr(muon, "_has_bfloat16", lambda device: True)
+def test_matrices_match_the_reference_and_others_are_unchanged(
+    is_large, allows_int16, tolerance, monkeypatch
+):
     if is_large:
         monkeypatch.setattr(parallel, "PARALLEL_MIN_ELEMENTS", 0)
         monkeypatch.setattr(parallel, "_task_thread_count", 3)
-        monkeypatch.setattr(muon, "TILE_SIZE", 24)
-        monkeypatch.setattr(muon, "MAX_BATCH_ELEMENTS", 50_000)
+        monkeypatch.setattr(quantized_matmul, "TILE_SIZE", 32)
     momentum = 1e-4 * torch.randn(LAYOUT.parameter_count, generator=torch.manual_seed(0))
     direction = momentum.clone()
-    muon.orthogonalize_matrices(LAYOUT, direction.numpy(), allows_bfloat16)
+    muon.orthogonalize_matrices(LAYOUT, direction.numpy(), allows_int16)
     for name, values in LAYOUT.split(momentum).items():
         actual = LAYOUT.split(direction)[name]
         if "layers" in name and values.ndim == 2:
-            expected = compute_torch_direction(values)
-            assert (actual - expected).norm() < 0.08 * expected.norm()
+            expected = 0.2 * max(values.shape) ** 0.5 * _orthogonalize_matrix(values)
+            assert (actual - expected).norm() < tolerance * expected.norm()
         else:
             assert torch.equal(actual, values)
 
 
-def test_zero_momentum_has_a_zero_direction():
-    values = torch.zeros(LAYOUT.parameter_count)
-    muon.orthogonalize_matrices(LAYOUT, values.numpy(), allows_bfloat16=True)
-    assert not values.any()
+def test_rounding_errors_do_not_inflate_low_rank_sign_matrices():
+    """In bfloat16, some of these results have singular values above 100."""
+    signs = torch.randn(3000, 16, 18, generator=torch.manual_seed(0)).sign()
+    batch = signs[:, :, :2] * torch.rand(3000, 1, 2) @ signs[:, :2, 2:]
+    muon._orthogonalize_batch(batch, muon._multiply_int16)
+    assert torch.linalg.svdvals(batch).max() < 1.21 * muon.DIRECTION_RMS * 16**0.5
+
+
+@pytest.mark.parametrize("magnitude", [0, 1e-42, 1e-22, 1e-15])
+def test_vanishing_momentum_has_a_vanishing_direction(magnitude):
+    values = torch.full((LAYOUT.parameter_count,), float(magnitude))
+    muon.orthogonalize_matrices(LAYOUT, values.numpy(), allows_int16=True)
+    assert values.abs().max() <= 1e10 * magnitude

@@ -3,9 +3,18 @@ import torch
 
 from stagewise.config import ModelConfig, OptimizerConfig, RunConfig
 from stagewise.model.layout import create_layout
+from stagewise.training import reference_optimizer
 from stagewise.training.reference_optimizer import run_reference_step
 
 LAYOUT = create_layout(ModelConfig(stage_count=1, layer_count=1), 0)
+
+
+def run_newton_schulz(matrix):
+    matrix = matrix / matrix.norm()
+    for _ in range(5):
+        gram = matrix.T @ matrix
+        matrix = 3.4445 * matrix + matrix @ (-4.775 * gram + 2.0315 * gram @ gram)
+    return matrix
 
 
 @pytest.mark.parametrize(
@@ -16,7 +25,11 @@ LAYOUT = create_layout(ModelConfig(stage_count=1, layer_count=1), 0)
         ("muon", 0.1, torch.optim.Muon, {"momentum": 0.9, "adjust_lr_fn": "match_rms_adamw"}, 0.02),
     ],
 )
-def test_reference_matches_torch(name, gradient_fraction, torch_type, options, tolerance):
+def test_reference_matches_torch(
+    name, gradient_fraction, torch_type, options, tolerance, monkeypatch
+):
+    # test_muon.py compares the polynomials, which differ from PyTorch's, with an SVD.
+    monkeypatch.setattr(reference_optimizer, "_orthogonalize_matrix", run_newton_schulz)
     optimizer = OptimizerConfig(
         name=name,
         learning_rate=0.1,

@@ -47,7 +47,7 @@ def _emit_halves(builder: ir.IRBuilder, vector: ir.Value) -> list[ir.Value]:
     return [_emit_shuffle(builder, vector, [*range(i, vector.type.count, 2)]) for i in (0, 1)]
 
 
-def _emit_pair_products(builder: ir.IRBuilder, left: ir.Value, right: ir.Value) -> ir.Value:
+def emit_pair_products(builder: ir.IRBuilder, left: ir.Value, right: ir.Value) -> ir.Value:
     """Multiply int16 lanes and add adjacent products, which is one x86 instruction."""
     wide_type = ir.VectorType(_INT32, left.type.count)
     products = builder.mul(builder.sext(left, wide_type), builder.sext(right, wide_type))
@@ -132,7 +132,7 @@ def _create_tile_product(
     return define_intrinsic(infer_type)
 
 
-_multiply_tile = _create_tile_product(_INT16, _VECTOR_COUNT, _emit_pair_products)
+_multiply_tile = _create_tile_product(_INT16, _VECTOR_COUNT, emit_pair_products)
 _multiply_byte_tile = _create_tile_product(_INT8, 2, _emit_byte_products)
 
 

@@ -178,7 +178,7 @@ def _emit_mask(builder: ir.IRBuilder, count: ir.Value) -> ir.Value:
 
 
 def emit_load(builder: ir.IRBuilder, address: ir.Value, count: ir.Value) -> ir.Value:
-    """Return up to `count` float32, bfloat16 or int8 values at `address`, padded with zeros."""
+    """Return up to `count` float32, bfloat16, int8 or int32 values at `address`, and zeros."""
     stored_type = ir.VectorType(address.type.pointee, LANE_COUNT)
     pointer = builder.bitcast(address, stored_type.as_pointer())
     slot = cgutils.alloca_once(builder, stored_type)
@@ -194,7 +194,7 @@ def emit_load(builder: ir.IRBuilder, address: ir.Value, count: ir.Value) -> ir.V
     value = builder.load(slot)
     if stored_type == FLOATS:
         return value
-    if stored_type.element.width == 8:
+    if stored_type.element.width != 16:
         return builder.sitofp(value, FLOATS)
     return builder.bitcast(builder.shl(builder.zext(value, _INTEGERS), _INTEGERS(16)), FLOATS)
 

@@ -1,16 +1,16 @@
-"""Muon's orthogonalization of the layers' matrices, by five Newton-Schulz iterations.
+"""Muon's orthogonalization of the layers' matrices, by two odd polynomials of degree 17.
 
-Matrices of one shape form a batch, because each torch call must regain the interpreter lock from
-the verifier's event loop. A large batch runs on a GPU if there is one, and otherwise as tiles on
-the task threads. The bits of the result depend on the processor, so the update log stores them.
+Each polynomial multiplies the matrix by a function of its smaller Gram matrix, which takes three
+squarings. Together they need half the arithmetic of five Newton-Schulz iterations, but are
+unstable in bfloat16. The bits of the result depend on the processor, so the update log stores them.
 See journal/muon.md.
 """
 
 import functools
-import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable
+from concurrent.futures import wait
 from typing import NamedTuple
 
 import numpy as np
@@ -20,19 +20,45 @@ from torch import Tensor
 from stagewise.codecs.blocks import select_block_size
 from stagewise.model.layout import StageLayout
 from stagewise.numerics import parallel
-from stagewise.numerics.torch_matmul import multiply_matrices
+from stagewise.numerics.buffers import allocate_floats
+from stagewise.numerics.quantized_matmul import multiply_quantized
 from stagewise.training.update_codec import MAX_BLOCK_SIZE
 
+
+class Polynomial(NamedTuple):
+    """Maps `X` to `(slope * I + T[3]) @ X`.
+
+    `T[0]` is `X @ X.T`, and `T[k + 1]` is the sum of `T[0], ..., T[k], T[k] @ T[k]`, weighted by
+    `coefficients[k]`.
+    """
+
+    slope: float
+    coefficients: tuple[tuple[float, ...], ...]
+
+
+POLYNOMIALS = (
+    Polynomial(
+        13.1274,
+        (
+            (4.19513, -3.84392),
+            (-0.230029, 5.50587, -4.0),
+            (-0.129962, -0.0406957, -19.3416, 7.24752),
+        ),
+    ),
+    Polynomial(
+        14.2429,
+        ((4.3014, -4.0), (-0.0992268, 5.74139, -4.0), (-1.65132, -0.500669, -14.6361, 4.54923)),
+    ),
+)
+"""Map singular values from 0.004 to 1 times their 4-norm into [0.65, 1.2]. Each has a margin for
+rounding errors above its largest input."""
 MATRIX_SUFFIX = "_proj.weight"
-ITERATION_COUNT = 5
-COEFFICIENTS = (3.4445, -4.775, 2.0315)
-"""Of the first, third and fifth powers of each singular value."""
 DIRECTION_RMS = 0.2
 """About that of AdamW's direction, so that both optimizers share one learning rate."""
-MIN_NORM = 1e-7
-MAX_BATCH_ELEMENTS = 150_000_000
-"""Bounds the transient memory. It admits the three MLP matrices of a 7B layer."""
-TILE_SIZE = 512
+MIN_GRAM_NORM = 1e-14
+
+_Multiply = Callable[[Tensor, Tensor, Tensor | None, Tensor, np.ndarray], None]
+"""Has the parameters of `multiply_quantized`."""
 
 
 @functools.cache
@@ -43,112 +69,76 @@ def create_muon_mask(layout: StageLayout, uses_muon: bool) -> np.ndarray:
     return np.repeat(flags, [size // block_size for size in layout.sizes])
 
 
-def orthogonalize_matrices(layout: StageLayout, flat: np.ndarray, allows_bfloat16: bool) -> None:
+def orthogonalize_matrices(layout: StageLayout, flat: np.ndarray, allows_int16: bool) -> None:
     """Replace the momentum of each of the layers' matrices in `flat` by its direction."""
-    # A small stage is not worth a CUDA context.
-    is_large = layout.parameter_count >= parallel.PARALLEL_MIN_ELEMENTS
-    device = "cuda" if is_large and torch.cuda.is_available() else "cpu"
-    dtype = torch.bfloat16 if allows_bfloat16 and _has_bfloat16(device) else torch.float32
-    for matrices in _create_batches(layout, flat):
-        _orthogonalize_batch(matrices, dtype, device)
-
-
-@functools.cache
-def _has_bfloat16(device: str) -> bool:
-    if device == "cuda":
-        return torch.cuda.is_bf16_supported(including_emulation=False)
-    return any(map(torch.cpu.get_capabilities().get, ("avx512_bf16", "amx_bf16")))
-
-
-def _create_batches(layout: StageLayout, flat: np.ndarray) -> Iterator[list[Tensor]]:
-    """Yield views of one shape. A matrix with more rows than columns is transposed."""
-    groups, parts = defaultdict(list), np.split(flat, np.cumsum(layout.sizes[:-1]))
+    batches, parts = defaultdict(list), np.split(flat, np.cumsum(layout.sizes[:-1]))
     for (name, shape), part in zip(layout.shapes.items(), parts, strict=True):
         if name.endswith(MATRIX_SUFFIX):
-            matrix = part.reshape(shape).T if shape[0] > shape[1] else part.reshape(shape)
-            groups[matrix.shape].append(torch.from_numpy(matrix))
-    for shape, matrices in groups.items():
-        size = max(MAX_BATCH_ELEMENTS // math.prod(shape), 1)
-        yield from (matrices[start : start + size] for start in range(0, len(matrices), size))
+            batches[shape].append(torch.from_numpy(part.reshape(shape)))
+    multiply, calls = _multiply_int16 if allows_int16 else _multiply_float32, []
+    for shape, matrices in sorted(batches.items(), reverse=True):
+        if math.prod(shape) * len(matrices) < parallel.PARALLEL_MIN_ELEMENTS:
+            _orthogonalize_small_matrices(matrices, multiply)
+            continue
+        # The tasks of concurrent matrices use the threads that wait for the end of a product.
+        for matrix in matrices:
+            call = functools.partial(_orthogonalize_large_matrix, matrix, multiply)
+            calls.append(parallel.run_in_background(call))
+    for finished in wait(calls).done:
+        finished.result()
 
 
-def _orthogonalize_batch(matrices: list[Tensor], dtype: torch.dtype, device: str) -> None:
-    row_count, column_count = matrices[0].shape
-    current, successor, gram, polynomial = (
-        torch.empty(len(matrices), row_count, width, dtype=dtype, device=device)
-        for width in (column_count, column_count, row_count, row_count)
-    )
-    thread_count = parallel.get_task_thread_count(current.numel()) if current.is_cpu else 1
-    _copy_matrices(current.unbind(), matrices, thread_count)
-    parts = current.split(1) if thread_count > 1 else [current]
-    parallel.map_tasks(_normalize_matrices, [(part,) for part in parts], thread_count)
-    linear, cubic, quintic = COEFFICIENTS
-    for scale in [1.0] * (ITERATION_COUNT - 1) + [DIRECTION_RMS * math.sqrt(column_count)]:
-        for product in (
-            _Product(gram, 0, gram, 1, current, current.mT, is_symmetric=True),
-            _Product(polynomial, cubic, gram, quintic, gram, gram, is_symmetric=True),
-            _Product(successor, linear * scale, current, scale, polynomial, current),
-        ):
-            product.compute_output(thread_count)
-        current, successor = successor, current
-    _copy_matrices(matrices, current.unbind(), thread_count)
+def _orthogonalize_small_matrices(matrices: list[Tensor], multiply: _Multiply) -> None:
+    """Use one batch, because each call must regain the interpreter lock from the event loop."""
+    _orthogonalize_batch(batch := torch.stack(matrices), multiply)
+    torch._foreach_copy_(matrices, list(batch.unbind()))
 
 
-def _copy_matrices(targets: Sequence[Tensor], sources: Sequence[Tensor], thread_count: int) -> None:
-    """Convert between the stage's vector and a batch, either of which may be transposed."""
-    pairs = zip(targets, sources, strict=True)
-    if targets[0].device != sources[0].device:
-        for target, source in pairs:
-            # A transfer between equal types and strides leaves the conversion to the GPU.
-            staged = torch.empty_like(target if target.is_cpu else source, device="cuda")
-            target.copy_(staged.copy_(source))
-    elif thread_count == 1:
-        torch._foreach_copy_(list(targets), list(sources))
+def _orthogonalize_large_matrix(matrix: Tensor, multiply: _Multiply) -> None:
+    if torch.cuda.is_available():
+        _orthogonalize_batch(batch := matrix.cuda()[None], _multiply_float32)
+        matrix.copy_(batch[0])
     else:
-        panels = [
-            panel
-            for pair in pairs
-            for panel in zip(*(matrix.split(TILE_SIZE, 1) for matrix in pair), strict=True)
-        ]
-        parallel.map_tasks(Tensor.copy_, panels, thread_count)
+        _orthogonalize_batch(matrix[None], multiply)
 
 
-def _normalize_matrices(batch: Tensor) -> None:
-    row_norms = torch.linalg.vector_norm(batch, dim=2, keepdim=True)
-    batch.div_(torch.linalg.vector_norm(row_norms, dim=1, keepdim=True).clamp_min_(MIN_NORM))
+def _orthogonalize_batch(batch: Tensor, multiply: _Multiply) -> None:
+    """`batch` is [matrices, rows, columns]."""
+    is_tall = batch.shape[1] > batch.shape[2]
+    count, size, length = (wide := batch.mT if is_tall else batch).shape
+    allocate = allocate_floats if batch.is_cpu else batch.new_empty
+    terms = allocate(3 * count * size * size).view(3, count, size, size)
+    ones = np.ones((count, 1), np.float32)
+    for index, (slope, coefficients) in enumerate(POLYNOMIALS):
+        multiply(terms[0], wide, None, terms[:0], ones)
+        gram_scales, scales = ones, ones * (DIRECTION_RMS * math.sqrt(length))
+        if index == 0:
+            norms = terms[0].norm(dim=2).norm(dim=1, keepdim=True).cpu().numpy()
+            gram_scales = 1 / np.maximum(norms, MIN_GRAM_NORM)
+            scales = np.sqrt(gram_scales)
+        for term, row in enumerate(coefficients):
+            weights = ones * np.array(row, np.float32)
+            weights[:, :1] *= gram_scales
+            weights[:, -1:] *= 1 if term else gram_scales**2
+            # The last term overwrites the first.
+            multiply(terms[(term + 1) % 3], terms[term], None, terms[: term + 1], weights)
+        terms[0].diagonal(dim1=1, dim2=2).add_(slope)
+        left, right = (batch, terms[0]) if is_tall else (terms[0], batch)
+        multiply(batch, left, right, terms[:0], scales)
 
 
-class _Product(NamedTuple):
-    """`output = beta * base + alpha * left @ right`, for tensors [matrices, rows, columns]."""
+def _multiply_int16(
+    output: Tensor, left: Tensor, right: Tensor | None, addends: Tensor, weights: np.ndarray
+) -> None:
+    factors = left.numpy(), None if right is None else right.numpy()
+    multiply_quantized(output.numpy(), *factors, addends.numpy(), weights)
 
-    output: Tensor
-    beta: float
-    base: Tensor
-    alpha: float
-    left: Tensor
-    right: Tensor
-    is_symmetric: bool = False
 
-    def compute_output(self, thread_count: int) -> None:
-        output, beta, base, alpha, left, right, is_symmetric = self
-        if thread_count == 1:
-            torch.baddbmm(base, left, right, beta=beta, alpha=alpha, out=output)
-            return
-        starts = [range(0, size, TILE_SIZE) for size in output.shape[1:]]
-        tiles = [
-            (index, slice(row, row + TILE_SIZE), slice(column, column + TILE_SIZE))
-            for index, row, column in itertools.product(range(len(output)), *starts)
-            if row <= column or not is_symmetric
-        ]
-        parallel.map_tasks(self._compute_tile, tiles, thread_count)
-
-    def _compute_tile(self, index: int, rows: slice, columns: slice) -> None:
-        output, beta, base, alpha, left, right, is_symmetric = self
-        # A symmetric product has `right == left.mT`, and rows are contiguous.
-        factor = left[index, columns].T if is_symmetric else right[index, :, columns]
-        tile = multiply_matrices(left[index, rows], factor).mul_(alpha)
-        output[index, rows, columns] = (
-            tile.add_(base[index, rows, columns], alpha=beta) if beta else tile
-        )
-        if is_symmetric and rows != columns:
-            output[index, columns, rows] = tile.T
+def _multiply_float32(
+    output: Tensor, left: Tensor, right: Tensor | None, addends: Tensor, weights: np.ndarray
+) -> None:
+    *factors, product_factor = torch.from_numpy(weights.T[..., None, None]).to(output.device)
+    total = torch.bmm(left, left.mT if right is None else right).mul_(product_factor)
+    for addend, factor in zip(addends, factors, strict=True):
+        total.addcmul_(addend, factor)
+    output.copy_(total)

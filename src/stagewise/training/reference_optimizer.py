@@ -4,6 +4,7 @@ from torch import Tensor
 
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
+from stagewise.training.muon import MIN_GRAM_NORM, POLYNOMIALS
 from stagewise.training.schedule import compute_depth, compute_learning_rate
 
 
@@ -34,11 +35,13 @@ def run_reference_step(
 
 
 def _orthogonalize_matrix(matrix: Tensor) -> Tensor:
-    """As in `torch.optim.Muon`, but in float32. In bfloat16, equal inputs can differ by 1%."""
     if matrix.shape[0] > matrix.shape[1]:
         return _orthogonalize_matrix(matrix.T).T
-    matrix = matrix / matrix.norm().clamp_min(1e-7)
-    for _ in range(5):
-        gram = matrix @ matrix.T
-        matrix = 3.4445 * matrix + (-4.775 * gram + 2.0315 * gram @ gram) @ matrix
+    matrix = matrix / (matrix @ matrix.T).norm().clamp_min(MIN_GRAM_NORM).sqrt()
+    for slope, coefficients in POLYNOMIALS:
+        terms = [matrix @ matrix.T]
+        for *factors, square_factor in coefficients:
+            square = square_factor * terms[-1] @ terms[-1]
+            terms.append(sum(map(Tensor.mul, terms, factors), square))
+        matrix = slope * matrix + terms[-1] @ matrix
     return matrix

@@ -186,7 +186,7 @@ def _run_optimizer(
     moments = update_moments(scalars, mask, blocks, state.first_moment, state.second_moment)
     if scalars.uses_muon:
         if logged_payload is None:
-            orthogonalize_matrices(layout, buffer.numpy(), allows_bfloat16=value_type != "float32")
+            orthogonalize_matrices(layout, buffer.numpy(), allows_int16=value_type != "float32")
             codec.encode_field(DIRECTION_FIELD, blocks, payload)
         codec.decode_field(DIRECTION_FIELD, payload, blocks)
     update_weights(scalars, mask, blocks, state.weights)
