@@ -23,7 +23,7 @@ from stagewise.launcher.summary import create_summary
 from stagewise.storage.blob_id import get_blob_path
 from tests.cluster import run_command
 from tests.etcd import EtcdCluster
-from tests.promises.recorded_cluster import RecordedCluster, check_history
+from tests.promises.recorded_cluster import DEFAULT_COMPRESSION, RecordedCluster, check_history
 
 ATTACKER_FRACTION = 0.1
 MICROBATCHES_PER_WORKER = 8.5
@@ -106,7 +106,8 @@ def main() -> None:
             range(max(3 * arguments.episodes, attacker_count)), attacker_count
         )
     ]
-    overrides, fault_counts = [f"training.seed={arguments.seed}", *arguments.set], Counter[str]()
+    overrides = [f"training.seed={arguments.seed}", *DEFAULT_COMPRESSION, *arguments.set]
+    fault_counts = Counter[str]()
     with contextlib.ExitStack() as stack:
         if arguments.etcd:
             etcd = stack.enter_context(contextlib.closing(EtcdCluster(directory / "etcd")))

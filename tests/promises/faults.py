@@ -17,6 +17,7 @@ from tests.cluster import run_command
 from tests.etcd import EtcdCluster
 from tests.promises.instrumentation import PHASES, POLL_SECONDS
 from tests.promises.recorded_cluster import (
+    DEFAULT_COMPRESSION,
     TIMEOUT_SECONDS,
     RecordedCluster,
     check_history,
@@ -56,7 +57,7 @@ def list_scenarios() -> list[Scenario]:
 def run_scenario(directory: Path, scenario: Scenario) -> dict[str, float]:
     """Raise on a violation. Return, by phase, the longest interval between two commits."""
     with contextlib.ExitStack() as stack:
-        etcd, overrides = None, ["local.verifier_count=4"]
+        etcd, overrides = None, ["local.verifier_count=4", *DEFAULT_COMPRESSION]
         if scenario.backend == "etcd":
             etcd = stack.enter_context(contextlib.closing(EtcdCluster(directory / "etcd")))
             etcd.start()

@@ -8,7 +8,9 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import torch
+from msgspec.structs import asdict
 
+from stagewise.config import CompressionConfig
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.committed_model import open_committed_model
 from stagewise.deployment.control import call_leader
@@ -48,6 +50,9 @@ TIMEOUT_SECONDS = 300.0
 UNLIMITED_STEP_COUNT = 10**6
 SMALL_MODEL = ("model.hidden_size=32", "model.intermediate_size=64", "monitoring.dashboard=false")
 OVERLAP = ("training.max_steps_in_flight=4", "training.overlap_ramp_steps=0", "optimizer.name=muon")
+DEFAULT_COMPRESSION = tuple(
+    f"compression.{key}={value}" for key, value in asdict(CompressionConfig()).items()
+)
 
 
 class RecordedCluster(LocalCluster):
