@@ -4,7 +4,8 @@ python -m benchmarks.faults.random_faults --seed 0 --episodes 20
 python -m benchmarks.faults.random_faults --stages 16 --workers-per-stage 30 --no-partitions
 
 An episode is up to four faults at once, of which at most one erases a disk. All of them heal, and
-then steps must commit. The directory of a failed run is kept.
+then steps must commit. With `--operator`, `configure`, `rollback` and `backup` run throughout, and
+workers move between stages. The directory of a failed run is kept.
 """
 
 import argparse
@@ -14,10 +15,14 @@ import random
 import shutil
 import signal
 import tempfile
+import threading
 import time
 from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from benchmarks.faults.operator_commands import OPERATOR_OVERRIDES, RandomOperator, check_backups
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.launcher.summary import create_summary
 from stagewise.storage.blob_id import get_blob_path
@@ -83,6 +88,24 @@ def run_episode(cluster: RecordedCluster, generator: random.Random, kinds: list[
     return injected
 
 
+@contextlib.contextmanager
+def run_commands_concurrently(operator: RandomOperator) -> Iterator[None]:
+    is_stopped = threading.Event()
+
+    def run_commands() -> None:
+        while not is_stopped.wait(MEAN_GAP_SECONDS):
+            operator.run_random_command()
+
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(run_commands)
+        try:
+            yield
+        finally:
+            is_stopped.set()
+        future.result()
+    print(dict(operator.outcome_counts))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -94,6 +117,7 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[], help="KEY=VALUE of the run file")
     parser.add_argument("--etcd", action="store_true", help="also adds a standby coordinator")
     parser.add_argument("--no-partitions", action="store_true", help="run without the proxies")
+    parser.add_argument("--operator", action="store_true", help="also run operator commands")
     arguments = parser.parse_args()
     generator, directory = random.Random(arguments.seed), Path(tempfile.mkdtemp())
     print(f"the run is in {directory}", flush=True)
@@ -107,6 +131,7 @@ def main() -> None:
         )
     ]
     overrides = [f"training.seed={arguments.seed}", *DEFAULT_COMPRESSION, *arguments.set]
+    overrides += OPERATOR_OVERRIDES if arguments.operator else ()
     fault_counts = Counter[str]()
     with contextlib.ExitStack() as stack:
         if arguments.etcd:
@@ -126,13 +151,18 @@ def main() -> None:
             microbatch_count=round(MICROBATCHES_PER_WORKER * arguments.workers_per_stage),
         ) as cluster:
             cluster.wait_for_steps(1)
-            for _ in range(arguments.episodes):
-                fault_counts.update(run_episode(cluster, generator, kinds))
+            with contextlib.ExitStack() as commands:
+                if arguments.operator:
+                    operator = RandomOperator(cluster.run_directory, arguments.seed)
+                    commands.enter_context(run_commands_concurrently(operator))
+                for _ in range(arguments.episodes):
+                    fault_counts.update(run_episode(cluster, generator, kinds))
             status = cluster.wait_for_more_steps(20)
             crashes = [item for item in cluster.take_exits() if item.exit_code != -signal.SIGKILL]
         assert not crashes, crashes
         history = check_history(cluster)
         run_command("audit", cluster.run_directory.path)
+        assert not (violations := list(check_backups(cluster.run_directory, history))), violations
     attackers = [item for item in create_summary(cluster.run_directory).workers if item.attack]
     attempt_counts = [item.attempts_to_evict for item in attackers if item.attempts_to_evict]
     print(

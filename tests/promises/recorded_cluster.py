@@ -102,8 +102,13 @@ class RecordedCluster(LocalCluster):
         return status
 
     def wait_for_more_steps(self, step_count: int) -> RunStatus:
-        status = self.wait_until(lambda status: status.state != "stalled")
-        return self.wait_for_steps(status.committed_step_count + step_count)
+        """Steps count even if a rollback removes them."""
+
+        def count_commits(status: RunStatus) -> int:
+            return status.committed_step_count + status.discarded_step_count
+
+        first_count = count_commits(self.wait_until(lambda status: status.state != "stalled"))
+        return self.wait_until(lambda status: count_commits(status) >= first_count + step_count)
 
     def wait_for_contribution(self, name: str) -> RunStatus:
         """Wait until the worker contributes to a further committed step."""

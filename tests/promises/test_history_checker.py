@@ -17,6 +17,7 @@ from stagewise.protocol.records import (
 from stagewise.testing.attack import AttackSpec
 from stagewise.testing.history.checker import find_violations
 from stagewise.testing.history.events import (
+    ChangeConfirmed,
     DetectorLoaded,
     Event,
     EvictionRecorded,
@@ -106,6 +107,12 @@ def evict_at_end(history: History, evidence: Evidence = EVIDENCE) -> History:
 def declare_attack(history: History, attack: AttackSpec) -> History:
     attacks = {**history.attacks, history.names[get_contributor(history)]: attack}
     return dataclasses.replace(history, attacks=attacks)
+
+
+def starve_honest_peers(history: History) -> History:
+    history = declare_attack(history, AttackSpec("zeros", target="activation"))
+    events = [event for event in history.events if event.node in history.attacks]
+    return dataclasses.replace(history, events=events)
 
 
 def commit_flagged_microbatches(history: History) -> History:
@@ -217,6 +224,7 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
         lambda h: alter_events(h, StatusReceived, lambda item: replace(item, weights_hashes=())),
     ),
     ("P2", "got uncommitted", lambda h: alter_stage(h, replica_hash="other")),
+    ("P2", "the ledger lacks", lambda h: add_events(h, ChangeConfirmed("rollback", 0, 9, node=""))),
     ("P3", "not in the ledger", remove_evictions),
     (
         "P3",
@@ -236,6 +244,7 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
         "sent corrupt results",
         lambda h: declare_attack(h, AttackSpec("zeros", target="activation")),
     ),
+    ("P4", "sent corrupt results", starve_honest_peers),
     ("P5", "only honest results", evict_at_end),
     ("P5", "only honest results", lambda h: evict_at_end(h, replace(EVIDENCE, check="operator"))),
     ("P6", "ended in epoch", lambda h: insert_record(h, Epoch(1000, "coordinator-1"))),
@@ -250,6 +259,7 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
         "did not prepare",
         lambda h: alter_events(h, StepPrepared, lambda item: replace(item, node="verifier-9")),
     ),
+    ("P7", "got a strike", lambda h: dataclasses.replace(h, attacks={})),
     ("P8", "detector state None", lambda h: load_detector(h, 0)),
     ("P8", "older than attempt", lambda h: load_detector(h, 5)),
     ("P9", "only honest results", lambda h: evict_at_end(declare_attack(h, AttackSpec("slow")))),

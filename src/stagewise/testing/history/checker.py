@@ -8,6 +8,7 @@ from typing import NamedTuple
 from stagewise.protocol.records import OPERATOR_CHECK, AttemptId, Commit, Epoch, Refusal
 from stagewise.testing.history.composition import check_composition, check_samples
 from stagewise.testing.history.events import (
+    ChangeConfirmed,
     DetectorLoaded,
     EvictionConfirmed,
     EvictionRecorded,
@@ -18,6 +19,7 @@ from stagewise.testing.history.events import (
     ResultSent,
     StatusReceived,
     StepPrepared,
+    StrikeReceived,
     TaskReceived,
 )
 from stagewise.testing.history.history import History, is_delivery_attack
@@ -59,6 +61,13 @@ def _find_commits(history: History, attempt_count: int, step: int) -> list[Commi
     """Return the commits of `step` that no rollback before `attempt_count` had removed."""
     branches = history.timeline.select_branches(attempt_count)
     return [steps[step].commit for steps in branches if step < len(steps)]
+
+
+def check_confirmed_changes(history: History) -> Iterator[str]:
+    """Each change that the operator was told of is in the ledger, at the step that it was told."""
+    for event in history.select_events(ChangeConfirmed):
+        if (event.kind, event.value, event.committed_step_count) not in history.timeline.changes:
+            yield f"the ledger lacks {event}"
 
 
 def check_served_weights(history: History) -> Iterator[str]:
@@ -155,6 +164,14 @@ def check_slow_workers(history: History) -> Iterator[str]:
     return (detail for is_slow, detail in _find_wrongful_evictions(history) if is_slow)
 
 
+def check_strikes(history: History) -> Iterator[str]:
+    """A worker that sends only honest results gets no strike, whatever the others send."""
+    for event in history.select_events(StrikeReceived):
+        attack = history.attacks.get(event.node)
+        if attack is None or is_delivery_attack(attack):
+            yield f"{event.node} sent only honest results, and got a strike: {event.detail}"
+
+
 def check_record_order(history: History) -> Iterator[str]:
     """Only the current leader ends attempts, and each attempt ends once and in order."""
     epoch = attempt_count = 0
@@ -194,7 +211,8 @@ def check_outages(history: History) -> Iterator[str]:
         for step in _select_steps_within(history, statuses, outage):
             nodes = {name for stage in step.commit.stages for name in stage.holders}
             for stage in step.commit.stages:
-                nodes.update(history.names.get(key, "") for key in stage.contributors)
+                worker_ids = (*stage.contributors, *stage.auditors)
+                nodes.update(history.names.get(key, "") for key in worker_ids)
             if outage.node in nodes:
                 yield f"{step.commit.attempt} names {outage.node}, which was cut off"
 
@@ -227,17 +245,24 @@ def check_detector_state(history: History) -> Iterator[str]:
 
 
 def count_attacked_attempts(history: History) -> Counter[str]:
-    """Count each gross attacker's attempts with a corrupt result and a live honest peer."""
-    find_stage = history.timeline.find_stage
-    observed = {
-        (find_stage(result.node, result.attempt), result.attempt)
-        for result in history.select_events(ResultSent)
-        if result.node not in history.attacks
-    }
+    """Count each gross attacker's attempts with a corrupt result.
+
+    An attempt is exempt only while declared outages leave its stage without honest workers.
+    """
+    find_stage, outages = history.timeline.find_stage, history.select_events(OutageEnded)
+
+    def is_exempt(result: ResultSent) -> bool:
+        stage_index, time = find_stage(result.node, result.attempt), result.monotonic_time
+        absent = {item.node for item in outages if item.start_time < time < item.monotonic_time}
+        peers = set(history.names.values()) - history.attacks.keys() - absent
+        return bool(absent) and all(
+            find_stage(name, result.attempt) != stage_index for name in peers
+        )
+
     attacked = {
         (result.node, result.attempt.number)
         for result in history.corrupt_microbatches
-        if (find_stage(result.node, result.attempt), result.attempt) in observed
+        if not is_exempt(result)
     }
     return Counter(name for name, _ in sorted(attacked))
 
@@ -251,11 +276,12 @@ def check_eviction_deadline(history: History) -> Iterator[str]:
 
 CHECKS: dict[str, tuple[Callable[[History], Iterator[str]], ...]] = {
     "P1": (check_samples, check_composition),
-    "P2": (check_reported_steps, check_served_weights),
+    "P2": (check_reported_steps, check_confirmed_changes, check_served_weights),
     "P3": (check_eviction_permanence, check_identities),
     "P4": (check_eviction_deadline,),
     "P5": (check_honest_workers,),
     "P6": (check_record_order, check_ownership, check_outages),
+    "P7": (check_strikes,),
     "P8": (check_detector_state,),
     "P9": (check_slow_workers,),
 }

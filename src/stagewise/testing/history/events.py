@@ -59,6 +59,12 @@ class ResultSent(Event, frozen=True):
     replica_hash: str | None = None
 
 
+class StrikeReceived(Event, frozen=True):
+    """A worker was told of a strike."""
+
+    detail: str
+
+
 class StepPrepared(Event, frozen=True):
     """A verifier told the leader that it has stored a stage's next state."""
 
@@ -109,6 +115,15 @@ class EvictionRecorded(Event, frozen=True):
     worker_id: int
 
 
+class ChangeConfirmed(Event, frozen=True):
+    """The operator was told that its change took effect after `committed_step_count` steps."""
+
+    kind: Literal["settings", "rollback"]
+    value: int
+    """The revision, or the retained step count."""
+    committed_step_count: int
+
+
 class OutageEnded(Event, frozen=True):
     """The node was dead, paused or cut off from the monotonic `start_time` until this event."""
 
@@ -120,6 +135,7 @@ AnyEvent = (
     | Joined
     | TaskReceived
     | ResultSent
+    | StrikeReceived
     | StepPrepared
     | ProgressReceived
     | DetectorLoaded
@@ -127,6 +143,7 @@ AnyEvent = (
     | EvictionRequested
     | EvictionConfirmed
     | EvictionRecorded
+    | ChangeConfirmed
     | OutageEnded
 )
 

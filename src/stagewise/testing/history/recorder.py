@@ -22,6 +22,7 @@ from stagewise.protocol.worker import (
     Forward,
     Measurements,
     Progress,
+    SelfTest,
     TakeOver,
     Tensors,
     Upload,
@@ -39,6 +40,7 @@ from stagewise.testing.history.events import (
     ResultSent,
     StatusReceived,
     StepPrepared,
+    StrikeReceived,
     TaskReceived,
     compute_digest,
     read_events,
@@ -81,6 +83,8 @@ class MessageRecorder:
         if isinstance(message, Task):
             replica_hash = getattr(message, "replica_hash", None)
             return TaskReceived(verifier, message.attempt, replica_hash, node=self._name)
+        if isinstance(message, SelfTest):
+            return StrikeReceived(message.reason, node=self._name)
         if isinstance(message, Progress) and message.step != self._committed_step_count:
             self._committed_step_count = message.step
             return ProgressReceived(message.step, node=self._name)

@@ -54,6 +54,8 @@ class Timeline:
         """By the count of ended attempts, the hash of each stage's stored detector state."""
         self.depths: list[tuple[int, int, int]] = []
         """For each `Settings`: its epoch, the count of ended attempts and the steps in flight."""
+        self.changes: set[tuple[str, int, int]] = set()
+        """The `Settings` and `Rollback` records, with the fields of `ChangeConfirmed`."""
         self._discarded_branches: list[tuple[int, list[CommittedStep]]] = []
         """For each rollback, the count of ended attempts and `steps` before it."""
         self._stages: dict[str, list[tuple[tuple[int, int], int]]] = {}
@@ -71,6 +73,8 @@ class Timeline:
             case Settings():
                 depth = record.values["training.max_steps_in_flight"]
                 self.depths.append((self.epoch, self.attempt_count, depth))
+                revision = record.values["training.settings_revision"]
+                self.changes.add(("settings", revision, len(self.steps)))
             case Assignment():
                 self._placements = record.placements
             case Enrolment():
@@ -88,6 +92,7 @@ class Timeline:
             case Refusal():
                 self._end_attempt(record.detectors)
             case Rollback():
+                self.changes.add(("rollback", record.step_count, len(self.steps)))
                 self._discarded_branches.append((self.attempt_count, self.steps))
                 self.steps = self.steps[: record.step_count]
             case Commit():
