@@ -44,3 +44,23 @@ def test_added_verifier_replaces_a_lost_one_without_any_restart(tmp_path):
         assert all(worker["state"] != "evicted" for worker in status["workers"])
         # This directory's run file still has two verifiers, and one of those is lost.
         invoke_command("export", tmp_path / "coordinator-0", "-o", tmp_path / "model")
+
+
+def test_backup_from_an_older_run_file_includes_the_added_verifiers(tmp_path):
+    with Machines(tmp_path, verifier_count=1) as machines:
+        machines.start_nodes()
+        machines.start_worker("worker", machines.create_invitation())
+        machines.wait_for_more_steps(2)
+        addresses = reserve_addresses([], 2, machines)
+        invoke_command("init", machines.operator, "--add-verifier", ",".join(addresses))
+        for name in ("verifier-1", "verifier-2"):
+            machines.replace_disk(name, machines.operator / "bundles" / name)
+            machines.start_nodes(name)
+            wait_until(lambda name=name: is_running(machines.operator, name))
+        invoke_command("configure", machines.operator, "--set=optimizer.learning_rate=0.001")
+        machines.wait_for_more_steps(3)
+        machines.pause_run()
+        machines.kill_nodes("verifier-0")
+        invoke_command("backup", tmp_path / "coordinator-0", "-o", tmp_path / "backup")
+    expected = RunDirectory(machines.operator).read_config()
+    assert RunDirectory(tmp_path / "backup").read_config() == expected

@@ -121,3 +121,12 @@ def test_worker_joins_no_ledger_from_a_bundle_that_was_archived_before_the_start
         expected = "ledger has lost this worker's enrolment"
         wait_until(lambda: expected in " ".join(machines.read_output("worker").split()))
         assert not machines.get_status()["workers"]
+
+
+def test_init_assumes_that_an_unreachable_run_with_invitations_has_started(machines):
+    invoke_command("init", machines.operator, "--set=model.sequence_length=16")
+    machines.create_invitation()
+    arguments = ("init", machines.operator, "--set=model.sequence_length=24")
+    assert "may have started" in invoke_command(*arguments, expected_status=1)
+    shutil.rmtree(machines.operator / "invitations")
+    invoke_command(*arguments)

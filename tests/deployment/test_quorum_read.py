@@ -17,11 +17,12 @@ RECORDS = [Genesis("run", ModelConfig()), Epoch(1, "coordinator-0"), *[Pause(Tru
 CONFIRMED, UNCONFIRMED, LAGGING, OLD, EMPTY = (5, 5), (3, 5), (4, 4), (2, 2), (0, 0)
 
 
-def create_copy(name, confirmed_length, length):
+def create_copy(records, name, confirmed_length, length):
     state, entries = LedgerState(), []
-    for index, record in enumerate(RECORDS[:length]):
+    for index, record in enumerate(records[:length]):
         previous_hash = entries[-1].hash if entries else ""
-        entries.append(create_entry(index, min(index, 1), previous_hash, record))
+        epoch = sum(isinstance(item, Epoch) for item in records[: index + 1])
+        entries.append(create_entry(index, epoch, previous_hash, record))
         if index < confirmed_length:
             state.apply(record, entries[-1].hash)
 
@@ -31,12 +32,14 @@ def create_copy(name, confirmed_length, length):
     return LedgerCopy(name, state, entries[confirmed_length:], read_batch)
 
 
-def read_length(runner, disks):
+def read_length(runner, disks, records=RECORDS, configured_count=None):
     """`disks` has the coordinator first, and None for a missing node. None means a failure."""
     names = ["coordinator-0", *(f"verifier-{index}" for index in range(len(disks) - 1))]
     coordinator, *verifiers = (f"{name}.invalid:1" for name in names)
-    cluster = ClusterConfig(coordinators=(coordinator,), verifiers=tuple(verifiers))
-    copies = [create_copy(name, *disk) for name, disk in zip(names, disks, strict=True) if disk]
+    cluster = ClusterConfig(coordinators=(coordinator,), verifiers=(*verifiers[:configured_count],))
+    copies = [
+        create_copy(records, name, *disk) for name, disk in zip(names, disks, strict=True) if disk
+    ]
     ledger = LedgerView(runner, cluster, copies, {})
     return None if ledger.describe_uncertainty() else ledger.state.length
 
@@ -56,3 +59,25 @@ def test_reported_record_is_never_missing(verifier_count):
 def test_entry_that_reached_only_a_minority_is_left_out():
     with asyncio.Runner() as runner:
         assert read_length(runner, [(4, 5), (4, 5), LAGGING, LAGGING]) == 4
+
+
+@pytest.mark.parametrize(("old_count", "new_count"), [(1, 3), (2, 3), (3, 4), (2, 5), (3, 5)])
+def test_run_file_without_the_added_verifiers_misses_no_reported_record(old_count, new_count):
+    addresses = tuple(f"verifier-{index}.invalid:1" for index in range(new_count))
+    epochs = [
+        Epoch(epoch, "coordinator-0", verifiers=addresses[:count])
+        for epoch, count in enumerate((old_count, new_count), 1)
+    ]
+    records = [RECORDS[0], *epochs, *RECORDS[3:]]
+    # The last verifiers of each membership form its majority, so the two overlap least.
+    intact = [CONFIRMED] + [
+        UNCONFIRMED if index >= (new_count - 1) // 2 else (2, 2 + (index >= (old_count - 1) // 2))
+        for index in range(new_count)
+    ]
+    with asyncio.Runner() as runner:
+        assert read_length(runner, intact, records, old_count) == len(records)
+        for index, failed in itertools.product(range(len(intact)), (OLD, EMPTY)):
+            disks = [*intact[:index], failed, *intact[index + 1 :]]
+            for reachable in itertools.product(*((disk, None) for disk in disks)):
+                length = read_length(runner, reachable, records, old_count)
+                assert length in (None, len(records)), reachable

@@ -15,7 +15,7 @@ The backup has the first {manifest.record_count:,} records, and knows nothing af
 - Steps from {manifest.committed_step_count:,} on are trained again.
 - Workers that were evicted later are admitted again. Repeat `stagewise evict`.
 - Invitations that were used or revoked later admit a worker again. Repeat `stagewise revoke`.
-- Later pauses and changes of settings are undone.
+- Later pauses are undone. Later settings apply only if a coordinator's run file has them.
 Start this node and all others from new copies of their bundles, or resume a local run with
 `stagewise local --run-dir {directory}`."""
 

@@ -23,6 +23,7 @@ import msgspec
 
 from stagewise.deployment.blob_transfer import transfer_blobs
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.provisioning import update_run_files
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.files import create_directory, replace_file, sync_directory, write_json
@@ -33,8 +34,9 @@ from stagewise.storage.errors import BlobUnavailableError, LogDamagedError
 from stagewise.storage.files import iterate_entries, read_state
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import MAX_BATCH_COUNT
+from stagewise.storage.settings import select_latest_config
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
-from stagewise.transport.peers import get_node_addresses
+from stagewise.transport.peers import extend_cluster, get_node_addresses
 
 MANIFEST_FILE_NAME = "backup.json"
 COPY_ATTEMPT_COUNT = 5
@@ -70,6 +72,7 @@ def create_backup(run_directory: RunDirectory, output_directory: Path) -> Manife
                 if remaining_count == 0:
                     raise
         _copy_run_files(run_directory, RunDirectory(staging), [])
+        _update_run_file(RunDirectory(staging))
         write_json(staging / MANIFEST_FILE_NAME, manifest)
         staging.replace(output_directory.resolve())
     sync_directory(parent)
@@ -107,7 +110,8 @@ def _copy_last_step(run_directory: RunDirectory, staging: Path) -> Manifest:
         state = ledger.get_current_state()
         blob_ids = [blob for i in range(len(state.stages)) for blob in state.get_current_blobs(i)]
         sources = run_directory.list_node_directories("verifier")
-        asyncio.run(transfer_blobs(run_directory, blob_ids, sources, staging, ledger.running_names))
+        verifiers = (ledger.running_names, state.verifiers)
+        asyncio.run(transfer_blobs(run_directory, blob_ids, sources, staging, *verifiers))
         _write_ledger(staging, ledger.iterate_entries())
     return Manifest(
         state.run_id, state.committed_step_count, state.length, state.head_hash, unix_time
@@ -121,6 +125,14 @@ def _copy_run_files(source: RunDirectory, output: RunDirectory, node_names: Iter
     for directory in filter(Path.exists, (source.invitations_directory, source.launcher_directory)):
         shutil.copytree(directory, output.path / directory.name)
     replace_file(output.run_file, source.run_file.read_bytes())
+
+
+def _update_run_file(backup: RunDirectory) -> None:
+    """A node's run file lacks the settings and verifiers of each later `configure`."""
+    state = read_state(backup.path)
+    config = select_latest_config(state.settings, backup.read_config())
+    cluster = extend_cluster(config.cluster, state.verifiers)
+    update_run_files(backup, msgspec.structs.replace(config, cluster=cluster))
 
 
 def _read_backup(backup: Path) -> tuple[Manifest, LedgerState]:

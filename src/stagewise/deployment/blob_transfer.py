@@ -27,6 +27,7 @@ async def transfer_blobs(
     source_directories: Sequence[Path],
     output_directory: Path,
     running_names: Sequence[str] = (),
+    verifier_addresses: Sequence[str] = (),
 ) -> None:
     """Make `blob_ids` durable and intact in `output_directory`, or raise `BlobUnavailableError`.
 
@@ -35,6 +36,7 @@ async def transfer_blobs(
     config = run_directory.read_config()
     host = create_host(output_directory, run_directory.load_any_credentials())
     peers = Peers(host, config.cluster)
+    peers.add_verifiers(verifier_addresses)
     store = BlobStore(host, peers, OPERATOR_NAME, config)
 
     async def lease_blobs(name: str) -> None:
