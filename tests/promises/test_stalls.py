@@ -2,6 +2,7 @@
 
 import os
 import time
+from contextlib import ExitStack
 from pathlib import Path
 from unittest import mock
 
@@ -11,9 +12,15 @@ from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.attackers import read_attack_plan
 from stagewise.launcher.messages import NodeSpec
 from stagewise.protocol.status import RunStatus
+from stagewise.testing.history.checker import find_violations
 from stagewise.testing.history.events import TaskReceived
 from tests.promises.instrumentation import instrument_node
-from tests.promises.recorded_cluster import RecordedCluster, check_history, find_worker
+from tests.promises.recorded_cluster import (
+    RecordedCluster,
+    check_history,
+    find_worker,
+    read_history,
+)
 
 
 def wait_for_stall(cluster: RecordedCluster, stage_index: int, cause: str) -> RunStatus:
@@ -128,14 +135,15 @@ def test_status_comes_from_the_successor_of_a_leader_that_is_cut_off(tmp_path):
     ],
 )
 def test_stage_with_only_attackers_commits_nothing(tmp_path, attack, stage_index):
-    """The attackers agree with each other. They are a third of the enrolled workers."""
-    attacks = [f"{attack},stage={stage_index},count=2,start_step=5"]
-    with RecordedCluster(tmp_path, attacks, workers_per_stage=6) as cluster:
+    """The attackers agree with each other, and remain a majority when honest workers return."""
+    attacks = [f"{attack},stage={stage_index},count=3,start_step=5"]
+    with RecordedCluster(tmp_path, attacks, workers_per_stage=5) as cluster, ExitStack() as outage:
         attackers = read_attack_plan(cluster.run_directory).attacks
         honest_workers = set(cluster.list_nodes("worker", stage_index)).difference(attackers)
         with cluster.hold_in_phase("verifier-0", "flow"):
             for name in honest_workers:
                 cluster.stop_node(name)
+            outage.enter_context(cluster.record_outage(*honest_workers))
         status = cluster.wait_until(
             lambda status: (
                 status.committed_step_count > 5
@@ -151,10 +159,21 @@ def test_stage_with_only_attackers_commits_nothing(tmp_path, attack, stage_index
         )
         assert status.committed_step_count == 5
         assert [stall.stage_index for stall in status.stalls] == [stage_index], status.stalls
+        outage.close()
         for name in honest_workers:
             cluster.start_node(name)
         cluster.wait_for_steps(10)
     check_history(cluster)
+
+
+def test_majority_with_violations_cannot_outvote_the_only_honest_worker(tmp_path):
+    attacks = ["zeros,stage=0,count=3,start_step=5"]
+    with RecordedCluster(tmp_path, attacks, stage_count=2, workers_per_stage=4) as cluster:
+        status = cluster.wait_until(lambda status: status.refused_attempt_count > 20)
+    assert (status.committed_step_count, status.stalls[0].stage_index) == (5, 0)
+    # One worker is no quorum, so the attackers are not evicted.
+    violations = find_violations(read_history(cluster.run_directory))
+    assert {violation.guarantee for violation in violations} <= {"P4"}, violations
 
 
 @pytest.mark.parametrize(

@@ -33,6 +33,8 @@ class StageDetector:
         self._secret = secret
         self.state = DetectorState() if state is None else decode_state(state)
         self._evicted_ids: Container[int] = ()
+        self.violator_ids: set[int] = set()
+        """The workers with a violation since their last confirmed share. It is not stored."""
         self.attempt_number = 0
         """Of the newest attempt that has opened."""
 
@@ -96,6 +98,7 @@ class StageDetector:
         self.state.records[worker_id] = eviction_policy.add_failure(record, self.attempt_number)
 
     def pass_shadow_share(self, worker_id: int) -> None:
+        self.violator_ids.discard(worker_id)
         if (record := self.state.records.get(worker_id)) is not None:
             self.state.records[worker_id] = eviction_policy.pass_shadow_share(record)
 

@@ -6,7 +6,7 @@ agreement where float32 does not determine the result, as in a diverged model.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from typing import NamedTuple
 
 import numpy as np
@@ -50,8 +50,28 @@ def does_review_confirm(claim: Claim, review: Review) -> bool:
     return claim.compute_deviation(review.measurements) <= TOLERANCE
 
 
-def evaluate_dispute(claim: Claim, reviews: Mapping[int, Review], quorum: int) -> Ruling:
-    """`reviews` is by worker ID, and not empty. The claimant has one vote too."""
+def evaluate_dispute(
+    claim: Claim, reviews: Mapping[int, Review], quorum: int, violator_ids: Set[int] = frozenset()
+) -> Ruling:
+    """`reviews` is by worker ID, and not empty. The workers of `violator_ids` send violations.
+
+    If a quorum sends or reproduces violations, the model has diverged or more than a third are
+    hostile. Their agreement is then no evidence, and only a quorum of the others blames anyone.
+    """
+    if claim.is_violation:
+        confirming_ids = {key for key, item in reviews.items() if does_review_confirm(claim, item)}
+        violator_ids = {claim.worker_id, *confirming_ids, *violator_ids}
+    if len(violator_ids) < quorum:
+        return _count_votes(claim, reviews, quorum)
+    others = {key: review for key, review in reviews.items() if key not in violator_ids}
+    if len(others) < quorum:
+        return _count_votes(claim, reviews, quorum)._replace(is_final=False, outvoted={})
+    ruling = _count_votes(claim, others, quorum)
+    return ruling._replace(is_confirmed=ruling.is_confirmed and ruling.is_final)
+
+
+def _count_votes(claim: Claim, reviews: Mapping[int, Review], quorum: int) -> Ruling:
+    """The claimant has one vote too."""
     deviations = {key: claim.compute_deviation(item.measurements) for key, item in reviews.items()}
     rounding_errors = {
         key: claim.compute_distance(item.perturbed, item.measurements)

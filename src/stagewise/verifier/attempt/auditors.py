@@ -49,6 +49,7 @@ class Auditors:
         """Return the claims that must not be used. A repeated call reuses the earlier reviews."""
         is_suspect, is_evicted = self._pool.detector.is_suspect, self._pool.detector.is_evicted
         case.reviews = {key: item for key, item in case.reviews.items() if not is_evicted(key)}
+        self._pool.detector.violator_ids.update(case.violator_ids)
         while not (disputed := _find_contradicted(case)):
             missing_count = auditor_count - sum(not is_suspect(key) for key in case.reviews)
             if not (links := self._draw_auditors(case, missing_count)):
@@ -109,7 +110,7 @@ class Auditors:
     async def _settle_dispute(self, case: AuditCase, disputed: list[Claim]) -> list[Claim]:
         if all((claim.worker_id, claim.result_name) in self._refuted for claim in disputed):
             return disputed
-        quorum = compute_quorum(self._pool.enrolled_count, len(self._pool.links))
+        quorum = self._compute_quorum()
         first_auditors = [
             link
             for link in self._pool.list_live_links(case.request.replica_hash)
@@ -138,14 +139,23 @@ class Auditors:
                 review_count = sum(item.perturbed is not None for item in case.reviews.values())
                 if review_count >= quorum or not pending:
                     snapshot = dataclasses.replace(case, reviews=dict(case.reviews))
-                    run_blocking = self._tasks.host.run_blocking
-                    rulings = await run_blocking(_evaluate_claims, snapshot, quorum)
+                    rulings = await self._tasks.host.run_blocking(
+                        _evaluate_claims, snapshot, quorum, self._find_violating_quorum()
+                    )
                     if not pending or all(ruling.is_final for ruling in rulings.values()):
                         break
                 await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
             for task in pending:
                 task.cancel()
         return rulings
+
+    def _compute_quorum(self) -> int:
+        return compute_quorum(self._pool.enrolled_count, len(self._pool.links))
+
+    def _find_violating_quorum(self) -> set[int]:
+        """Return the connected workers that send violations, or none if they are no quorum."""
+        worker_ids = self._pool.detector.violator_ids.intersection(self._pool.links)
+        return worker_ids if len(worker_ids) >= self._compute_quorum() else set()
 
     def _are_all_suspects(self, worker_ids: Iterable[int]) -> bool:
         """Suspects alone neither end the search for an auditor nor establish a divergence."""
@@ -180,6 +190,9 @@ class Auditors:
         live = pool.list_live_links(case.request.replica_hash)
         prompt = pool.select_prompt_links(live)
         tiers = [pool.select_reliable_links(prompt)]
+        if case.violator_ids and (violator_ids := self._find_violating_quorum()):
+            # Their contradictions keep the other workers in backoff.
+            tiers.insert(0, [link for link in live if link.worker_id not in violator_ids])
         if is_last_resort or self._are_all_suspects(case.reviews):
             tiers += (prompt, live)
         tiers = [[link for link in tier if link.worker_id not in excluded] for tier in tiers]
@@ -219,6 +232,6 @@ def _find_contradicted(case: AuditCase) -> list[Claim]:
     ]
 
 
-def _evaluate_claims(case: AuditCase, quorum: int) -> dict[Claim, Ruling]:
+def _evaluate_claims(case: AuditCase, quorum: int, violator_ids: set[int]) -> dict[Claim, Ruling]:
     claims = _find_contradicted(case)
-    return {claim: evaluate_dispute(claim, case.reviews, quorum) for claim in claims}
+    return {claim: evaluate_dispute(claim, case.reviews, quorum, violator_ids) for claim in claims}

@@ -66,7 +66,10 @@ class ShareAudit:
         if names == {"weight gradient"}:
             return Verdict.REDO_UPLOAD
         is_violation = self._flag is not None and self._flag.is_violation
-        return Verdict.REJECT if names or is_violation else Verdict.ACCEPT
+        if names or is_violation:
+            return Verdict.REJECT
+        self._tasks.pool.detector.violator_ids.discard(self.link.worker_id)
+        return Verdict.ACCEPT
 
     async def _collect_claims(self) -> bool:
         tasks, generator = self._tasks, self._tasks.host.random
