@@ -11,7 +11,7 @@ Computation takes almost no virtual time, so goodput reflects the links and the 
 
 import asyncio
 import collections
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Collection, Coroutine, Sequence
 from typing import Any, Self
 
 import msgspec
@@ -32,6 +32,7 @@ from stagewise.testing.harness.workers import SimulatedWorker
 from stagewise.testing.harness.workload import Workload
 from stagewise.training.snapshot import rebuild_state
 from stagewise.transport.host import Result
+from stagewise.transport.link import LinkProfile
 
 POLL_SECONDS = 0.01
 JOIN_POLL_SECONDS = 0.25
@@ -42,6 +43,20 @@ UPLINK_QUANTILES = {"slowest": 0.0, "ordinary": 0.75, "fastest": 1.0}
 
 class StallError(Exception):
     """The run made no progress for `STALL_TIMEOUT_SECONDS` of virtual time."""
+
+
+def select_attacker_index(
+    profiles: Sequence[LinkProfile], excluded: Collection[int], slot: int, links: str
+) -> int:
+    """Return the index in `profiles` that `links`, a `Scenario.attacker_links`, selects next."""
+    order, target_rank = list(range(len(profiles))), float(slot)
+    if links == "both_ends":
+        links = ("fastest", "slowest")[len(excluded) % 2]
+    if links != "random":
+        order.sort(key=lambda index: profiles[index].uplink_bits_per_second)
+        target_rank = UPLINK_QUANTILES[links] * (len(order) - 1)
+    ranks = (rank for rank, index in enumerate(order) if index not in excluded)
+    return order[min(ranks, key=lambda rank: abs(rank - target_rank))]
 
 
 class Harness:
@@ -154,14 +169,9 @@ class Harness:
 
     def _select_honest_worker(self, stage_index: int, slot: int, links: str) -> SimulatedWorker:
         workers = self.cluster.list_workers(stage_index)
-        target_index = float(slot)
-        if links == "both_ends":
-            links = ("fastest", "slowest")[sum(bool(item.record.attack) for item in workers) % 2]
-        if links != "random":
-            workers.sort(key=lambda worker: worker.link.profile.uplink_bits_per_second)
-            target_index = UPLINK_QUANTILES[links] * (len(workers) - 1)
-        indices = (index for index, worker in enumerate(workers) if worker.is_honest_and_running)
-        return workers[min(indices, key=lambda index: abs(index - target_index))]
+        excluded = {index for index, item in enumerate(workers) if not item.is_honest_and_running}
+        profiles = [worker.link.profile for worker in workers]
+        return workers[select_attacker_index(profiles, excluded, slot, links)]
 
     def _run_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Result:
         with patch_learning_rate(self.scenario.spike_interval):
