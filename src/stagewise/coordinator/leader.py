@@ -186,9 +186,7 @@ class Leader:
             state.is_paused
             or step >= training.step_count
             or len(self._window) >= compute_depth(training, step)
-            or self._window.has_failed_attempt
-            # While attempts are refused, each one must see the strikes of the last.
-            or (self._window and self._refusal)
+            or self._window.is_recovering
             or asyncio.get_running_loop().time() < self._retry_time
         ):
             return False

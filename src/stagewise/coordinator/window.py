@@ -1,6 +1,7 @@
 """The open attempts of a leader. Their flows overlap, and they end in order."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Callable
 
@@ -18,6 +19,7 @@ class AttemptWindow:
         self._on_end = on_end
         self._attempts: deque[Attempt] = deque()
         self._last_end: asyncio.Future[None] | None = None
+        self._commits_since_refusal = math.inf
 
     def __len__(self) -> int:
         return len(self._attempts)
@@ -27,8 +29,13 @@ class AttemptWindow:
         return self._attempts[0] if self._attempts else None
 
     @property
-    def has_failed_attempt(self) -> bool:
-        return any(attempt.refusal is not None for attempt in self._attempts)
+    def is_recovering(self) -> bool:
+        """Whether a refusal forbids another attempt. Each commit since then allows one more.
+
+        An attempt after a refusal thus sees its strikes, and a fault that recurs refuses few.
+        """
+        has_failed_attempt = any(attempt.refusal is not None for attempt in self._attempts)
+        return has_failed_attempt or len(self) > self._commits_since_refusal
 
     def plan_attempt(self, state: LedgerState, microbatch_count: int) -> AttemptPlan:
         """Plan on the newest committed weights, assuming that every open attempt commits."""
@@ -55,4 +62,5 @@ class AttemptWindow:
             await asyncio.shield(predecessor)
         await attempt.commit_or_refuse()
         self._attempts.popleft()
+        self._commits_since_refusal = 0 if attempt.refusal else self._commits_since_refusal + 1
         self._on_end(attempt.refusal)

@@ -59,6 +59,7 @@ class Stage:
         self._attempts: dict[AttemptId, OpenAttempt] = {}
         self._prepared: StateUpdate | None = None
         self._shadow_sources = ShadowSources()
+        self._loaded_version = state.version
         self.state = state
         self.workers = StageWorkers(host.disk, config, self._codecs, state, detector)
 
@@ -79,12 +80,19 @@ class Stage:
             self._config.verification,
         )
         attempt = self._attempts[plan.attempt] = OpenAttempt(plan, tasks, inbox, send)
-        shadow_shares = ShadowShares(tasks, self._shadow_sources)
-        self.workers.maintenance.begin_attempt(attempt.shares.active, shadow_shares.run_share)
-        return await attempt.run_flow()
+        self._start_shadow_shares(attempt)
+        report = await attempt.run_flow()
+        if not self._shadow_sources.work_items:
+            self._shadow_sources = attempt.create_shadow_sources(list(report.hops))
+            self._start_shadow_shares(attempt)
+        return report
 
     async def reduce_gradients(self, request: Reduce) -> ReduceReport:
         """Run one round: collect, audit and sum the uploads of the admitted microbatches."""
+        if self.state.version < self._loaded_version + self._config.training.max_steps_in_flight:
+            # A restart loses the strikes of the open attempts. So that repeated restarts cannot
+            # prevent an eviction, each of the first steps after one stores its suspects' strikes.
+            await self.workers.maintenance.wait_for_suspects(self._compute_audit_timeout())
         return await self._get_open_attempt(request.attempt).run_round(request.admitted)
 
     async def prepare_step(self, request: Prepare, ledger: LedgerState) -> Prepared:
@@ -119,8 +127,7 @@ class Stage:
         """Store the strikes that explain a refusal, so that the next attempt can succeed."""
         problem = None
         if (attempt := self._attempts.get(request.attempt)) is not None:
-            timeout_seconds = self._config.scheduling.task_timeout_seconds
-            problem = await attempt.find_problem(timeout_seconds + self.workers.pool.flow_seconds)
+            problem = await attempt.find_problem(self._compute_audit_timeout())
         self.workers.allow_settling()
         detector_state = self._update_detector(attempt, request.clean)
         backup = ledger.placements[request.stage_index].backup
@@ -169,6 +176,14 @@ class Stage:
             is_first_attempt = ledger.attempt_count == 0 and not ledger.evictions
             cause = workers.find_stall_cause(enrolled_count, is_first_attempt)
         return StageReport(cause, workers.report_workers(), is_loaded=True)
+
+    def _start_shadow_shares(self, attempt: OpenAttempt) -> None:
+        if self._shadow_sources.work_items:
+            shadow_shares = ShadowShares(attempt.tasks, self._shadow_sources)
+            self.workers.maintenance.begin_attempt(attempt.shares.active, shadow_shares.run_share)
+
+    def _compute_audit_timeout(self) -> float:
+        return self._config.scheduling.task_timeout_seconds + self.workers.pool.flow_seconds
 
     def _get_open_attempt(self, attempt: AttemptId) -> OpenAttempt:
         if attempt not in self._attempts:

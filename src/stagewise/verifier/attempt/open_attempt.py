@@ -70,7 +70,7 @@ class OpenAttempt:
         An outlier counts once peers have reproduced it. Otherwise the baselines would never learn
         a minority of the data, which would drift away from them until it is dropped.
         """
-        accepted, generator = self.reduction.accepted, self.tasks.host.random
+        accepted = self.reduction.accepted
         confirmed = {work for audit in accepted for work in audit.share}
         work_items = [self.shares.work_items[index] for index in clean]
         work_items = [work for work in work_items if work in confirmed or not work.is_flagged]
@@ -83,7 +83,12 @@ class OpenAttempt:
             list_observations(work_items, Direction.BACKWARD),
             list({audit.link: audit.claim_log_norm for audit in accepted}.values()),
         )
-        cases = [case for audit in accepted for case in audit.list_cases()]
+        return self.create_shadow_sources([work.microbatch for work in work_items])
+
+    def create_shadow_sources(self, microbatches: list[int]) -> ShadowSources:
+        generator = self.tasks.host.random
+        work_items = [self.shares.work_items[index] for index in microbatches]
+        cases = [case for audit in self.reduction.accepted for case in audit.list_cases()]
         return ShadowSources(
             generator.sample(work_items, min(MAX_SOURCE_COUNT, len(work_items))),
             generator.sample(cases, min(1, len(cases))),

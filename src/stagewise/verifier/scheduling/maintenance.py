@@ -27,11 +27,18 @@ class WorkerMaintenance:
         self._newest_attempt: tuple[ActiveWorkers, ShadowShareRunner] | None = None
         self._shadow_shares_changed = asyncio.Event()
         self._replicas_outdated = asyncio.Event()
+        self._running_shares: dict[WorkerLink, asyncio.Future[None]] = {}
 
     def begin_attempt(self, active: ActiveWorkers, run_shadow_share: ShadowShareRunner) -> None:
         """Start the shadow shares that are due, at the same time as the admitted ones."""
         self._newest_attempt = active, run_shadow_share
         _notify_waiters(self._shadow_shares_changed)
+
+    async def wait_for_suspects(self, timeout_seconds: float) -> None:
+        """Wait for the verdicts on the running shadow shares of suspects."""
+        is_suspect, running = self._pool.detector.is_suspect, self._running_shares
+        if shares := [share for link, share in running.items() if is_suspect(link.worker_id)]:
+            await asyncio.wait(shares, timeout=timeout_seconds)
 
     def update_replicas(self) -> None:
         for link in self._pool.links.values():
@@ -68,7 +75,9 @@ class WorkerMaintenance:
                 continue
             link.last_share_attempt = self._pool.detector.attempt_number
             delay_seconds = link.delay_seconds
-            await self._newest_attempt[1](link)
+            self._running_shares[link] = asyncio.ensure_future(self._newest_attempt[1](link))
+            await self._running_shares[link]
+            del self._running_shares[link]
             if not self._pool.detector.is_suspect(link.worker_id):
                 link.is_busy = True
                 await self._measure_uplink(link)
