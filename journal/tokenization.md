@@ -49,3 +49,11 @@ which has no one-byte type. nanoGPT's has no length, so it cannot reveal truncat
 
 A `tokenizer.json` can store a truncation length, which `encode` applies silently. Truncation and
 padding are switched off after loading.
+
+## A cut inside a token
+
+The benchmark's count for one large text file was off by 1 in 3.2 million with SmolLM2's tokenizer. The
+alias table of `locale.py` has no letter before a space for 16,384 characters, so it is cut inside a run of
+spaces. Also splitting after punctuation made the count exact. We did not keep that: text sources are
+tokenized at each start and their tokens are fingerprinted, so stored runs would refuse their own data.
+Both tokenizations decode to the same text. The benchmark now omits such stretches.
