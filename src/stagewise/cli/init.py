@@ -23,6 +23,11 @@ from stagewise.model.huggingface import has_tied_embeddings
 NEW_DIRECTORY = click.Path(file_okay=False, path_type=Path)
 FIRST_PORTS = {"coordinators": 7400, "verifiers": 7410}
 LOOPBACK_HOSTS = {"coordinators": ["127.0.0.1"], "verifiers": ["127.0.0.1"] * 2}
+ADDITION_STEPS = """
+Next:
+- Copy each new verifier's directory in {directory}/bundles to its machine.
+- Run `stagewise verifier BUNDLE` there, and then `stagewise configure {directory}` here.
+- If the run has not started yet, copy all bundles again instead."""
 
 
 @click.command("init")
@@ -111,7 +116,10 @@ def command(
             f"separately, so the exported model has {added_count:,} more parameters.\n"
         )
     _print_requirements(config)
-    click.echo(_format_next_steps(run_directory, config))
+    if added_verifiers:
+        click.echo(ADDITION_STEPS.format(directory=run_directory.path))
+    else:
+        click.echo(_format_next_steps(run_directory, config))
     for warning in find_config_warnings(config, sampler):
         click.secho(f"\nWarning: {warning}", fg="yellow", err=True)
 

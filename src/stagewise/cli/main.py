@@ -32,7 +32,7 @@ COMMAND_SUMMARIES = {
     "verifier": "Run a verifier.",
     "worker": "Join a run as a volunteer.",
     "status": "Show the progress of a run, and why it is stalled.",
-    "pause": "Pause a run after the current attempt.",
+    "pause": "Pause a run after the steps in flight.",
     "resume": "Resume a paused run.",
     "configure": "Change the settings of a running run.",
     "rollback": "Return a run to a retained earlier step.",

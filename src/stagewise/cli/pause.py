@@ -14,6 +14,7 @@ from stagewise.protocol.status import SetPaused
 @click.command("pause")
 @pass_run_directory
 def command(run_directory: RunDirectory) -> None:
-    """Pause the run after the current attempt. The pause persists across restarts."""
+    """Pause the run after the steps in flight. The pause persists across restarts."""
     call_leader(run_directory, SetPaused(is_paused=True), Done)
-    click.echo(f"Paused. Continue with `stagewise resume {shlex.quote(str(run_directory.path))}`.")
+    click.echo("Paused. Steps that are already in flight still finish.")
+    click.echo(f"Continue with `stagewise resume {shlex.quote(str(run_directory.path))}`.")

@@ -103,7 +103,7 @@ class GetStatus(Message, frozen=True):
 
 
 class SetPaused(Message, frozen=True):
-    """Operator to coordinator: pause after the current attempt, or resume."""
+    """Operator to coordinator: pause after the open attempts, or resume."""
 
     is_paused: bool
 
