@@ -34,8 +34,16 @@ def find_refuted_honest_workers(seed: int) -> set[str]:
     with mock.patch.object(StageDetector, "add_strike", autospec=True, **options) as add_strike:
         simulation.run()
     history = simulation.checker.get_history()
-    names = {history.names[call.args[1]] for call in add_strike.call_args_list}
-    return names - {name for name, attack in history.attacks.items() if attack.name != "withhold"}
+    strikes = {(history.names[call.args[1]], call.args[3]) for call in add_strike.call_args_list}
+    return {name for name, check in strikes if is_honest(history.attacks.get(name), check)}
+
+
+def is_honest(attack, check: str) -> bool:
+    """A withholder's own results are correct, but it may contradict its peers as an auditor."""
+    if attack is None:
+        return True
+    is_false_review = check == "review" and attack.options.get("reviewer") == "contradict"
+    return attack.name == "withhold" and not is_false_review
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -66,7 +66,7 @@ def test_full_file_is_an_os_error_and_keeps_its_entries(tmp_path):
         file._connection.execute("PRAGMA max_page_count = 1")
         with pytest.raises(OSError, match="full"):
             file.append(1, [b"b", bytes(100_000)])
-        file._connection.execute("PRAGMA max_page_count = 1000")
+        # The error closes the connection, and the next one has no `max_page_count`.
         assert file.append(1, [b"c"])
         assert file.read(0, 5) == [b"a", b"c"]
 
