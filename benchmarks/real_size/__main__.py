@@ -24,6 +24,7 @@ from pathlib import Path
 
 import psutil
 
+from benchmarks.real_size.timers import summarize_durations
 from stagewise.config import MAX_STEPS_IN_FLIGHT
 from stagewise.deployment.requirements import estimate_requirements
 from stagewise.deployment.run_directory import RunDirectory
@@ -77,7 +78,7 @@ def observe_steps(directory: Path, processes: dict, step_count: int) -> list[dic
     """Return the measurements of every step. `directory` is the verifier's."""
     verifier = psutil.Process(processes["verifier"].pid)
     steps, peak_disk_bytes, has_snapshot = [], 0, False
-    last_time, last_cpu_seconds = time.time(), 0.0
+    last_time, last_cpu_seconds, last_loop_seconds = time.time(), 0.0, 0.0
     while len(steps) < step_count:
         time.sleep(0.1)
         if exited := [role for role, process in processes.items() if process.poll() is not None]:
@@ -87,11 +88,15 @@ def observe_steps(directory: Path, processes: dict, step_count: int) -> list[dic
         state = read_state(directory) if (directory / "probe").exists() else None
         for summary in state.recent_steps[len(steps) :] if state else ():
             cpu_seconds = sum(verifier.cpu_times()[:2])
+            loop_seconds = next(
+                sum(times) for key, *times in verifier.threads() if key == verifier.pid
+            )
             steps.append(
                 {
                     "step": summary.step,
                     "seconds": round(summary.unix_time - last_time, 2),
                     "cpu_seconds": round(cpu_seconds - last_cpu_seconds, 1),
+                    "event_loop_seconds": round(loop_seconds - last_loop_seconds, 1),
                     "has_snapshot": has_snapshot,
                     "admitted_count": summary.admitted_count,
                     "refusal_count": state.refusal_count,
@@ -102,6 +107,7 @@ def observe_steps(directory: Path, processes: dict, step_count: int) -> list[dic
             )
             print(json.dumps(steps[-1]), flush=True)
             last_time, last_cpu_seconds, has_snapshot = summary.unix_time, cpu_seconds, False
+            last_loop_seconds = loop_seconds
     return steps
 
 
@@ -113,9 +119,15 @@ def summarize_steps(steps: list[dict], run_directory: RunDirectory) -> dict:
     estimate = estimate_requirements(run_directory.read_config(), 30)["verifier"]
     return {
         "step_seconds": [step["seconds"] for step in steps],
+        "snapshot_steps": [index for index, step in enumerate(steps) if step["has_snapshot"]],
         "median_seconds": round(median_seconds, 2),
         "snapshot_ratio": round(snapshot_seconds / median_seconds, 2),
         "cpu_seconds": round(statistics.mean(step["cpu_seconds"] for step in steps), 1),
+        "event_loop_seconds": round(
+            statistics.mean(step["event_loop_seconds"] for step in steps), 1
+        ),
+        "min_admitted_count": min(step["admitted_count"] for step in steps),
+        "refusal_count": steps[-1]["refusal_count"],
         "peak_memory_gb": steps[-1]["peak_memory_gb"],
         "estimated_memory_gb": round(estimate.memory_bytes / 1e9, 1),
         "peak_disk_gb": steps[-1]["peak_disk_gb"],
@@ -136,8 +148,10 @@ def main() -> None:
         processes = start_nodes(stack, run_directory.path, options)
         name = f"verifier-{int(options.stage == 'last')}"
         directory = run_directory.get_bundle(name).get_node_directory(name)
-        steps = observe_steps(directory, processes, options.steps)
-        print(json.dumps(summarize_steps(steps[WARM_UP_STEP_COUNT:], run_directory)))
+        steps = observe_steps(directory, processes, options.steps)[WARM_UP_STEP_COUNT:]
+        start_time = time.time() - sum(step["seconds"] for step in steps)
+        print(json.dumps(summarize_durations(run_directory.path, start_time)))
+        print(json.dumps(summarize_steps(steps, run_directory)))
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from benchmarks.real_size.neighbour import install_neighbour
+from benchmarks.real_size.timers import install_timers
 from benchmarks.real_size.workers import run_workers
 from stagewise.cli.main import main as run_command
 from stagewise.codecs.gradient import GradientCodec
@@ -64,6 +65,7 @@ def main() -> None:
     if role == "verifier":
         name = f"verifier-{stage_index}"
         install_verifier(directory)
+        install_timers(directory)
     elif role == "neighbour":
         name = f"verifier-{1 - stage_index}"
         install_neighbour(float(sys.argv[4]), functools.partial(mark_snapshot, directory, role))
