@@ -60,8 +60,10 @@ class ScaleCodec:
         is_too_large = offset + max_code << self._shift > int(np.float32(MAX_SCALE).view(np.uint32))
         if is_too_large or (offset and max_code < self._max_code):
             return np.full(len(codes), np.nan, np.float32)
-        patterns = (codes + np.uint32(offset)) << self._shift
-        return (patterns * (codes != 0)).view(np.float32)
+        patterns = codes + np.uint32(offset)
+        patterns <<= self._shift
+        patterns *= codes != 0
+        return patterns.view(np.float32)
 
 
 def compute_underflow_limit(scales: np.ndarray) -> float:

@@ -12,7 +12,7 @@ import torch
 from torch import Tensor
 
 from stagewise.numerics.parallel import map_row_ranges
-from stagewise.protocol.parts import Buffer
+from stagewise.protocol.parts import Buffer, map_memory
 
 REUSE_MIN_BYTES = 1 << 25
 SIZE_MULTIPLE = 1 << 21
@@ -32,7 +32,8 @@ def allocate_bytes(count: int) -> np.ndarray:
         buffer = _spare_buffers[size].pop()
     except (KeyError, IndexError):
         _release_spare_buffers(size)
-        buffer = np.empty(size, np.uint8)
+        # `malloc` would use holes in the heap, which a verifier never returns to the kernel.
+        buffer = np.frombuffer(map_memory(size), np.uint8)
     # Views of an array refer to its base if that is an array too, and otherwise to the array.
     array = np.frombuffer(buffer.data, np.uint8, count)
     weakref.finalize(array, lambda: _spare_buffers.setdefault(size, []).append(buffer))

@@ -4,7 +4,6 @@ The header holds the body size, the frame kind and a call ID, little-endian. The
 reply or notification is one MessagePack-encoded `Message`, of any type that this package defines.
 """
 
-import contextlib
 import enum
 import functools
 import importlib
@@ -12,14 +11,13 @@ import mmap
 import operator
 import pkgutil
 import struct
-import sys
 from collections.abc import Iterator
 
 import msgspec
 
 import stagewise.protocol
 from stagewise.protocol.base import Done, Failure, Message
-from stagewise.protocol.parts import MIN_SHARED_BYTES, Buffer, encode_parts
+from stagewise.protocol.parts import MIN_SHARED_BYTES, Buffer, encode_parts, map_memory
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES, TLS_RECORD_BYTES, RateEstimator
 from stagewise.protocol.worker import WORKER_MESSAGES
 
@@ -102,13 +100,7 @@ def decode_message(body: bytes | memoryview, is_trusted: bool = True) -> Message
 
 
 def _allocate_frame(size: int) -> bytearray | mmap.mmap:
-    if size <= MAX_PREALLOCATED_BYTES:
-        return bytearray(size)
-    mapping = mmap.mmap(-1, size, access=mmap.ACCESS_COPY)
-    if sys.platform == "linux":
-        with contextlib.suppress(OSError):  # The kernel may lack huge pages.
-            mapping.madvise(mmap.MADV_HUGEPAGE)
-    return mapping
+    return bytearray(size) if size <= MAX_PREALLOCATED_BYTES else map_memory(size)
 
 
 class FrameParser:

@@ -4,7 +4,10 @@
 that stops the event loop for seconds, from any thread.
 """
 
+import contextlib
+import mmap
 import struct
+import sys
 from collections.abc import Iterator
 from typing import Any
 
@@ -17,6 +20,15 @@ MIN_SHARED_BYTES = 2**20
 
 _HEADER = struct.Struct(">BI")
 _BIN_32, _ARRAY_32, _MAP_32 = 0xC6, 0xDD, 0xDF
+
+
+def map_memory(size: int) -> mmap.mmap:
+    """Return `size` zero bytes outside the heap. Each page is allocated at its first access."""
+    mapping = mmap.mmap(-1, size, access=mmap.ACCESS_COPY)
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):  # The kernel may lack huge pages.
+            mapping.madvise(mmap.MADV_HUGEPAGE)
+    return mapping
 
 
 def encode_parts(record: msgspec.Struct) -> list[Buffer]:

@@ -122,9 +122,9 @@ def _orthogonalize_batch(batch: Tensor, multiply: _Multiply) -> None:
             weights[:, -1:] *= 1 if term else gram_scales**2
             # The last term overwrites the first.
             multiply(terms[(term + 1) % 3], terms[term], None, terms[: term + 1], weights)
-        terms[0].diagonal(dim1=1, dim2=2).add_(slope)
         left, right = (batch, terms[0]) if is_tall else (terms[0], batch)
-        multiply(batch, left, right, terms[:0], scales)
+        # On the diagonal of `terms[0]`, `slope` would leave few int16 levels to the other entries.
+        multiply(batch, left, right, batch[None], np.hstack((slope * scales, scales)))
 
 
 def _multiply_int16(

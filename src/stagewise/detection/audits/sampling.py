@@ -14,6 +14,7 @@ import numpy as np
 from stagewise.codecs.gradient import GradientCodec
 from stagewise.detection.audits.claims import MIN_UNIT
 from stagewise.detection.audits.measurements import get_sample_indices
+from stagewise.jit import compile_kernel
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.worker import GradientSample
 
@@ -54,8 +55,8 @@ def draw_upload_sample(
     if not np.isfinite(block_rms).all():
         return None
     generator, size = np.random.default_rng(seed), codec.block_size
-    energies = np.square(block_rms + MIN_UNIT, dtype=np.float64)
-    cumulative_weights = np.cumsum(_weigh_blocks(energies, np.array(layout.sizes) // size))
+    bounds = np.cumsum([0, *layout.sizes]) // size
+    cumulative_weights, mean_energy = _accumulate_weights(block_rms, bounds)
 
     def draw_blocks(count: int) -> np.ndarray:
         positions = _draw_strata(generator, count) * cumulative_weights[-1]
@@ -73,7 +74,7 @@ def draw_upload_sample(
             blocks * size + generator.integers(codec.code_count, size=len(blocks)),
         )
     )
-    upload_rms = math.sqrt(energies.mean())
+    upload_rms = math.sqrt(mean_energy)
     units = block_rms[indices // size] + np.float64(STAGE_RMS_FRACTION * upload_rms + MIN_UNIT)
     exponents = np.rint(np.log2(units)).clip(max=127).astype(np.int8)
     coordinates = GradientSample(
@@ -131,10 +132,23 @@ def count_norm_auditors(log_norm: float, usual_log_norm: float | None) -> int:
     return min(max(math.floor(log_norm - usual_log_norm), 0), MAX_NORM_AUDITOR_COUNT)
 
 
-def _weigh_blocks(energies: np.ndarray, block_counts: np.ndarray) -> np.ndarray:
-    """Equal parts: uniform, by energy within the stage, and by energy within each tensor."""
-    tensor_means = np.add.reduceat(energies, np.cumsum(block_counts) - block_counts) / block_counts
-    return 1 + energies / energies.mean() + energies / np.repeat(tensor_means, block_counts)
+@compile_kernel("Tuple((f8[::1], f8))(f4[::1], i8[::1])")
+def _accumulate_weights(block_rms: np.ndarray, bounds: np.ndarray) -> tuple[np.ndarray, float]:
+    """Return the blocks' cumulative weights and mean energy. `bounds` delimits the tensors.
+
+    A weight has equal parts: uniform, by energy within the stage, and by energy within its tensor.
+    """
+    values = np.empty(len(block_rms))
+    for block in range(len(values)):
+        values[block] = np.float64(block_rms[block] + MIN_UNIT) ** 2
+    mean_energy, total = values.mean(), 0.0
+    for tensor in range(len(bounds) - 1):
+        energies = values[bounds[tensor] : bounds[tensor + 1]]
+        gain = 1 / mean_energy + 1 / energies.mean()
+        for block in range(len(energies)):
+            total += 1 + gain * energies[block]
+            energies[block] = total
+    return values, mean_energy
 
 
 def _draw_strata(generator: np.random.Generator, count: int) -> np.ndarray:

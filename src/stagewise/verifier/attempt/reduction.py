@@ -11,6 +11,7 @@ from collections.abc import Container
 
 from torch import Tensor
 
+from stagewise.numerics.parallel import get_task_thread_count, map_tasks
 from stagewise.protocol.trusted import ReduceReport
 from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.attempt.gradient_sum import compute_squared_norm, sum_uploads
@@ -137,7 +138,9 @@ class Reduction:
     def _compute_sums(self) -> tuple[Tensor, float, float]:
         """Return the sum of the uploads, its squared norm, and the sum of the admitted losses."""
         codecs = self._tasks.codecs
-        decoders = [self._tasks.create_decoder(audit.encoded) for audit in self.accepted]
+        uploads = [(audit.encoded,) for audit in self.accepted]
+        thread_count = get_task_thread_count(codecs.layout.parameter_count)
+        decoders = map_tasks(self._tasks.create_decoder, uploads, thread_count)
         total, loss_sum = sum_uploads(codecs.layout, decoders), 0.0
         if codecs.layout.is_last:
             outputs = [self._shares.work_items[index].output for index in self.admitted]
