@@ -42,6 +42,13 @@ def test_fault_counts_once_in_all_attempts_that_were_open():
     assert counted == [10, 14]
 
 
+def test_open_attempt_counts_if_it_had_sent_no_task_before_the_last_strike():
+    detector = create_detector()
+    detector.attempt_number = 13
+    assert detector.add_strike(WORKER_ID, AttemptId(1, 10, 10), "audit", "wrong", 11)
+    assert [number for number in (10, 11, 13, 13) if add_strike(detector, number)] == [13]
+
+
 def test_transient_faults_evict_none_of_480_workers():
     generator = np.random.default_rng(0)
     for _ in range(480):

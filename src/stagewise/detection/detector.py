@@ -84,12 +84,24 @@ class StageDetector:
     def count_extra_auditors(self, worker_id: int) -> int:
         return eviction_policy.count_extra_auditors(self.get_record(worker_id), self.attempt_number)
 
-    def add_strike(self, worker_id: int, attempt: AttemptId, check: str, detail: str) -> bool:
-        """Return whether the strike is independent of the last one, and so counts."""
+    def add_strike(
+        self,
+        worker_id: int,
+        attempt: AttemptId,
+        check: str,
+        detail: str,
+        last_task_attempt: int | None = None,
+    ) -> bool:
+        """Return whether the strike is independent of the last one, and so counts.
+
+        By default, `last_task_attempt` assumes that every open attempt has sent the worker a task.
+        """
+        if last_task_attempt is None:
+            last_task_attempt = self.attempt_number
         record = self.get_record(worker_id)
         evidence = Evidence(check, attempt.step, attempt.step, 0.0, 0.0, detail)
         self.state.records[worker_id] = updated = eviction_policy.add_strike(
-            record, evidence, attempt.number, self.attempt_number
+            record, evidence, attempt.number, last_task_attempt, self.attempt_number
         )
         return updated is not record
 

@@ -1,9 +1,9 @@
 """The only rule that evicts a worker, and the only one that keeps it from admitted work.
 
 A *strike* is a result that is shown to be wrong. Strikes evict only across independent events:
-work counts if its attempt opened after the worker was told of its last strike, and so after it
-reloaded its weights and tested its device. A *failure* is a strike, or anything else that cost the
-run time, such as a timeout. Failures never evict, but each one lengthens the worker's backoff.
+work counts if its attempt sent the worker nothing before it was told of its last strike, and so
+before it reloaded its weights and tested its device. A *failure* is a strike, or anything else that
+cost the run time, such as a timeout. Failures never evict, but each one lengthens the backoff.
 Time is counted in attempts. Both scores fall with time alone, never with good results.
 """
 
@@ -47,12 +47,16 @@ class WorkerRecord(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 def add_strike(
-    record: WorkerRecord, evidence: Evidence, work_attempt: int, newest_attempt: int
+    record: WorkerRecord,
+    evidence: Evidence,
+    work_attempt: int,
+    last_task_attempt: int,
+    newest_attempt: int,
 ) -> WorkerRecord:
     """Count a wrong result of attempt `work_attempt`. The caller then tells the worker."""
     if record.evidence is not None and work_attempt <= record.strikes.attempt_number:
         return record
-    strikes = record.strikes.add_one(newest_attempt, STRIKE_DECAY_ATTEMPTS)
+    strikes = record.strikes.add_one(max(work_attempt, last_task_attempt), STRIKE_DECAY_ATTEMPTS)
     first = record.evidence if record.evidence and strikes.value > 1 else evidence
     evidence = msgspec.structs.replace(
         evidence, first_step=first.first_step, score=strikes.value, threshold=MAX_STRIKE_SCORE

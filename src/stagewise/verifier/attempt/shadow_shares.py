@@ -40,7 +40,7 @@ class ShadowShares:
 
     async def run_share(self, link: WorkerLink) -> None:
         tasks, detector = self._tasks, self._tasks.pool.detector
-        if not self._sources.work_items or tasks.replica_hash not in link.replica_hashes:
+        if tasks.replica_hash not in link.replica_hashes:
             return
         record = detector.get_record(link.worker_id)
         if record.evidence and record.evidence.check == "review":
@@ -50,7 +50,6 @@ class ShadowShares:
         share = self._draw_share(link)
         with _occupy_link(link):
             is_delivered, encoded = await self._request_results(share)
-        await self._flag_results(share)
         is_right = encoded is None and await audit_unused_results(tasks, self._auditors, share)
         if is_right and is_delivered and detector.is_suspect(link.worker_id):
             # Its strike may be for a weight gradient, so it sends one however long that takes.
@@ -85,11 +84,14 @@ class ShadowShares:
         ]
 
     async def _request_results(self, share: list[WorkItem]) -> tuple[bool, EncodedGradient | None]:
-        """Return whether all results came back, and the upload unless the link is too slow."""
+        """Return whether all results are usable, and the upload unless the link is too slow."""
         tasks, link, capacity = self._tasks, share[0].link, self._tasks.pool.capacity
-        for request in (tasks.request_forward, tasks.request_backward):
-            if not await tasks.request_all(request, share):
-                return False, None
+        is_delivered = await tasks.request_all(tasks.request_forward, share)
+        is_delivered = is_delivered and await tasks.request_all(tasks.request_backward, share)
+        await self._flag_results(share)
+        flags = (result.flag for work in share for result in work.results.values())
+        if not is_delivered or any(flag and flag.is_violation for flag in flags):
+            return False, None
         if not capacity.can_upload_shadow_share(link):
             return True, None
         encoded = await self._request_upload(share)

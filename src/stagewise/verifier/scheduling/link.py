@@ -103,6 +103,8 @@ class WorkerLink:
         self.last_share_attempt: int | None = None
         """The last attempt in which it got admitted work or a shadow share."""
         self.last_admitted_attempt = -1
+        self.last_task_attempt = 0
+        """The newest attempt that may have sent the worker a task or an audit."""
         self.planned_uplink = 0.0
         """The uplink for which its last share was sized."""
         self.last_error_code: str | None = None
@@ -202,6 +204,7 @@ class WorkerLink:
         pending = PendingRequest(cost, asyncio.get_running_loop().create_future(), resource)
         if resource is None:
             if isinstance(message, Forward | TakeOver | Audit):
+                self.last_task_attempt = max(self.last_task_attempt, message.attempt.number)
                 self._send_deltas_up_to(message.replica_hash)
             self._start_request(message, reply_type, pending)
         else:

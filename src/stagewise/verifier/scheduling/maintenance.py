@@ -95,7 +95,7 @@ class WorkerMaintenance:
         if link in self._newest_attempt[0].initial_links or link.is_draining or link.is_overdue:
             return False
         if detector.is_suspect(link.worker_id):
-            # Only an attempt that opened after the last strike can give another.
+            # Only an attempt without a task before the last strike can give another.
             last_attempt = max(link.last_share_attempt, record.strikes.attempt_number)
             return detector.attempt_number > last_attempt
         interval = 1 if record.needs_shadow_share else SHADOW_INTERVAL_ATTEMPTS

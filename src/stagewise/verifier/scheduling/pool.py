@@ -71,6 +71,7 @@ class WorkerPool:
         if (previous := self.links.get(link.worker_id)) is not None:
             previous.connection.close("the same worker key connected again")
         self.links[link.worker_id] = link
+        link.last_task_attempt = self.detector.attempt_number
 
     def remove_link(self, link: WorkerLink) -> None:
         if self.is_active(link):
@@ -193,11 +194,13 @@ class WorkerPool:
 
     def add_strike(self, worker_id: int, attempt: AttemptId, check: str, detail: str) -> None:
         """Record a wrong result, and tell the worker before it gets any new attempt's task."""
-        if self.detector.add_strike(worker_id, attempt, check, detail):
+        link = self.links.get(worker_id)
+        last_task_attempt = link.last_task_attempt if link else None
+        if self.detector.add_strike(worker_id, attempt, check, detail, last_task_attempt):
             logger.info(
                 "worker %d has a strike in attempt %d: %s", worker_id, attempt.number, detail
             )
-            if (link := self.links.get(worker_id)) is not None:
+            if link is not None:
                 self.request_self_test(link)
 
     def request_self_test(self, link: WorkerLink) -> None:
