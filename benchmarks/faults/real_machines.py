@@ -29,7 +29,7 @@ from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import create_directory
 from stagewise.protocol.status import GetStatus, RunStatus
-from stagewise.testing.history.checker import count_attacked_attempts, find_violations
+from stagewise.testing.history.checker import count_attempts_to_evict, find_violations
 from stagewise.testing.history.events import OPERATOR_NODE, EventWriter, get_history_directory
 from stagewise.testing.history.history import History
 from stagewise.testing.history.recorder import describe_status
@@ -81,7 +81,8 @@ def run_machine(
 @click.option("--seconds", default=600.0, help="Start no command after this time.")
 def run_operator(directory: Path, seconds: float) -> None:
     """Run `configure`, `rollback` and `backup` in random order."""
-    operator, deadline = RandomOperator(RunDirectory(directory), seed=0), time.monotonic() + seconds
+    operator = RandomOperator(RunDirectory(directory), seed=os.getpid())
+    deadline = time.monotonic() + seconds
     while time.monotonic() < deadline:
         operator.run_random_command()
         time.sleep(COMMAND_INTERVAL_SECONDS)
@@ -102,18 +103,14 @@ def check_run(directory: Path) -> None:
 
 
 def print_summary(history: History) -> None:
-    commits = [step.commit for step in history.timeline.steps]
+    commits = [step.commit for step in history.timeline.all_steps]
     for earlier, later in itertools.pairwise(commits):
         if (seconds := later.unix_time - earlier.unix_time) > MIN_REPORTED_INTERVAL_SECONDS:
             start = time.strftime("%H:%M:%S", time.gmtime(earlier.unix_time))
             print(f"{start} UTC: no commit for {seconds:.1f} s after step {earlier.attempt.step}")
     record_counts = Counter(type(record).__name__ for record in history.records)
-    started_count = sum(attack.start_step < len(commits) for attack in history.attacks.values())
-    print(
-        f"{len(history.events)} events; records: {dict(record_counts)}\n"
-        f"{started_count} attackers started, and sent corrupt results in at most "
-        f"{max(count_attacked_attempts(history).values(), default=0)} attempts"
-    )
+    print(f"{len(history.events)} events; records: {dict(record_counts)}")
+    print(f"attempts to evict each attacker that started: {count_attempts_to_evict(history)}")
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """Checks a history against the guarantees. Each check yields one text for each violation."""
 
+import math
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -265,6 +266,18 @@ def count_attacked_attempts(history: History) -> Counter[str]:
         if not is_exempt(result)
     }
     return Counter(name for name, _ in sorted(attacked))
+
+
+def count_attempts_to_evict(history: History) -> dict[str, float]:
+    """Count all attempts from each first corrupt result, including those of the attacker's outages.
+
+    The count is infinite for an attacker that is not evicted.
+    """
+    ends = {history.names[key]: count for key, (count, _) in history.timeline.evictions.items()}
+    return {
+        result.node: ends.get(result.node, math.inf) - result.attempt.number + 1
+        for result in reversed(history.corrupt_microbatches)
+    }
 
 
 def check_eviction_deadline(history: History) -> Iterator[str]:
