@@ -1,6 +1,9 @@
 """Workers move to a stage that has lost its own, under faults."""
 
+import asyncio
 from dataclasses import replace
+from functools import partial
+from itertools import product
 
 import msgspec
 import pytest
@@ -17,9 +20,9 @@ from stagewise.testing.simulator.scenario import create_scenario
 pytestmark = pytest.mark.usefixtures("single_thread")
 
 
-def create_unpinned_scenario(generator):
+def create_unpinned_scenario(generator, rebalance_seconds=2.0):
     scenario = create_scenario(generator)
-    changes = {"local.pin_workers": False, "scheduling.rebalance_seconds": 2.0}
+    changes = {"local.pin_workers": False, "scheduling.rebalance_seconds": rebalance_seconds}
     config = apply_stored_settings(scenario.config, flatten_config(scenario.config) | changes)
     return replace(scenario, config=config, workers_per_stage=7, operator_eviction_slot=None)
 
@@ -78,3 +81,33 @@ def test_workers_that_enrolled_without_is_pinned_move(monkeypatch):
 def test_lost_record_is_caught(monkeypatch):
     monkeypatch.setattr(StageDetector, "import_record", lambda *arguments: None)
     assert any(list_lost_records(seed, monkeypatch) for seed in range(8))
+
+
+class PartitionSimulation(simulation.Simulation):
+    """Cuts off the coordinators and `verifier-0`. The workers' TCP backoff ends last."""
+
+    async def run_episodes(self):
+        cluster = self.cluster
+        self.start_machines()
+        await self.require_commits(6)
+        self.first_record_index = len(self.timeline.records)
+        minority = [cluster.verifiers[0], *cluster.coordinators]
+        verifier_routes, worker_routes = (
+            [(sender.name, receiver.name) for sender, receiver in product(senders, minority)]
+            for senders in (cluster.verifiers[1:], cluster.workers)
+        )
+        cluster.network.blocked_routes.update(verifier_routes + worker_routes)
+        for seconds, routes in ((60, verifier_routes), (15, worker_routes)):
+            await asyncio.sleep(seconds)
+            cluster.network.blocked_routes.subtract(routes)
+        await self.require_commits(2)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_partition_that_stalls_the_ledger_moves_no_worker(seed, monkeypatch):
+    create = partial(create_unpinned_scenario, rebalance_seconds=30.0)
+    monkeypatch.setattr(simulation, "create_scenario", create)
+    run = PartitionSimulation(seed)
+    run.run()
+    records = run.timeline.records[run.first_record_index :]
+    assert not [record for record in records if isinstance(record, Rebalance)]

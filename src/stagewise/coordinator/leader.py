@@ -237,6 +237,9 @@ class Leader:
     def _update_census(self) -> None:
         now, scheduling = asyncio.get_running_loop().time(), self._config.scheduling
         reports = self._list_stage_reports()
+        if self._ledger.stall_cause is not None:
+            # A verifier may be cut off from its workers, and its stage cannot move now.
+            reports = [None] * len(reports)
         self._census.add_reports(self._ledger.state, reports, now, scheduling.rebalance_seconds)
         self._has_due_moves = bool(self._plan_moves())
 
