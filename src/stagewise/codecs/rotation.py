@@ -20,6 +20,8 @@ from stagewise.numerics.vectors import LANE_COUNT, broadcast_scalar, load_vector
 
 ACCELERATOR_CHUNK_BLOCK_COUNT = 128 * CHUNK_BLOCK_COUNT
 """A CPU's chunk fits its cache. An accelerator's chunk amortizes the kernel launches."""
+MULTITHREADED_CHUNK_BLOCK_COUNT = 16 * CHUNK_BLOCK_COUNT
+"""Amortizes the barrier after each operation, which makes four threads slower than one."""
 
 
 def create_signs(label: str, count: int) -> Tensor:
@@ -92,12 +94,14 @@ class BlockRotation:
         self._signs = create_block_signs(block_size, seed, torch.float32, device)
         is_cpu = device.type == "cpu"
         self._chunk_block_count = CHUNK_BLOCK_COUNT if is_cpu else ACCELERATOR_CHUNK_BLOCK_COUNT
+        if is_cpu and torch.get_num_threads() > 1:
+            self._chunk_block_count = MULTITHREADED_CHUNK_BLOCK_COUNT
 
     def rotate_chunks(self, flat: Tensor) -> Iterator[Tensor]:
         """Yield the rotated coordinates of `flat` as new [blocks, block_size] tensors."""
-        signs = self._signs.expand(self._chunk_block_count // CHUNK_BLOCK_COUNT, -1, -1)
-        signs = signs.flatten(0, 1)
-        for chunk in flat.detach().reshape(-1, self._block_size).split(self._chunk_block_count):
+        chunks = flat.detach().reshape(-1, self._block_size).split(self._chunk_block_count)
+        signs = self._signs.expand(-(-len(chunks[0]) // CHUNK_BLOCK_COUNT), -1, -1).flatten(0, 1)
+        for chunk in chunks:
             yield multiply_matrices(chunk * signs[: len(chunk)], self._matrix.T)
 
     def invert_in_place(self, rotated: Tensor) -> None:
