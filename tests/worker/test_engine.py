@@ -160,6 +160,15 @@ def test_batches_hold_one_kind_of_one_attempt():
     assert not can_batch([first] * MAX_BATCH_SIZE, first)
 
 
+def test_steps_in_flight_raise_the_microbatch_limit_but_not_the_task_limit():
+    single = Backward(ATTEMPT, [0], [b""])
+    full = Backward(ATTEMPT, list(range(MAX_BATCH_SIZE)), [b""] * MAX_BATCH_SIZE)
+    assert not can_batch([full], single)
+    assert can_batch([full], full, depth=2)
+    assert not can_batch([full, full], single, depth=2)
+    assert not can_batch([single] * MAX_BATCH_SIZE, single, depth=2)
+
+
 def test_stage_that_does_not_fit_is_refused_with_the_remedy():
     model = ModelConfig(hidden_size=2**18, intermediate_size=2**20, head_count=2**11)
     with pytest.raises(WorkerError, match=r"Stage 1 needs .* GiB of system memory.*--device"):

@@ -19,7 +19,7 @@ MAX_NAME_LENGTH = 64
 MAX_DOWNLOAD_RATE = 2**31 - 1
 MAX_OWNER_WAIT_SECONDS = 1.0
 MAX_PAYLOAD_COUNT = 1024
-MAX_TASK_SIZE = 8
+MAX_TASK_SIZE = 32
 """The microbatches in one `Forward` or `Backward`."""
 MAX_SHARE_SIZE = 2**31 - 1
 ShareSize = Annotated[int, msgspec.Meta(gt=0, le=MAX_SHARE_SIZE)]

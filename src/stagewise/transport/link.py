@@ -87,11 +87,18 @@ class _Shaper:
 
     def enqueue(self, flow: _Flow, chunk: memoryview) -> None:
         """Deliver `chunk` to `flow` after the delay and its transmission time."""
+        now = self._clock()
+        arrival_time = now + self.delay_seconds
+        end_time = max(self._slice_end_time, arrival_time) + len(chunk) / self.bytes_per_second
+        if not self._is_busy and end_time - now < _TIMER_TOLERANCE_SECONDS:
+            self._slice_end_time = end_time  # Most messages on a fast link need no queue.
+            flow.deliver(chunk)
+            return
         flow.queued_byte_count += len(chunk)
-        self._delayed.append((self._clock() + self.delay_seconds, flow, chunk))
+        self._delayed.append((arrival_time, flow, chunk))
         if not self._is_busy:
             self._is_busy = True
-            self._deliver_slices(self._clock())
+            self._deliver_slices(now)
 
     def _handle_timer(self) -> None:
         # Waking a process takes up to a millisecond. This integrator drives the mean error to 0.

@@ -44,13 +44,19 @@ MAX_BATCH_SIZE = 8
 MAX_BATCH_TOKEN_COUNT = 512
 
 
-def can_batch(batch: Sequence[Message], request: Message, max_size: int = MAX_BATCH_SIZE) -> bool:
-    """Return whether `request` can run in one executor call with the requests in `batch`."""
+def can_batch(
+    batch: Sequence[Message], request: Message, max_size: int = MAX_BATCH_SIZE, depth: int = 1
+) -> bool:
+    """Return whether `request` can run in one executor call with the requests in `batch`.
+
+    A call has up to `max_size` tasks, and as many microbatches for each of `depth` steps in flight.
+    """
     if not isinstance(request, Forward | Backward) or type(batch[0]) is not type(request):
         return False
     tasks = [task for task in batch if isinstance(task, Forward | Backward)]
     row_count = sum(len(task.microbatches) for task in (*tasks, request))
-    return request.attempt == tasks[0].attempt and row_count <= max_size
+    has_room = len(tasks) < max_size and row_count <= depth * max_size
+    return request.attempt == tasks[0].attempt and has_room
 
 
 def _is_declined(reply: Message) -> bool:
@@ -82,6 +88,10 @@ class Engine:
     @property
     def max_share_size(self) -> int:
         return self._health.max_share_size
+
+    @property
+    def depth(self) -> int:
+        return max(1, len(self._attempts))
 
     def declare_weights(self) -> Ready:
         return self._replicas.declare_replicas(self.max_share_size)

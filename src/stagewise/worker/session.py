@@ -146,8 +146,8 @@ class Session:
 
     def _take_batch(self) -> tuple[list[Message], list[asyncio.Future[Message]]]:
         batch: list[Message] = []
-        futures, max_size = [], self._engine.max_batch_size
-        while self._queue and (not batch or can_batch(batch, self._queue[0][0], max_size)):
+        futures, limits = [], (self._engine.max_batch_size, self._engine.depth)
+        while self._queue and (not batch or can_batch(batch, self._queue[0][0], *limits)):
             request, future = self._queue.popleft()
             batch.append(request)
             futures.append(future)

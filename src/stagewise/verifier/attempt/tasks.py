@@ -43,6 +43,8 @@ from stagewise.verifier.scheduling.replica_feed import Replica
 
 # Batching saves per-message overhead, but a result waits for the rest of its batch to transfer.
 MAX_TASK_TRANSFER_SECONDS = 0.005
+# Larger tasks also take longer to fill the pipeline, which the other steps in flight hide.
+TASK_SIZE_PER_DEPTH = 8
 # Results are inspected in batches of about this many values, one thread for each. A smaller batch
 # costs more interpreter time for each result, and a larger one delays the event loop.
 INSPECTION_BATCH_ELEMENTS = 2**17
@@ -104,12 +106,16 @@ class StageTasks:
         """Return the relative size of the compressed results so far, or 1 if there were none."""
         return self._compressed_size / self._decompressed_size if self._decompressed_size else 1.0
 
+    def count_transferable(self, link: WorkerLink) -> int:
+        """Return how many hand-offs one message on `link` can carry without delaying others."""
+        count = int(MAX_TASK_TRANSFER_SECONDS * link.uplink / self.codecs.hand_off_size)
+        return max(1, min(MAX_TASK_SIZE, count))
+
     def split_into_batches(self, work_items: Sequence[WorkItem]) -> list[list[WorkItem]]:
         """Split `work_items` into the batches of `request_forward` and `request_backward`."""
-        batches = []
+        batches, max_size = [], TASK_SIZE_PER_DEPTH * self.pool.capacity.depth
         for group in group_by_worker(work_items):
-            transferable = MAX_TASK_TRANSFER_SECONDS * group[0].link.uplink
-            size = max(1, min(MAX_TASK_SIZE, int(transferable / self.codecs.hand_off_size)))
+            size = min(self.count_transferable(group[0].link), max_size)
             batches += [group[start : start + size] for start in range(0, len(group), size)]
         return batches
 

@@ -11,7 +11,7 @@ from stagewise.detection.detector import StageDetector
 from stagewise.detection.uploads.checksum import list_checkable_codecs
 from stagewise.protocol.base import Done
 from stagewise.protocol.records import AttemptId
-from stagewise.protocol.worker import MAX_TASK_SIZE, SelfTest
+from stagewise.protocol.worker import SelfTest
 from stagewise.storage.footprint import MAX_AUTO_UPLOAD_BYTES
 from stagewise.verifier.scheduling.capacity import CapacityModel
 from stagewise.verifier.scheduling.delays import drain_delays
@@ -28,6 +28,8 @@ FREE_DELTA_FLOW_FRACTION = 0.5
 # Nor does a delta that takes at most this many times as long as on the fastest third of the
 # downlinks. With fewer as the reference, colluders could exclude all honest workers.
 MAX_DELTA_RATIO = 8
+# In each step, a worker downloads a delta and about this many operands to audit.
+AUDIT_OPERAND_COUNT = 16
 FLOW_SAMPLE_COUNT = 64
 # The self-test repeats a microbatch on the worker's CPU.
 SELF_TEST_COST = RequestCost(RequestKind.WEIGHTS, microbatch_count=8)
@@ -49,8 +51,7 @@ class WorkerPool:
 
     def __init__(self, config: RunConfig, codecs: StageCodecs, detector: StageDetector) -> None:
         self._config = config
-        # In each step, a worker downloads a delta and about this many operands to audit.
-        self._download_size = codecs.replica.delta_size + 2 * MAX_TASK_SIZE * codecs.hand_off_size
+        self._download_size = codecs.replica.delta_size + AUDIT_OPERAND_COUNT * codecs.hand_off_size
         self._recent_flow_seconds: deque[float] = deque(maxlen=FLOW_SAMPLE_COUNT)
         configured = config.compression.weight_gradient
         names = list_checkable_codecs(codecs.layout) if configured == "auto" else (configured,)
