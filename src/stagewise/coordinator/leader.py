@@ -1,37 +1,25 @@
 """One term of a leading coordinator: enrol workers, place stages, and run attempts."""
 
 import asyncio
-import contextlib
 import logging
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.attempt import Attempt
 from stagewise.coordinator.deferred_records import DeferredRecords
-from stagewise.coordinator.enrolment import (
-    bind_invitations,
-    create_identities,
-    list_unpinned_workers,
-)
 from stagewise.coordinator.health import POLL_SECONDS, HealthMonitor
 from stagewise.coordinator.placement import PlacementPlan, place_stages
-from stagewise.coordinator.rebalancing import WorkerCensus, plan_moves
+from stagewise.coordinator.registry import WorkerRegistry
 from stagewise.coordinator.status import estimate_max_attempt_seconds, estimate_min_attempt_seconds
 from stagewise.coordinator.window import AttemptWindow
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.records import (
     Assignment,
-    Enrolment,
-    InvitationBinding,
     Placement,
-    Rebalance,
     Settings,
-    Unpinning,
-    WorkerMove,
 )
 from stagewise.protocol.settings import get_shared_settings
 from stagewise.protocol.status import DIVERGENCE_PREFIX, RunState, Stall
 from stagewise.protocol.trusted import StageReport
-from stagewise.storage.errors import RecordError
 from stagewise.storage.footprint import estimate_current_footprints
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.settings import select_latest_config
@@ -67,8 +55,7 @@ class Leader:
         }
         self._health = HealthMonitor(peers, list(self._machines), config.cluster.failover_seconds)
         self._refusal: Stall | None = None
-        self._census = WorkerCensus()
-        self._has_due_moves = False
+        self._registry = WorkerRegistry(ledger, host.random, self._list_stage_reports)
         self._refusal_count = 0
         self._retry_time = 0.0
         self._window = AttemptWindow(self._record_attempt_end)
@@ -153,9 +140,10 @@ class Leader:
                 self._required_ledger_length = self._ledger.state.length
                 continue
             if (placements := self._find_new_placements()) is None:
-                if not self._has_due_moves:
+                if not self._registry.has_due_moves:
                     return
-                await self._move_workers()
+                if await self._registry.move_workers(self._config):
+                    self._required_ledger_length = self._ledger.state.length
                 continue
             logger.info("assigning stages to %s", [placement.owner for placement in placements])
             await self._ledger.append(Assignment(placements))
@@ -165,7 +153,7 @@ class Leader:
         """A record that changes what attempts depend on waits until none is open."""
         if self.deferred_records or self._find_new_placements():
             return not self._window
-        if self._has_due_moves:
+        if self._registry.has_due_moves:
             # The reports must include the strikes of the last attempt.
             return not self._window and self._has_current_reports(self._ledger.state.length)
         return self._is_ready()
@@ -234,51 +222,14 @@ class Leader:
     def _list_stage_reports(self) -> list[StageReport | None]:
         return list(map(self.get_stage_report, range(self._config.model.stage_count)))
 
-    def _update_census(self) -> None:
-        now, scheduling = asyncio.get_running_loop().time(), self._config.scheduling
-        reports = self._list_stage_reports()
-        if self._ledger.stall_cause is not None:
-            # A verifier may be cut off from its workers, and its stage cannot move now.
-            reports = [None] * len(reports)
-        self._census.add_reports(self._ledger.state, reports, now, scheduling.rebalance_seconds)
-        self._has_due_moves = bool(self._plan_moves())
-
-    def _plan_moves(self) -> tuple[WorkerMove, ...]:
-        state, config = self._ledger.state, self._config
-        if state.is_paused or state.committed_step_count >= config.training.step_count:
-            return ()
-        start_count = 0 if state.attempt_count else config.scheduling.min_workers_per_stage
-        min_count = max(config.verification.min_live_workers, start_count)
-        reports = self._list_stage_reports()
-        return plan_moves(state, reports, self._census, min_count, self._host.random)
-
-    async def _move_workers(self) -> None:
-        if moves := self._plan_moves():
-            logger.info("moving workers to stages: %s", {m.worker_id: m.stage_index for m in moves})
-            with contextlib.suppress(RecordError):  # An eviction may overtake this record.
-                await self._ledger.append(Rebalance(moves))
-            self._required_ledger_length = self._ledger.state.length
-        self._update_census()
-
     async def _enrol_workers(self) -> None:
         while True:
             await asyncio.sleep(POLL_SECONDS)
             self._health.activity = self._describe_activity()
-            self._update_census()
+            self._registry.update_census(self._config)
             reports = self._health.get_reports()
-            applications = [item for report in reports for item in report.applications]
-            if not applications:
-                continue
-            capacities = self._census.list_capacities()
-            state, generator = self._ledger.state, self._host.random
-            if identities := create_identities(applications, state, capacities, generator):
-                # A revocation may overtake this record. The other applicants are polled again.
-                with contextlib.suppress(RecordError):
-                    await self._ledger.append(Enrolment(identities))
-            if worker_ids := bind_invitations(applications, state):
-                await self._ledger.append(InvitationBinding(worker_ids))
-            if unpinned_ids := list_unpinned_workers(applications, state):
-                await self._ledger.append(Unpinning(unpinned_ids))
+            if applications := [item for report in reports for item in report.applications]:
+                await self._registry.enrol_workers(applications)
 
     def _describe_activity(self) -> str:
         run_state = self.get_run_state()

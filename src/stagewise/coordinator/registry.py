@@ -1,0 +1,81 @@
+"""Appends the records that enrol workers and move them between stages."""
+
+import asyncio
+import contextlib
+import logging
+import random
+from collections.abc import Callable
+
+from stagewise.config import RunConfig
+from stagewise.coordinator.enrolment import (
+    bind_invitations,
+    create_identities,
+    list_unpinned_workers,
+)
+from stagewise.coordinator.rebalancing import WorkerCensus, plan_moves
+from stagewise.protocol.records import (
+    Enrolment,
+    InvitationBinding,
+    Rebalance,
+    Unpinning,
+    WorkerMove,
+)
+from stagewise.protocol.trusted import Application, StageReport
+from stagewise.storage.errors import RecordError
+from stagewise.storage.ledger import Ledger
+
+logger = logging.getLogger(__name__)
+
+
+class WorkerRegistry:
+    """The stages of the workers, during one term of a leader."""
+
+    def __init__(
+        self,
+        ledger: Ledger,
+        generator: random.Random,
+        list_stage_reports: Callable[[], list[StageReport | None]],
+    ) -> None:
+        self._ledger = ledger
+        self._generator = generator
+        self._list_stage_reports = list_stage_reports
+        self._census = WorkerCensus()
+        self.has_due_moves = False
+
+    def update_census(self, config: RunConfig) -> None:
+        now, reports = asyncio.get_running_loop().time(), self._list_stage_reports()
+        if self._ledger.stall_cause is not None:
+            # A verifier may be cut off from its workers, and its stage cannot move now.
+            reports = [None] * len(reports)
+        timeout_seconds = config.scheduling.rebalance_seconds
+        self._census.add_reports(self._ledger.state, reports, now, timeout_seconds)
+        self.has_due_moves = bool(self._plan_moves(config))
+
+    async def enrol_workers(self, applications: list[Application]) -> None:
+        state, capacities = self._ledger.state, self._census.list_capacities()
+        if identities := create_identities(applications, state, capacities, self._generator):
+            # A revocation may overtake this record. The other applicants are polled again.
+            with contextlib.suppress(RecordError):
+                await self._ledger.append(Enrolment(identities))
+        if worker_ids := bind_invitations(applications, state):
+            await self._ledger.append(InvitationBinding(worker_ids))
+        if unpinned_ids := list_unpinned_workers(applications, state):
+            await self._ledger.append(Unpinning(unpinned_ids))
+
+    async def move_workers(self, config: RunConfig) -> bool:
+        """Return whether any move was due. No attempt may be open."""
+        if moves := self._plan_moves(config):
+            logger.info("moving workers to stages: %s", {m.worker_id: m.stage_index for m in moves})
+            with contextlib.suppress(RecordError):  # An eviction may overtake this record.
+                await self._ledger.append(Rebalance(moves))
+        self.update_census(config)
+        return bool(moves)
+
+    def _plan_moves(self, config: RunConfig) -> tuple[WorkerMove, ...]:
+        state = self._ledger.state
+        if state.is_paused or state.committed_step_count >= config.training.step_count:
+            return ()
+        start_count = 0 if state.attempt_count else config.scheduling.min_workers_per_stage
+        min_count = max(config.verification.min_live_workers, start_count)
+        reports = self._list_stage_reports()
+        return plan_moves(state, reports, self._census, min_count, self._generator)
