@@ -88,7 +88,7 @@ def summarize_run(directory: Path, warmup_step_count: int) -> dict:
             f"stage {workers[decision.worker_id]['stage_index']}: {decision.evidence}"
             for record in records
             if isinstance(record, Eviction)
-            for decision in record.convictions
+            for decision in record.decisions
             if not workers[decision.worker_id]["attack"]
         ],
         "validation_loss": summary["validation_loss"],

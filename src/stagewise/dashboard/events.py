@@ -86,7 +86,7 @@ def _get_record_fields(record: Record) -> list[dict[str, Any]]:
         case Rebalance():
             return [{"worker_id": m.worker_id, "stage_index": m.stage_index} for m in record.moves]
         case Eviction():
-            return [msgspec.to_builtins(decision) for decision in record.convictions]
+            return [msgspec.to_builtins(decision) for decision in record.decisions]
     fields = msgspec.to_builtins(record)
     del fields["type"]
     return [fields]

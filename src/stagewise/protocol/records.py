@@ -189,7 +189,8 @@ class Revocation(Record, frozen=True):
 class Eviction(Record, frozen=True):
     """Workers, their keys and their invitations are banned for the rest of the run."""
 
-    convictions: tuple[EvictionDecision, ...]
+    decisions: tuple[EvictionDecision, ...] = msgspec.field(name="convictions")
+    """`name` is the key in stored ledgers."""
 
 
 def create_eviction(decisions: Iterable[EvictionDecision], unix_time: float) -> Eviction:

@@ -249,7 +249,7 @@ class LedgerState(msgspec.Struct):
             self.moved_records[worker.worker_id] = move.record
 
     def _apply_eviction(self, record: Eviction) -> None:
-        for decision in record.convictions:
+        for decision in record.decisions:
             worker = self.workers[decision.worker_id]
             self.eligible_worker_ids[worker.stage_index].discard(worker.worker_id)
             self.evictions.setdefault(

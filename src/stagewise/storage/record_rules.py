@@ -58,7 +58,7 @@ def validate_record(state: LedgerState, record: Record) -> None:
         case Rebalance():
             _validate_rebalance(state, record)
         case Eviction():
-            for decision in record.convictions:
+            for decision in record.decisions:
                 if decision.worker_id not in state.workers:
                     raise RecordError(f"worker {decision.worker_id} is not enrolled")
         case Assignment():

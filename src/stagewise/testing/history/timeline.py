@@ -87,7 +87,7 @@ class Timeline:
                     start = (self.epoch, self.attempt_count)
                     self._stages[names[move.worker_id]].append((start, move.stage_index))
             case Eviction():
-                for item in record.convictions:
+                for item in record.decisions:
                     self.evictions.setdefault(item.worker_id, (self.attempt_count, item.evidence))
             case Refusal():
                 self._end_attempt(record.detectors)

@@ -63,7 +63,7 @@ class RunChecker:
                 detail = f"{type(record).__name__} at index {index} contradicts the reported ledger"
                 raise ViolationError("P2", detail)
             return
-        for item in record.convictions if isinstance(record, Eviction) else ():
+        for item in record.decisions if isinstance(record, Eviction) else ():
             if item.worker_id not in timeline.evictions:
                 self._cluster.events.append(EvictionRecorded(item.worker_id, node="ledger"))
         timeline.add_record(record)
