@@ -45,8 +45,8 @@ queue model, at 2.14, 2.25 and 2.01 s, permits 2.1 to 2.4. A ratio of 10 needs a
 ```sh
 options="--machines HOSTS --index I --secret TEXT --new --run-dir DIR --stop-with-coordinator --steps 20
     --warmup-steps 9 --attack mixed,count=48 --set data.validation_fraction=0 --set training.seed=S"
-python benchmarks/multi_machine.py $options
-PYTHONPATH=BASELINE_CHECKOUT/src python benchmarks/baseline_multi_machine.py $options
+python benchmarks/goodput/multi_machine.py $options
+PYTHONPATH=BASELINE_CHECKOUT/src python benchmarks/goodput/baseline_multi_machine.py $options
 ```
 
 ## `home` on one machine
@@ -70,12 +70,12 @@ once a second, on a machine with 126 GiB and without `local.memory_limit_gib`.
 
 ## Commands for one machine
 
-The baseline has no `benchmarks/goodput.py`. Run the current script in a checkout of each commit,
+The baseline has no `benchmarks/goodput/goodput.py`. Run the current script in a checkout of each commit,
 after one short run that fills the kernel cache:
 
 ```sh
 export OMP_NUM_THREADS=1 PYTHONPATH=$PWD/src
-goodput="python CURRENT_CHECKOUT/benchmarks/goodput.py --set data.validation_fraction=0"
+goodput="python CURRENT_CHECKOUT/benchmarks/goodput/goodput.py --set data.validation_fraction=0"
 taskset -c 0-15 $goodput --preset tiny --workers-per-stage 1 --steps 18 --warmup-steps 3
 taskset -c 0-15 $goodput --preset tiny --workers-per-stage 30 --steps 10 --warmup-steps 3
 $goodput --preset home --attack mixed,count=48 --steps 22 --warmup-steps 4

@@ -9,7 +9,7 @@ The harness has the disturbances but takes over 1 s a step at that size. The rea
 
 ## Decision
 
-`benchmarks/clean_cluster.py` runs the production nodes, and a `NodeSpec.hook` adds the disturbances.
+`benchmarks/detection/clean_cluster.py` runs the production nodes, and a `NodeSpec.hook` adds the disturbances.
 
 | Disturbance | How | Rejected |
 |---|---|---|

@@ -33,7 +33,7 @@ within 2 attempts while each product counted, and within 5 with one event for ea
 
 ## Measurements
 
-`benchmarks/slow_attackers.py`: the most attempts to eviction among a doubled, a random and a constant
+`benchmarks/detection/slow_attackers.py`: the most attempts to eviction among a doubled, a random and a constant
 gradient, one run each. The slowest uplink of a run is at the last stage, whose messages are largest.
 
 | Uplink in Mbit/s | 2 | 1 | 0.5 | 0.25 |

@@ -7,7 +7,7 @@ detector is safe there, and say little about a user's first run with two workers
 
 ## Decision
 
-`benchmarks/clean_stress.py` runs many short harness runs. A case is a function of its name, and ends
+`benchmarks/detection/clean_stress.py` runs many short harness runs. A case is a function of its name, and ends
 after 400 steps, a time limit (25 s in these sweeps), a false eviction or 30 refusals in a row.
 
 | Profile | Draws |
@@ -17,8 +17,8 @@ after 400 steps, a time limit (25 s in these sweeps), a false eviction or 30 ref
 | `attacked` | As `usual`, with one gross or quiet attacker, to find cascade blame |
 
 ```
-python benchmarks/clean_stress.py --seeds 0 100 --seconds 25 --processes 8 > results.jsonl
-python benchmarks/clean_stress_report.py results.jsonl
+python benchmarks/detection/clean_stress.py --seeds 0 100 --seconds 25 --processes 8 > results.jsonl
+python benchmarks/detection/clean_stress_report.py results.jsonl
 ```
 
 Breadth found more than length. The first 794 cases took seven minutes on 56 cores, and 31 of them

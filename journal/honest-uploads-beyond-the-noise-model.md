@@ -1,6 +1,6 @@
 # Honest uploads that the noise model does not describe
 
-`benchmarks/clean_stress.py` runs short random configurations. On 0.2.0, the upload checks evicted an
+`benchmarks/detection/clean_stress.py` runs short random configurations. On 0.2.0, the upload checks evicted an
 honest worker in 36 of 1,477 cases, several of them with ordinary settings.
 
 | Cause | How it was found | Correction |

@@ -13,7 +13,7 @@ The filter compares a share's median slope with the larger of the peers' median 
 The sweep has 18 cases: seeds 0 to 2, and start steps 10, 25, 30, 35, 45 and 70.
 
 ```
-python benchmarks/attack_matrix.py --set model.stage_count=2 --set model.layer_count=2 \
+python benchmarks/detection/attack_matrix.py --set model.stage_count=2 --set model.layer_count=2 \
     --set training.microbatch_count=128 --seed 0 --start-step 30 \
     --attack scale,factor=2,target=input_gradient,count=4,stage=1
 ```

@@ -2,13 +2,13 @@
 
 ## Problem
 
-AdamW loses more to [stale gradients](stale-gradients.md) than Muon, and learns more slowly. Muon's
+AdamW loses more to [stale gradients](../docs/training.md#stale-gradients) than Muon, and learns more slowly. Muon's
 five Newton-Schulz iterations cost 10.4 GFLOP for a `home` stage and 43 TFLOP for a 7B stage, on the
 critical path of each commit. A verifier must work without a GPU.
 
 ## Cost
 
-`benchmarks/optimizer_step.py`, on virtual AMD Zen 5 cores. A step includes the replica delta, both
+`benchmarks/kernels/optimizer_step.py`, on virtual AMD Zen 5 cores. A step includes the replica delta, both
 hashes and the log. One such core multiplies bfloat16 matrices at 230 to 290 GFLOP/s.
 
 | Stage | Cores | AdamW | Muon | Muon's products at 260 GFLOP/s a core |

@@ -9,7 +9,7 @@ no TLS records. The question was how much that hides.
 |---|---|
 | A machine for each worker, capped by the network | Tried earlier with 14 workers. The caps were symmetric and the packets had 60 KB, which is 120 ms at 4 Mbit/s. Uploads took 2.5 s against 1.1 s emulated. The runs below, with 1,500-byte packets, show no such difference. |
 | A network namespace for each worker, with `netem` | The machines' kernel has no `netem`. |
-| **A namespace with a `tbf` queue in each direction, and the network's delay for each machine** | Chosen: `benchmarks/kernel_links.py`. The rates are exactly the drawn ones. Workers are assigned to machines by their drawn round trip. |
+| **A namespace with a `tbf` queue in each direction, and the network's delay for each machine** | Chosen: `benchmarks/goodput/kernel_links.py`. The rates are exactly the drawn ones. Workers are assigned to machines by their drawn round trip. |
 
 What still differs from a home link:
 

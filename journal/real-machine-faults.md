@@ -7,7 +7,7 @@ on loopback, and the simulator only models what we thought of.
 
 ## Method
 
-`benchmarks/multi_machine.py` on six virtual machines with 2 cores each: 6 stages, 10 workers a stage
+`benchmarks/goodput/multi_machine.py` on six virtual machines with 2 cores each: 6 stages, 10 workers a stage
 spread over all machines, 64 microbatches, and six attackers that start at different steps. Two runs
 shared the machines: one with SQLite and one coordinator, and one with three coordinators and etcd on
 three more machines. A tenth machine polled the status every 30 ms, and logged each reported step with

@@ -9,7 +9,7 @@ up to twice those of an idle machine, and wall times mean little.
 
 ## Event loop stalls
 
-`python benchmarks/wire_stalls.py` runs a 10 ms timer in every node of a local cluster, and dumps
+`python benchmarks/real_size/wire_stalls.py` runs a 10 ms timer in every node of a local cluster, and dumps
 all stacks when the timer is late. `cluster.failover_seconds` is 2. Single runs, loaded.
 
 | Cluster | Longest verifier stall before | After | Longest worker stall before | After |
@@ -51,7 +51,7 @@ virtual time.
 
 ## Hand-offs
 
-`python benchmarks/wire.py hand-offs`, bfloat16, loaded, one thread for each library. The payloads
+`python benchmarks/real_size/wire.py hand-offs`, bfloat16, loaded, one thread for each library. The payloads
 alone are 4.3 GB.
 
 | Change | CPU seconds | Peak |
@@ -106,7 +106,7 @@ Decoded uploads also reuse their memory. The gain of that alone was not measured
 
 ## Uploads, optimizer and log
 
-`python benchmarks/wire.py weights --arrival-seconds 0 8`: 405M parameters, 30 int2 uploads, 16 Zen 5
+`python benchmarks/real_size/wire.py weights --arrival-seconds 0 8`: 405M parameters, 30 int2 uploads, 16 Zen 5
 cores, load 19 to 47, two steps each. The target is 5 s in 32 GB. The time is missed by 4 to 5 times.
 
 | Uploads arrive | Check and sum | Optimize | Store | After the last upload | Peak |
@@ -126,7 +126,7 @@ tiled form of the checksum, and was [built later](codec-kernels.md).
 
 ## The whole chain
 
-`taskset -c 16-31 python benchmarks/wire_chain.py --microbatches 64 --steps 2`, Zen 5, load 21,
+`taskset -c 16-31 python benchmarks/real_size/wire_chain.py --microbatches 64 --steps 2`, Zen 5, load 21,
 single runs. Workers are elementwise, and the checks are computed but their verdicts are ignored.
 
 | TLS library | Microbatches/s | CPU ms for each stage and microbatch: verifier, worker |
@@ -147,5 +147,5 @@ time before this change was not separated from the heap's growth.
 
 ## GPU
 
-No GPU was available. `benchmarks/executor_gpu.py` has run only with `--device cpu`, so the CUDA
+No GPU was available. `benchmarks/kernels/executor_gpu.py` has run only with `--device cpu`, so the CUDA
 executor and stages with both GPU and CPU workers are unmeasured.

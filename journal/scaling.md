@@ -9,7 +9,7 @@ The 24 machines of [real-links.md](real-links.md), at `7c7b285`. The round trips
 The network limits the verifiers to 97.7 Mbit/s, or to 391 in the last row.
 
 ```sh
-python benchmarks/multi_machine.py --machines HOSTS --index I --secret TEXT --new --run-dir DIR \
+python benchmarks/goodput/multi_machine.py --machines HOSTS --index I --secret TEXT --new --run-dir DIR \
     --kernel-links --spread-workers 8 --stop-with-coordinator --steps 8 --warmup-steps 3 \
     --set local.workers_per_stage=128 --set training.microbatch_count=1024 \
     --set local.rate_scale=0.009765625 --set local.memory_limit_gib=1000 --set data.validation_fraction=0
@@ -43,7 +43,7 @@ hand-offs, 1/16 of its rates and 4 times its delays, which stands for links 4 ti
 release 0.2.0. Other work ran on the same 32 cores, at a higher priority.
 
 ```sh
-python benchmarks/goodput.py --preset home --workers-per-stage 128 --steps 9 --warmup-steps 3 \
+python benchmarks/goodput/goodput.py --preset home --workers-per-stage 128 --steps 9 --warmup-steps 3 \
     --set training.microbatch_count=1024 --set model.hidden_size=128 --set model.intermediate_size=344 \
     --set model.sequence_length=16 --set local.rate_scale=0.00244140625 --set local.delay_scale=0.4 \
     --set local.memory_limit_gib=55 --set data.validation_fraction=0

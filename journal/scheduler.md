@@ -11,7 +11,7 @@ an attacker can aim its corruption at one honest neighbour.
 
 ## Queue model
 
-`benchmarks/roofline.py` replays a step over the preset's links with computers that take no time.
+`benchmarks/goodput/roofline.py` replays a step over the preset's links with computers that take no time.
 Variants ran in a scratch copy of it, on three draws of the links with four seeds each. Times are
 seconds, for 16 of 27 workers a stage.
 

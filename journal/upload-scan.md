@@ -106,5 +106,5 @@ at the last stage.
 The signs that the codec applies to each block were the same for every upload. When a few inner
 channels dominate a gradient, the error of a quiet column is then one fixed pattern over the rows. Adam
 accumulates that pattern in the weights, and the scale residual of every honest worker grows beyond
-its noise model. `benchmarks/clean_stress.py usual/32` evicted an honest worker at step 41 for this
+its noise model. `benchmarks/detection/clean_stress.py usual/32` evicted an honest worker at step 41 for this
 reason. The seed now selects a window of a table of twice the length, which costs no copy.
