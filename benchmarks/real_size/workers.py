@@ -89,13 +89,12 @@ class Replies:
     def _count_measurements(self, request: messages.Audit) -> int:
         model, operands = self._layout.model, request.operands
         hand_off_count = -(-model.hidden_size // CHANNELS_PER_SAMPLE) + 1
-        token_measurement_count = 2 if self._layout.is_last else hand_off_count
+        token_counts = [2 if self._layout.is_last else hand_off_count]
         if operands.output_gradients is not None and not self._layout.is_first:
-            token_measurement_count += hand_off_count
-        token_count = len(operands.inputs) * model.sequence_length
-        return token_count * token_measurement_count + count_projections(
-            len(sample.unit_exponents) if (sample := request.gradient_sample) else 0
-        )
+            token_counts.append(hand_off_count)
+        row_size = sum(count * model.sequence_length + 1 for count in token_counts)
+        value_count = len(sample.unit_exponents) if (sample := request.gradient_sample) else 0
+        return len(operands.inputs) * row_size + count_projections(value_count)
 
 
 async def run_worker(joiner: Joiner, replies: Replies, downloads_weights: bool) -> None:

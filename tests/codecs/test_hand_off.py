@@ -95,7 +95,8 @@ def test_is_finite_agrees_with_decode(name, count, value):
     tensors[0, 2, :count] = value
     payloads = codec.encode(tensors)
     assert codec.is_finite(payloads[0]) == bool(codec.decode(payloads).isfinite().all())
-    assert codec.is_finite(payloads[0], 1e6) == bool(codec.decode(payloads).abs().max() < 1e6)
+    expected = codec.decode(payloads).abs().max().item()
+    assert (codec.measure_magnitude(payloads[0]) < 1e6) == (expected < 1e6)
 
 
 @pytest.mark.parametrize("shape", [(32, 256), (7, 576), (5, 38), (1, 7)])

@@ -31,12 +31,12 @@ def create_values(*shape):
     return np.random.default_rng(0).standard_normal(shape, np.float32)
 
 
-def compute_deviation(codec_name, sent, repeated):
+def compute_deviation(codec_name, sent, repeated, seed=SEED):
     codec = HandOffCodec(codec_name, *sent.shape[1:])
     cells = codec.decode_cells(codec.encode(torch.from_numpy(sent)))
-    columns = measure_cells(*cells, SEED).reshape(3, -1)
+    columns = measure_cells(*cells, seed).reshape(3, -1)
     claim = Claim(CLAIMANT_ID, "activation", np.arange(columns.shape[1]), *columns, False)
-    return claim.compute_deviation(HandOffProbe(SEED, sent.shape).measure_values(repeated).ravel())
+    return claim.compute_deviation(HandOffProbe(seed, sent.shape).measure_values(repeated).ravel())
 
 
 @CODEC_CASES
@@ -58,6 +58,15 @@ def test_one_forged_value_exceeds_the_tolerance(codec_name, value):
     values, forged = create_values(4, 64, 320), create_values(4, 64, 320)
     forged[2, 30, 100] = value
     assert compute_deviation(codec_name, forged, values) > TOLERANCE
+
+
+@CODEC_CASES
+@pytest.mark.parametrize("errors", [[1e4, -1e4], [1e4] * 5], ids=["opposite", "wide cells"])
+def test_large_errors_exceed_the_tolerance_for_every_seed(codec_name, errors):
+    values, forged = create_values(1, 32, 32), create_values(1, 32, 32)
+    forged[0, 3, : len(errors)] += errors
+    deviations = (compute_deviation(codec_name, forged, values, seed) for seed in range(1000))
+    assert min(deviations) > TOLERANCE
 
 
 def decide_dispute(claimed, reviewed, quorum, rounding_error=1e-6, is_violation=False):
@@ -87,6 +96,24 @@ def test_only_a_quorum_outvotes(claimed, reviewed, quorum, is_confirmed, is_fina
     ruling = decide_dispute(claimed, reviewed, quorum)
     assert (ruling.is_confirmed, ruling.is_final) == (is_confirmed, is_final)
     assert ruling.outvoted.keys() == outvoted
+
+
+@pytest.mark.parametrize(
+    ("claimed", "reviewed", "rounding_error", "is_final", "expected_ids"),
+    [
+        pytest.param(0.6, [-0.6, 0, 0, 0], 0.05, True, {0, 1}, id="opposite errors"),
+        pytest.param(0, [1.5, 0, 0], 0.3, True, {1}, id="reviewer below the blame margin"),
+        pytest.param(0.1, [-0.95, -0.8, 0], 0.05, False, set(), id="colluder between them"),
+        pytest.param(0, [1.5, 0, 0], 2, True, set(), id="rounding errors"),
+    ],
+)
+def test_dispute_costs_an_imprecise_party(
+    claimed, reviewed, rounding_error, is_final, expected_ids
+):
+    reviewed = TOLERANCE * np.array(reviewed)
+    ruling = decide_dispute(TOLERANCE * claimed, reviewed, 3, TOLERANCE * rounding_error)
+    assert ruling.is_confirmed
+    assert (ruling.is_final, set(ruling.imprecise_ids)) == (is_final, expected_ids)
 
 
 def test_violation_decides_between_two_workers_unless_it_is_reproduced():

@@ -45,7 +45,8 @@ def create_attacker(text, events, exchange=None):
     "name",
     sorted(
         BUILT_IN_ADVERSARIES.keys()
-        - {"false_reviewer", "upload_backdoor", "inflated_scales", "inflated_head_row"}
+        - {"false_reviewer", "cancelling_gradients"}
+        - {"upload_backdoor", "inflated_scales", "inflated_head_row"}
     ),
 )
 def test_built_in_attacks_once_with_valid_shapes(name):

@@ -1,6 +1,27 @@
 """Attacks on the logic of the audit. See journal/independent-attacks.md."""
 
-from tests.testing.harness_runs import assert_evicted_without_damage, run_attacks
+import collections
+
+import pytest
+
+from stagewise.detection.detector import StageDetector
+from stagewise.verifier.attempt.auditors import Auditors
+from tests.testing.harness_runs import assert_evicted_without_damage, create_harness, run_attacks
+
+TWO_STAGES = ("model.stage_count=2", "model.layer_count=2")
+
+
+@pytest.fixture
+def audit_requests(monkeypatch):
+    """For each audit case, `is_dispute` of each of its requests."""
+    requests, send_audit = collections.defaultdict(list), Auditors._send_audit
+
+    def record_audit(self, case, link, is_dispute):
+        requests[case].append(is_dispute)
+        return send_audit(self, case, link, is_dispute)
+
+    monkeypatch.setattr(Auditors, "_send_audit", record_audit)
+    return requests
 
 
 def test_inflated_scales_do_not_widen_the_tolerance():
@@ -13,7 +34,8 @@ def test_inflated_scales_do_not_widen_the_tolerance():
 def test_one_inflated_row_does_not_widen_its_tolerance():
     result = run_attacks(
         ["inflated_head_row,count=2"],
-        *("model.stage_count=2", "model.layer_count=2", "compression.weight_gradient=int0.5"),
+        *TWO_STAGES,
+        "compression.weight_gradient=int0.5",
         *("local.workers_per_stage=5", "training.microbatch_count=12"),
         "optimizer.learning_rate=0.03",
         start_step=30,
@@ -33,3 +55,59 @@ def test_huge_input_gradient_does_not_overflow_honest_uploads():
     attack = "scale,factor=1e20,target=input_gradient,stage=2,probability=0.2,reviewer=honest"
     result = run_attacks([attack], attempt_limit=6, stops_early=False)
     assert (result.attempt_count, result.corrupted_count) == (result.step_count, 0)
+
+
+@pytest.mark.parametrize(
+    ("attack", "stage_index"), [("overflow_boundary", 0), ("cancelling_gradients", 1)]
+)
+def test_corrupt_operands_give_the_other_stage_no_strike(monkeypatch, attack, stage_index):
+    strike_counts = collections.Counter()
+
+    def count_strike(detector, *arguments):
+        """Without a record of its strikes, the attacker keeps its admitted work."""
+        strike_counts[detector._layout.stage_index] += 1
+
+    monkeypatch.setattr(StageDetector, "add_strike", count_strike)
+    overrides = ("local.workers_per_stage=5", "local.alternate_kernel_fraction=0.3")
+    with create_harness(*TWO_STAGES, *overrides) as harness:
+        harness.add_attacks([f"{attack},stage={stage_index}"])
+        harness.run_steps(25)
+    assert strike_counts.keys() == {stage_index}
+
+
+def test_errors_within_the_tolerance_cannot_start_disputes_indefinitely(audit_requests):
+    with create_harness(*TWO_STAGES, "local.workers_per_stage=9") as harness:
+        harness.add_attacks(["opposite_errors,stage=1,count=3"])
+        harness.run_steps(15)
+        assert any(map(any, audit_requests.values()))
+        audit_requests.clear()
+        harness.run_steps(30)  # The second backoff lasts 32 attempts.
+        assert not any(record.false_strike for record in harness.get_worker_records())
+    assert not any(map(any, audit_requests.values()))
+
+
+def test_large_input_gradient_gets_more_auditors(monkeypatch):
+    auditor_counts = []
+
+    async def confirm_claims(auditors, case, auditor_count):
+        if any(claim.result_name == "input gradient" for claim in case.claims):
+            auditor_counts.append(auditor_count)
+        return []
+
+    monkeypatch.setattr(Auditors, "find_unconfirmed", confirm_claims)
+    with create_harness(*TWO_STAGES) as harness:
+        harness.run_steps(4)
+        assert max(auditor_counts) <= 3
+        harness.add_attacks(["token_scale,factor=1e4,target=input_gradient,stage=1"])
+        harness.run_steps(9)
+    assert max(auditor_counts) == 6
+
+
+def test_shadow_shares_of_a_suspect_get_no_extra_auditors(audit_requests):
+    with create_harness(*TWO_STAGES) as harness:
+        harness.add_attacks(["upload_poisoning,size=0.01,max_count=3,stage=0"])
+        harness.run_steps(15)
+        assert any(map(any, audit_requests.values()))
+        audit_requests.clear()
+        harness.run_steps(20)
+    assert max(map(len, audit_requests.values())) <= 2

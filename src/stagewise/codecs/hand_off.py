@@ -115,17 +115,18 @@ class HandOffCodec:
         kernels.decode_int8_cells(self.view_payloads(payloads), centers, radii)
         return centers, radii
 
-    def is_finite(self, payload: bytes, limit: float = math.inf) -> bool:
-        """Return whether every magnitude in `payload` is below `limit`, without decoding it."""
+    def is_finite(self, payload: bytes) -> bool:
+        return math.isfinite(self.measure_magnitude(payload))
+
+    def measure_magnitude(self, payload: bytes) -> float:
+        """Return an upper bound on the magnitudes in `payload`, or NaN, without decoding it."""
         data = np.frombuffer(payload, np.uint8)
-        if self.name == "float32":
-            return kernels.is_float32_below(data, limit)
-        if self.name == "bfloat16":
-            return kernels.is_bfloat16_below(data, limit)
+        if self.name in FLOAT_TYPES:
+            size = len(data) if self.name == "float32" else 0
+            return kernels.find_max_magnitude(data[:size], data[size:], 1)
         outlier_values = data[4 * self._outlier_count : 8 * self._outlier_count]
         scales = data[8 * self._outlier_count : -self._element_count]
-        are_scales_below = kernels.is_bfloat16_below(scales, limit / kernels.MAX_LEVEL)
-        return are_scales_below and kernels.is_float32_below(outlier_values, limit)
+        return kernels.find_max_magnitude(outlier_values, scales, kernels.MAX_LEVEL)
 
     def _check_sizes(self, payloads: Sequence[bytes]) -> None:
         for size in set(map(len, payloads)):

@@ -263,14 +263,12 @@ def decode_int8_cells(hand_offs: EncodedHandOffs, centers: np.ndarray, radii: np
             values[indices[outlier]], value_radii[indices[outlier]] = outliers[outlier], 0
 
 
-@compile_kernel(types.boolean(Payload, types.float64))
-def is_float32_below(payload: np.ndarray, limit: float) -> bool:
-    return bool(np.int32(_find_max_magnitude(payload.view(np.int32))).view(np.float32) < limit)
-
-
-@compile_kernel(types.boolean(Payload, types.float64))
-def is_bfloat16_below(payload: np.ndarray, limit: float) -> bool:
-    codes, maximum = payload.view(np.uint16), np.uint16(0)
+@compile_kernel(float32(Payload, Payload, float32))
+def find_max_magnitude(float32_data: np.ndarray, bfloat16_data: np.ndarray, factor: float) -> float:
+    """Multiply the bfloat16 values by `factor` first. The result is NaN if any value is."""
+    codes, maximum = bfloat16_data.view(np.uint16), np.uint16(0)
     for index in range(len(codes)):
         maximum = max(maximum, np.uint16(codes[index] & 0x7FFF))
-    return bool(np.uint32(maximum << 16).view(np.float32) < limit)
+    scaled = np.float32(np.uint32(maximum << 16).view(np.float32) * factor).view(np.int32)
+    largest = max(scaled & _MAGNITUDE_MASK, _find_max_magnitude(float32_data.view(np.int32)))
+    return float(np.int32(largest).view(np.float32))

@@ -28,10 +28,11 @@ class StageCodecs:
         self.layout = layout
         self.hand_off = HandOffCodec(compression.hand_off, token_count, layout.model.hidden_size)
         self._loss = HandOffCodec("float32", token_count, 1)
+        self.output = self._loss if layout.is_last else self.hand_off
         self._gradient_codecs: dict[str, GradientCodec] = {}
         self.replica = ReplicaCodec(layout, compression.weights)
         self.hand_off_size = self.hand_off.payload_size
-        self.output_size = self._loss.payload_size if layout.is_last else self.hand_off_size
+        self.output_size = self.output.payload_size
         self.input_gradient_size = 0 if layout.is_first else self.hand_off_size
         self.residual: ResidualCodec | None = None
         """Compresses a result given its task's input. An end stage has no input of that shape."""
@@ -63,7 +64,7 @@ class StageCodecs:
 
     def decode_output_cells(self, payloads: Sequence[bytes]) -> tuple[np.ndarray, np.ndarray]:
         """See `HandOffCodec.decode_cells`. Losses have the shape [batch, tokens, 1]."""
-        return (self._loss if self.layout.is_last else self.hand_off).decode_cells(payloads)
+        return self.output.decode_cells(payloads)
 
     def decode_input_gradient_cells(
         self, payloads: Sequence[bytes]
@@ -71,7 +72,7 @@ class StageCodecs:
         return self.hand_off.decode_cells(payloads)
 
     def is_output_finite(self, payload: bytes) -> bool:
-        return (self._loss if self.layout.is_last else self.hand_off).is_finite(payload)
+        return self.output.is_finite(payload)
 
     def is_input_gradient_finite(self, payload: bytes) -> bool:
         return self.hand_off.is_finite(payload)

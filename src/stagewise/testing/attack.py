@@ -52,6 +52,9 @@ BUILT_IN_ADVERSARIES = {
     "inflated_head_row": "audit_evasion:InflatedHeadRow",
     "absent_token_gradient": "audit_evasion:AbsentTokenGradient",
     "false_sensitivity": "audit_evasion:FalseSensitivity",
+    "opposite_errors": "audit_evasion:OppositeErrors",
+    "overflow_boundary": "audit_evasion:OverflowBoundary",
+    "cancelling_gradients": "audit_evasion:CancellingGradients",
     "bit_flip": "device_faults:BitFlip",
 }
 """By name, `module:Class` in `stagewise.testing.adversaries`."""

@@ -35,6 +35,8 @@ class Claim:
     """The magnitudes to which `TOLERANCE` is relative."""
     is_violation: bool
     """Whether the statistical checks found one of these results impossible."""
+    rounding_error: float = 0.0
+    """The deviation that rounding outside the repeated work can cause. It confirms nothing."""
 
     @np.errstate(over="ignore")
     def compute_deviation(self, measurements: np.ndarray) -> float:
@@ -68,12 +70,11 @@ def measure_cells(
 
 def _compute_columns(probe: HandOffProbe, centers: np.ndarray, radii: np.ndarray) -> np.ndarray:
     measured = probe.measure_values(centers)
-    columns = _bound_measurements(measured, centers, radii, probe.channels, probe.multipliers)
-    return columns.reshape(3, len(centers), -1)
+    return _bound_measurements(measured, centers, radii, probe.channels, probe.multipliers)
 
 
 @compile_kernel(
-    float64[:, :, :, ::1](float64[:, :, ::1], TOKENS_TYPE, TOKENS_TYPE, *PROBE_TYPES),
+    float64[:, :, ::1](float64[:, ::1], TOKENS_TYPE, TOKENS_TYPE, *PROBE_TYPES),
     fastmath={"reassoc"},
 )
 def _bound_measurements(
@@ -86,20 +87,28 @@ def _bound_measurements(
     """Token losses have one channel, and their unit is at least one nat."""
     batch_size, token_count, channel_count = centers.shape
     columns, sizes = np.empty((3, *measured.shape)), np.empty(token_count)
+    stride = channels.shape[2] + 1
     for row in range(batch_size):
+        radius_energy = 0.0
         for token in range(token_count):
             energy = squared_radius = 0.0
             for channel in range(channel_count):
                 center = np.float64(centers[row, token, channel])
-                radius = np.float64(radii[row, token, channel]) * multipliers[channel]
+                radius = np.float64(radii[row, token, channel])
                 energy += center * center
-                squared_radius += radius * radius
+                radius_energy += radius * radius
+                squared_radius += (radius * multipliers[channel]) ** 2
             sizes[token] = np.sqrt(energy / channel_count)
-            for sample in range(channels.shape[2]):
-                columns[1, row, token, sample] = radii[row, token, channels[row, token, sample]]
-            columns[1, row, token, -1] = PROJECTION_RADIUS_FACTOR * np.sqrt(squared_radius)
+            start = token * stride
+            for sample in range(stride - 1):
+                columns[1, row, start + sample] = radii[row, token, channels[row, token, sample]]
+            columns[1, row, start + stride - 1] = PROJECTION_RADIUS_FACTOR * np.sqrt(squared_radius)
+        columns[1, row, -1] = np.sqrt(radius_energy / radii[row].size)
         floor = MEAN_TOKEN_FRACTION * sizes.mean() if channel_count > 1 else 1.0
-        for token, sample in np.ndindex(measured.shape[1:]):
-            columns[0, row, token, sample] = value = measured[row, token, sample]
-            columns[2, row, token, sample] = abs(value) + sizes[token] + floor + MIN_UNIT
+        for index in range(measured.shape[1]):
+            columns[0, row, index] = value = measured[row, index]
+            columns[2, row, index] = abs(value) + floor + MIN_UNIT
+        for token, sample in np.ndindex(token_count, stride):
+            columns[2, row, token * stride + sample] += sizes[token]
+        columns[2, row, -1] += measured[row, -1]
     return columns

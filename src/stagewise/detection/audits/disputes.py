@@ -6,6 +6,7 @@ agreement where float32 does not determine the result, as in a diverged model.
 """
 
 import math
+from collections import Counter
 from collections.abc import Mapping, Set
 from typing import NamedTuple
 
@@ -18,8 +19,14 @@ BLAME_MARGIN = 8
 MAX_ROUNDING_ERROR = 100 * TOLERANCE
 """A hand-off that float32 leaves more uncertain than this is not confirmed. A weight gradient has
 no such limit, because the terms of its tokens cancel at an optimum."""
+MAX_IMPRECISION = TOLERANCE / 4
+"""A contradiction needs one result twice this far from the truth. Honest results are within this
+distance of each other, or within the effect of the perturbation."""
 MAX_OFFLINE_POPULATION = 30
 """Workers that left stay enrolled, so they raise the quorum only up to that of this many."""
+
+Distances = Mapping[int, Mapping[int, float]]
+"""Between the results of two workers, by their IDs."""
 
 
 class Review(NamedTuple):
@@ -38,7 +45,9 @@ class Ruling(NamedTuple):
     """Whether a quorum stands behind it. Otherwise more reviews may change it."""
     outvoted: dict[int, float]
     """The relative error of each worker that is wrong: the claimant, or reviewers."""
-    is_reproducible: bool = True
+    is_reproducible: bool
+    imprecise_ids: list[int]
+    """The workers that differ from a quorum, even if by too little for a strike."""
 
 
 def compute_quorum(enrolled_count: int, connected_count: int) -> int:
@@ -65,7 +74,8 @@ def evaluate_dispute(
         return _count_votes(claim, reviews, quorum)
     others = {key: review for key, review in reviews.items() if key not in violator_ids}
     if len(others) < quorum:
-        return _count_votes(claim, reviews, quorum)._replace(is_final=False, outvoted={})
+        ruling = _count_votes(claim, reviews, quorum)
+        return ruling._replace(is_final=False, outvoted={}, imprecise_ids=[])
     ruling = _count_votes(claim, others, quorum)
     return ruling._replace(is_confirmed=ruling.is_confirmed and ruling.is_final)
 
@@ -87,34 +97,51 @@ def _count_votes(claim: Claim, reviews: Mapping[int, Review], quorum: int) -> Ru
     is_reproducible = rounding_error <= MAX_ROUNDING_ERROR or claim.result_name == "weight gradient"
     tolerance = max(TOLERANCE, rounding_error if is_reproducible else 0.0)
     vote_count = 1 + sum(deviation <= tolerance for deviation in deviations.values())
+    distances = {
+        center_id: {
+            key: claim.compute_distance(item.measurements, reviews[center_id].measurements)
+            for key, item in reviews.items()
+        }
+        | {claim.worker_id: deviations[center_id]}
+        for center_id in rounding_errors
+    }
+    # Unless rounding explains a dispute, it ends only when it has cost one of its parties.
+    is_explained = rounding_error > 2 * MAX_IMPRECISION
+    voters = {} if is_explained else distances | {claim.worker_id: deviations}
+    imprecise_ids = _find_imprecise(voters, rounding_errors, majority)
     if len(reviews) < quorum and claim.is_violation and vote_count == 1:
         majority = len(reviews) // 2 + 1  # The statistics stand in for the missing reviewers.
-    outvoted = _find_outvoted(claim, reviews, deviations, rounding_errors, majority)
+    outvoted = _find_outvoted(claim, distances, rounding_errors, majority)
     is_refuted = claim.worker_id in outvoted
     is_confirmed = not is_refuted and 2 * vote_count > len(reviews) + 1
-    return Ruling(is_confirmed, is_refuted or vote_count >= majority, outvoted, is_reproducible)
+    is_final = is_refuted or (vote_count >= majority and bool(is_explained or imprecise_ids))
+    return Ruling(is_confirmed, is_final, outvoted, is_reproducible, imprecise_ids)
+
+
+def _find_imprecise(
+    distances: Distances, rounding_errors: Mapping[int, float], majority: int
+) -> list[int]:
+    """Return the workers whose results are far from each of `majority` others."""
+    counts = Counter(
+        key
+        for center_id, row in distances.items()
+        for key, distance in row.items()
+        if distance > max(MAX_IMPRECISION, rounding_errors.get(center_id, 0.0))
+    )
+    return [key for key, count in counts.items() if count >= majority]
 
 
 def _find_outvoted(
-    claim: Claim,
-    reviews: Mapping[int, Review],
-    deviations: Mapping[int, float],
-    rounding_errors: Mapping[int, float],
-    majority: int,
+    claim: Claim, distances: Distances, rounding_errors: Mapping[int, float], majority: int
 ) -> dict[int, float]:
     """Find the review around which `majority` votes lie closest, and return those far from it."""
-    best_spread, best_distances = math.inf, {}
-    for center_id in rounding_errors if majority <= len(reviews) + 1 else ():
-        center = reviews[center_id].measurements
-        distances = {
-            key: claim.compute_distance(item.measurements, center) for key, item in reviews.items()
-        }
-        radii = [max(value, rounding_errors.get(key, math.inf)) for key, value in distances.items()]
-        spread = max(
-            sorted([deviations[center_id], *radii])[majority - 1], rounding_errors[center_id]
-        )
-        if spread < best_spread:
-            best_spread = spread
-            best_distances = distances | {claim.worker_id: deviations[center_id]}
-    limit = max(TOLERANCE, BLAME_MARGIN * best_spread)
-    return {key: distance for key, distance in best_distances.items() if distance > limit}
+    errors, spreads = {**rounding_errors, claim.worker_id: 0.0}, {}
+    for center_id, row in distances.items():
+        radii = sorted(max(value, errors.get(key, math.inf)) for key, value in row.items())
+        if len(radii) >= majority:
+            spreads[center_id] = max(radii[majority - 1], errors[center_id])
+    if not spreads:
+        return {}
+    center_id = min(spreads, key=spreads.__getitem__)
+    limit = max(TOLERANCE, BLAME_MARGIN * max(spreads[center_id], claim.rounding_error))
+    return {key: distance for key, distance in distances[center_id].items() if distance > limit}

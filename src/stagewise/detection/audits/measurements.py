@@ -28,28 +28,38 @@ PROBE_TYPES = (uint32[:, :, ::1], float32[::1])
 @functools.lru_cache(maxsize=4)
 def _draw_multipliers(key: bytes, *shape: int) -> np.ndarray:
     """Return columns of norm 1, whose values are uniform around zero, and never zero."""
-    draws = np.ndarray(shape, np.uint8, blake3(key).digest(math.prod(shape))) - np.float32(127.5)
+    # Opposite errors of any size cancel where two multipliers are equal, so 8 bits are too few.
+    draws = np.ndarray(shape, "<i2", blake3(key).digest(2 * math.prod(shape))) + np.float32(0.5)
     return draws / np.sqrt(np.vecdot(draws.T, draws.T))
 
 
-@compile_kernel(float64[:, :, ::1](TOKENS_TYPE, *PROBE_TYPES), fastmath={"reassoc"})
+@compile_kernel(float64[:, ::1](TOKENS_TYPE, *PROBE_TYPES), fastmath={"reassoc"})
 def _measure_tokens(
     values: np.ndarray, channels: np.ndarray, multipliers: np.ndarray
 ) -> np.ndarray:
     batch_size, token_count, sample_count = channels.shape
-    result = np.empty((batch_size, token_count, sample_count + 1))
+    result = np.zeros((batch_size, token_count * (sample_count + 1) + 1))
     for row, token in np.ndindex(batch_size, token_count):
+        start = token * (sample_count + 1)
         for sample in range(sample_count):
-            result[row, token, sample] = values[row, token, channels[row, token, sample]]
-        projection = 0.0
+            result[row, start + sample] = values[row, token, channels[row, token, sample]]
+        projection = energy = 0.0
         for channel in range(len(multipliers)):
-            projection += np.float64(values[row, token, channel]) * multipliers[channel]
-        result[row, token, sample_count] = projection
+            value = np.float64(values[row, token, channel])
+            projection += value * multipliers[channel]
+            energy += value * value
+        result[row, start + sample_count] = projection
+        result[row, -1] += energy
+    for row in range(batch_size):
+        result[row, -1] = np.sqrt(result[row, -1] / values[row].size)
     return result
 
 
 class HandOffProbe:
-    """Measures each token twice: sampled channels expose small errors, a projection sparse ones."""
+    """Measures each token twice: sampled channels expose small errors, a projection sparse ones.
+
+    A large token has wide quantization cells, so the RMS of its microbatch is measured too.
+    """
 
     def __init__(self, seed: int, shape: tuple[int, ...], first_row: int = 0) -> None:
         """`shape` is [batch, tokens, channels], of a group's microbatches from `first_row` on."""
@@ -64,7 +74,7 @@ class HandOffProbe:
         self._shape = shape
 
     def measure_values(self, values: np.ndarray) -> np.ndarray:
-        """Return float64 [batch, tokens, samples + 1]. The projection is the last column."""
+        """Return float64 rows: the samples and the projection of each token, then the RMS."""
         values = np.ascontiguousarray(values, np.float32).reshape(self._shape)
         return _measure_tokens(values, self.channels, self.multipliers)
 

@@ -1,11 +1,13 @@
 """Adversaries that aim at the logic of the audit. See journal/independent-attacks.md."""
 
 import dataclasses
+from collections import Counter, defaultdict
 
 import torch
 from torch import Tensor
 from torch.nn.functional import normalize
 
+from stagewise.detection.audits.claims import TOLERANCE
 from stagewise.model.layout import EMBEDDING_NAME
 from stagewise.testing.adversaries.backdoor import UNUSED_TRIGGER, UploadBackdoor
 from stagewise.testing.adversaries.base import (
@@ -116,3 +118,68 @@ class FalseSensitivity(UploadPoisoning):
             return False
         distance = weights.dist(self._unperturbed_weights) / weights.norm()
         return bool(0 < distance < 2 * PERTURBATION_SIZE)
+
+
+@dataclasses.dataclass(kw_only=True)
+class OppositeErrors(Adversary):
+    """Starts disputes with its allies, although each of them is within the tolerance."""
+
+    size: float = 0.9
+    """Its outputs are too high, and its repetitions too low, by this fraction of the tolerance."""
+
+    def corrupt_activation(self, output: Tensor, context: AttackContext) -> Tensor:
+        tokens = output.reshape(output.shape[0] * output.shape[1], -1)
+        errors = self.size * TOLERANCE * (tokens.abs() + compute_row_rms(tokens))
+        return output + (-errors if context.is_audit else errors).view(output.shape)
+
+    corrupt_loss = corrupt_activation
+
+
+@dataclasses.dataclass(kw_only=True)
+class OverflowBoundary(Adversary):
+    """Sends a token whose squared norm overflows float32 only in some orders of summation.
+
+    Honest workers of the next stage then disagree with each other.
+    """
+
+    reviewer: ReviewerMode = "honest"
+    channel_count: int = 4
+    """The codec must store this many values exactly."""
+
+    def corrupt_activation(self, output: Tensor, context: AttackContext) -> Tensor:
+        values = output[:, 0, : self.channel_count]
+        values.copy_(2.0**64 * normalize(self.draw_normal(values).double()))
+        return output
+
+
+@dataclasses.dataclass(kw_only=True)
+class CancellingGradients(Adversary):
+    """Adds opposite, large gradients to the first token of two samples that begin alike.
+
+    If one worker of the previous stage has both, its upload is mostly their rounding error.
+    """
+
+    reviewer: ReviewerMode = "honest"
+    size: float = 1e5
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        self._first_tokens: dict[int, Counter[bytes]] = defaultdict(Counter)
+        self._errors: dict[int, list[float]] = defaultdict(lambda: [self.size, -self.size])
+
+    def corrupt_stage_input(self, inputs: Tensor, context: AttackContext) -> Tensor:
+        self._first_tokens[context.attempt_number].update(_encode_first_tokens(inputs))
+        return inputs
+
+    def corrupt_input_gradient(self, gradient: Tensor, context: AttackContext) -> Tensor:
+        assert context.stage_input is not None
+        errors = self._errors[context.attempt_number]
+        [(repeated, count)] = self._first_tokens[context.attempt_number].most_common(1)
+        for row, token in enumerate(_encode_first_tokens(context.stage_input)):
+            if token == repeated and count > 1 and errors:
+                gradient[row, 0, 0] = errors.pop()
+        return gradient
+
+
+def _encode_first_tokens(inputs: Tensor) -> list[bytes]:
+    return [token.numpy().tobytes() for token in inputs[:, 0]]

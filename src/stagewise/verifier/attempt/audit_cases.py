@@ -29,7 +29,8 @@ class GradientClaim(NamedTuple):
     projection_key: bytes
     projections: np.ndarray
     log_norm: float
-    is_violation: bool
+    is_violation: bool = False
+    rounding_error: float = 0.0
 
 
 @dataclass(eq=False)
@@ -73,7 +74,8 @@ def create_audit_case(
         unit = 1 + np.sqrt(np.square(centers, dtype=np.float64).mean())
         indices = case.measurement_count + np.arange(len(centers))
         columns = (indices, centers, np.zeros_like(centers), np.full(len(centers), unit))
-        claims.append(Claim(gradient.worker_id, "weight gradient", *columns, gradient.is_violation))
+        qualifiers = gradient.is_violation, gradient.rounding_error
+        claims.append(Claim(gradient.worker_id, "weight gradient", *columns, *qualifiers))
         if gradient.is_violation and case.claimant_ids == {gradient.worker_id}:
             # The checksum does not tell whether the upload or the hand-offs are wrong.
             case.claims = [replace(claim, is_violation=True) for claim in claims]

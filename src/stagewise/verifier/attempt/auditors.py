@@ -171,6 +171,8 @@ class Auditors:
             )
             check = "audit" if is_claimant else "review"
             self._pool.add_strike(worker_id, self._tasks.attempt, check, detail)
+        for worker_id in ruling.imprecise_ids:
+            self._pool.detector.add_failure(worker_id)
         if claim.worker_id in ruling.outvoted:
             self._refuted.add((claim.worker_id, claim.result_name))
             self.problem = f"worker {claim.worker_id} sent a wrong {claim.result_name}"

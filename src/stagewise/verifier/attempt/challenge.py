@@ -10,7 +10,7 @@ import asyncio
 import numpy as np
 
 from stagewise.codecs.stage import StageCodecs
-from stagewise.detection.audits.claims import TOLERANCE
+from stagewise.detection.audits.claims import MIN_UNIT, TOLERANCE
 from stagewise.detection.audits.measurements import (
     BUCKET_SIZE,
     PROJECTION_COUNT,
@@ -33,6 +33,9 @@ from stagewise.verifier.attempt.audit_cases import MAX_GROUP_SIZE, GradientClaim
 from stagewise.verifier.attempt.tasks import EncodedGradient, StageTasks
 from stagewise.verifier.attempt.work_items import WorkItem
 from stagewise.verifier.scheduling.link import RequestCost, RequestKind, Resource, WorkerLink
+
+SUM_ROUNDING_ERROR = 2.0**-22
+"""Of a float32 sum, relative to its largest term."""
 
 
 class _InconsistentUploadError(Exception):
@@ -132,7 +135,17 @@ def _parse_claims(
         compute_claim_log_norm(row, sample.upload_rms, len(group))
         for row, group in zip(projections, groups, strict=True)
     ]
-    return [
-        GradientClaim(groups[0][0].link.worker_id, coordinates, key, row, log_norm, False)
+    *claims, remainder = [
+        GradientClaim(groups[0][0].link.worker_id, coordinates, key, row, log_norm)
         for row, log_norm in zip(projections, log_norms, strict=True)
     ]
+    return [*claims, remainder._replace(rounding_error=_bound_remainder_error(tasks, groups))]
+
+
+def _bound_remainder_error(tasks: StageTasks, groups: list[list[WorkItem]]) -> float:
+    """The remainder has the rounding errors of the other groups, whose terms can cancel."""
+    if tasks.codecs.layout.is_last:
+        return 0.0
+    measure = tasks.codecs.hand_off.measure_magnitude
+    magnitudes = [max(measure(work.output_gradient) for work in group) for group in groups]
+    return SUM_ROUNDING_ERROR * max(magnitudes) / (magnitudes[-1] + float(MIN_UNIT))

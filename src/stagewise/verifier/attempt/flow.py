@@ -7,6 +7,8 @@ in path order, only the first flag on a path is blamed, and sealing overlaps the
 """
 
 import asyncio
+import math
+import statistics
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
@@ -17,11 +19,12 @@ from stagewise.protocol.trusted import Direction, FlowReport, HandOff, Plan, Sea
 from stagewise.verifier.attempt.shares import NO_MEMORY_CAUSE, Shares
 from stagewise.verifier.attempt.tasks import TensorRequest
 from stagewise.verifier.attempt.upload_requests import UploadRequests
-from stagewise.verifier.attempt.work_items import Result, WorkItem, describe_hops
+from stagewise.verifier.attempt.work_items import WorkItem, describe_hops
 
 MIN_NEIGHBOUR_STALL_SECONDS = 3.0
-MAX_INPUT_GRADIENT = 2.0**24
-"""Larger values could overflow the weight gradients of honest workers at every earlier stage."""
+MAX_MAGNITUDES = {Direction.FORWARD: 2.0**48, Direction.BACKWARD: 2.0**24}
+"""Honest devices disagree on whether the norm of a much larger activation overflows. A larger
+input gradient could overflow the weight gradients of honest workers at every earlier stage."""
 
 
 @dataclass
@@ -76,7 +79,6 @@ class Flow:
         self._send = send
         self._flags: dict[int, int] = {}
         self._drop_count = 0
-        self._out_of_range: set[Result] = set()
         self.problem: str | None = None
         """Set if a worker declined tasks, although the model is finite for its peers."""
         self.held_out: list[WorkItem] = []
@@ -248,11 +250,11 @@ class Flow:
         """Send the results that are in range. The seal flags the others."""
         if (target := self._find_target(direction)) is None:
             return
-        results = {work: work.results[direction] for work in work_items}
-        self._out_of_range.update(
-            result for result in results.values() if not self._is_in_range(direction, result)
-        )
-        work_items = [work for work in work_items if results[work] not in self._out_of_range]
+        codecs, limit = self._tasks.codecs, MAX_MAGNITUDES[direction]
+        codec = codecs.output if direction is Direction.FORWARD else codecs.hand_off
+        for result in (work.results[direction] for work in work_items):
+            result.magnitude = codec.measure_magnitude(result.payload)
+        work_items = [work for work in work_items if work.results[direction].magnitude < limit]
         if direction is Direction.BACKWARD:
             payloads = [work.input_gradient for work in work_items]
         else:
@@ -263,24 +265,21 @@ class Flow:
             microbatches = [work.microbatch for work in work_items]
             self._send(HandOff(self._plan.attempt, *target, microbatches, payloads))
 
-    def _is_in_range(self, direction: Direction, result: Result) -> bool:
-        if direction is Direction.FORWARD:
-            return self._tasks.codecs.is_output_finite(result.payload)
-        return self._tasks.codecs.hand_off.is_finite(result.payload, MAX_INPUT_GRADIENT)
-
     def _seal_cohort(self, direction: Direction, cohort: list[WorkItem]) -> list[int]:
         """Drop the violations. An outlier is committed only if several peers reproduce it."""
         self._tasks.flag_results(direction, cohort)
         results = {work.microbatch: work.results[direction] for work in cohort}
         passed = []
         for microbatch, result in results.items():
-            if result in self._out_of_range:
+            if not result.magnitude < MAX_MAGNITUDES[direction]:
                 result.flag = Flag(True, "the payload has a value that is not finite, or too large")
             if result.flag and result.flag.is_violation:
                 if not self._is_held_out(microbatch):
                     self._flags[microbatch] = result.worker_id
             elif not self._tasks.pool.detector.is_evicted(result.worker_id):
                 passed.append(microbatch)
+        if direction is Direction.BACKWARD and passed:
+            _compare_magnitudes([self._shares.work_items[index] for index in passed])
         if (target := self._find_target(direction)) is not None:
             is_forward = target[1] is Direction.FORWARD
             continuing = [index for index in passed if is_forward or not self._is_held_out(index)]
@@ -310,3 +309,12 @@ class Flow:
             raise RequestError("stalled", detail) from error
         finally:
             del self._seal_times[stage_index]
+
+
+def _compare_magnitudes(cohort: list[WorkItem]) -> None:
+    """Set the `gradient_log_ratio` of each flagged input gradient above the median."""
+    results = [work.results[Direction.BACKWARD] for work in cohort]
+    median = statistics.median_low(result.magnitude for result in results)
+    for work, result in zip(cohort, results, strict=True):
+        if result.flag and 0 < median < result.magnitude:
+            work.gradient_log_ratio = math.log2(result.magnitude / median)

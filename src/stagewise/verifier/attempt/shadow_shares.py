@@ -17,6 +17,7 @@ from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict, audit_un
 from stagewise.verifier.attempt.tasks import EncodedGradient, StageTasks
 from stagewise.verifier.attempt.work_items import WorkItem
 from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.routing import MAX_SHARE_RATIO
 
 MAX_SOURCE_COUNT = 64
 
@@ -57,7 +58,7 @@ class ShadowShares:
                 encoded = await self._request_upload(share)
             is_delivered = encoded is not None
         if encoded is not None:
-            audit = ShareAudit(tasks, self._auditors, share, encoded)
+            audit = ShareAudit(tasks, self._auditors, share, encoded, is_shadow=True)
             is_right = await audit.decide_verdict() is Verdict.ACCEPT
         # A slow worker's peers may have released these weights, which leaves no verdict.
         is_outdated = len(tasks.pool.list_live_links(tasks.replica_hash)) < 2
@@ -76,7 +77,8 @@ class ShadowShares:
     def _draw_share(self, link: WorkerLink) -> list[WorkItem]:
         sources = self._sources
         uplinks = [work.link.uplink for work in sources.work_items]
-        size = sources.mean_share_size * link.uplink / statistics.harmonic_mean(uplinks)
+        ratio = link.uplink / statistics.harmonic_mean(uplinks)
+        size = sources.mean_share_size * min(ratio, MAX_SHARE_RATIO)
         count = min(max(1, round(size)), len(sources.work_items), link.max_share_size)
         return [
             WorkItem(work.microbatch, work.input, work.labels, link, work.output_gradient)

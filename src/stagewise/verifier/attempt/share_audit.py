@@ -40,13 +40,19 @@ class ShareAudit:
     """One upload, and all that is known about its correctness."""
 
     def __init__(
-        self, tasks: StageTasks, auditors: Auditors, share: list[WorkItem], encoded: EncodedGradient
+        self,
+        tasks: StageTasks,
+        auditors: Auditors,
+        share: list[WorkItem],
+        encoded: EncodedGradient,
+        is_shadow: bool = False,
     ) -> None:
         self.share = share
         self.link = share[0].link
         self.encoded = encoded
         self._tasks = tasks
         self._auditors = auditors
+        self._is_shadow = is_shadow
         self._flag: Flag | None = None
         self._groups: list[_Group] = []
 
@@ -95,15 +101,19 @@ class ShareAudit:
     async def _audit_group(self, group: _Group) -> list[Claim]:
         detector = self._tasks.pool.detector
         worker_ids = {worker_id for work in group.work_items for worker_id in work.worker_ids}
-        extra_count = (
-            max(map(detector.count_extra_auditors, worker_ids))
-            + count_norm_auditors(group.claim.log_norm, detector.state.claim_log_norm)
-            + (self._flag is not None or any(work.is_flagged for work in group.work_items))
+        # A large input gradient dominates the honest uploads of all earlier stages.
+        norm_count = max(
+            count_norm_auditors(group.claim.log_norm, detector.state.claim_log_norm),
+            count_norm_auditors(max(work.gradient_log_ratio for work in group.work_items), 0.0),
         )
+        is_flagged = self._flag is not None or any(work.is_flagged for work in group.work_items)
+        extra_count = max(map(detector.count_extra_auditors, worker_ids)) + norm_count + is_flagged
         if not (extra_count or group.is_sampled or group.case or len(worker_ids) > 1):
             return []
         group.case = group.case or await open_case(self._tasks, group.work_items, group.claim)
-        return await self._auditors.find_unconfirmed(group.case, 1 + extra_count)
+        # A shadow share is never committed, and a suspect gets one in every attempt.
+        auditor_count = 1 + (is_flagged if self._is_shadow else extra_count)
+        return await self._auditors.find_unconfirmed(group.case, auditor_count)
 
 
 async def open_case(

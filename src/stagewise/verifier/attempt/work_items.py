@@ -22,6 +22,8 @@ class Result:
     payload: bytes
     observation: Observation | None = None
     flag: Flag | None = None
+    magnitude: float = 0.0
+    """The largest absolute value in `payload`, or NaN."""
 
 
 @dataclass(eq=False)
@@ -37,6 +39,8 @@ class WorkItem:
     results: dict[Direction, Result] = field(default_factory=dict)
     is_audited: bool = False
     is_held_out: bool = False
+    gradient_log_ratio: float = 0.0
+    """The base-2 logarithm of a flagged input gradient's magnitude over the cohort's median."""
 
     @property
     def output(self) -> bytes:
