@@ -14,7 +14,13 @@ from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.verifier.attempt.audit_cases import AuditCase
 from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.scheduling.deadlines import Deadlines
-from stagewise.verifier.scheduling.link import ComputePeak, RequestCost, RequestKind, WorkerLink
+from stagewise.verifier.scheduling.link import (
+    ComputePeak,
+    RequestCost,
+    RequestKind,
+    Resource,
+    WorkerLink,
+)
 from stagewise.verifier.scheduling.pool import WorkerPool
 
 UPLINK_BYTES_PER_SECOND = 1e6
@@ -184,10 +190,13 @@ def answer_requests(cost: RequestCost, reply_seconds: list[float]) -> dict[int, 
             link.overheads[cost.kind] = 0.01
         pool.begin_attempt()
         for link, seconds in zip(pool.links.values(), reply_seconds, strict=True):
-            for index in range(1, 21):
-                reply = link.connection.call.return_value = loop.create_future()
+            if cost.reply_size:  # `RateEstimator` follows a decline after three frames.
+                estimate = ("receive_bytes_per_second", cost.reply_size / seconds)
+                loop.call_later(3 * seconds, setattr, link.connection, *estimate)
+            link.connection.call.side_effect = replies = [loop.create_future() for _ in range(20)]
+            for index, reply in enumerate(replies, 1):
                 loop.call_later(seconds * index, reply.set_result, Done())
-                link.send_request(Done(), Done, cost)
+                link.send_request(Done(), Done, cost, Resource.UPLINK if cost.reply_size else None)
         timer = asyncio.create_task(pool.deadlines.enforce_deadlines())
         while (seconds := loop.time() - start_time) < 5:
             late_times = dict.fromkeys(pool.links.keys() - pool.active, seconds) | late_times
@@ -208,7 +217,7 @@ def test_upload_far_below_its_planned_rate_is_abandoned_early():
     """The upload is planned to take 1 s, and takes worker 0 four times as long."""
     cost = RequestCost(RequestKind.TRANSFER, reply_size=int(UPLINK_BYTES_PER_SECOND / 20))
     late_times = answer_requests(cost, [0.2, 0.1, *[0.05] * 6])
-    assert late_times.keys() == {0} and late_times[0] < 2.5
+    assert late_times.keys() == {0} and late_times[0] < 1
 
 
 def test_first_link_sample_of_a_slow_worker_may_take_a_minute():

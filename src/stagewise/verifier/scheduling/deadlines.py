@@ -51,7 +51,7 @@ class Deadlines:
             for link in list(self._pool.links.values()):
                 if link.pending:
                     link.waited_seconds += TIMER_SECONDS
-                    if link.delay_seconds > MIN_BUCKET_SECONDS:
+                    if link.predict_delay() > MIN_BUCKET_SECONDS:
                         self._check_delay(link)
                     if link.waited_seconds > MIN_GRACE_SECONDS:
                         self._check_deadline(link)
@@ -96,7 +96,7 @@ class Deadlines:
 
     def _check_delay(self, link: WorkerLink) -> None:
         """Each reply can meet its deadline while their sum delays the steps."""
-        pool, seconds = self._pool, link.delay_seconds
+        pool, seconds = self._pool, link.predict_delay()
         if (
             seconds > compute_max_delay(pool.selected.values(), pool.flow_seconds)
             and _is_awaited(link)

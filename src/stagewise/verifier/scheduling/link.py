@@ -299,6 +299,14 @@ class WorkerLink:
             self.overheads[cost.kind] = average + OVERHEAD_SMOOTHING * (sample - average)
             self.delay_seconds += self.compute_delay(cost, seconds)
 
+    def predict_delay(self) -> float:
+        """Return `delay_seconds` after the queued parts of uploads, at the measured uplink."""
+        if not (deferred := self._deferred[Resource.UPLINK]):
+            return self.delay_seconds
+        size = sum(pending.cost.reply_size for _, _, pending in deferred)
+        allowed_seconds = MAX_TRANSFER_RATIO * size / max(self.uplink, self.planned_uplink)
+        return self.delay_seconds + max(0.0, size / self.uplink - allowed_seconds)
+
     def compute_delay(self, cost: RequestCost, seconds: float) -> float:
         """Return the part of `seconds` that neither the transfer nor the peers' speed explains."""
         upload_seconds = cost.reply_size / max(self.uplink, self.planned_uplink)
