@@ -64,7 +64,7 @@ class StageExecutor:
             TorchOperations(layout, self.device) if self.uses_torch else CpuOperations(layout)
         )
         chunk_row_count = CHUNK_ROWS_PER_CHANNEL * layout.model.hidden_size
-        self._chunk_size = -(-chunk_row_count // layout.model.sequence_length)
+        self.chunk_size = -(-chunk_row_count // layout.model.sequence_length)
         self.max_saved_count = MAX_SAVED_BYTES // estimate_saved_bytes(layout)
         self.clear()
 
@@ -188,7 +188,7 @@ class StageExecutor:
             count = len(blocks.starts) * blocks.size if blocks else self.layout.parameter_count
             flat = allocate_on_device(count, self.device).zero_()
         flat = flat.to(self.device)
-        for part in self._partition_keys(keys, self._chunk_size):
+        for part in self._partition_keys(keys, self.chunk_size):
             self._add_gradient(self._restore_passes(keys[part]), keys[part], flat)
         return flat
 

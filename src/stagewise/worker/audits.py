@@ -98,9 +98,10 @@ def _measure_repetition(reviewer: StageExecutor, codecs: StageCodecs, request: A
     reviewer.begin_attempt(request.attempt.step, request.attempt.number)
     batches, sample = [], request.gradient_sample
     sampler = None if sample is None else GradientSampler(codecs, sample)
-    # Each batch fits the saved tensors, so no pass is repeated.
-    for start in range(0, len(keys), reviewer.max_saved_count):
-        rows = slice(start, start + reviewer.max_saved_count)
+    # Each batch fits the saved tensors, so no pass is repeated. A chunk stays in the cache.
+    batch_size = min(reviewer.max_saved_count, reviewer.chunk_size)
+    for start in range(0, len(keys), batch_size):
+        rows = slice(start, start + batch_size)
         results = run_passes(reviewer, codecs, keys, request.operands, rows)
         batches.append([_measure_hand_offs(item, request.hand_off_seed, start) for item in results])
         if sampler is not None:

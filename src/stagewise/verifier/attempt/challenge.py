@@ -11,6 +11,7 @@ import numpy as np
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.detection.audits.claims import MIN_UNIT, TOLERANCE
+from stagewise.detection.audits.disputes import compute_quorum
 from stagewise.detection.audits.measurements import (
     BUCKET_SIZE,
     PROJECTION_COUNT,
@@ -29,6 +30,7 @@ from stagewise.detection.audits.sampling import (
 )
 from stagewise.detection.uploads.checksum import has_absent_token_gradient
 from stagewise.protocol.worker import ChallengeUpload, Claims, GradientSample
+from stagewise.transport.inline import select_compute_host
 from stagewise.verifier.attempt.audit_cases import MAX_GROUP_SIZE, GradientClaim
 from stagewise.verifier.attempt.tasks import EncodedGradient, StageTasks
 from stagewise.verifier.attempt.work_items import WorkItem
@@ -36,6 +38,9 @@ from stagewise.verifier.scheduling.link import RequestCost, RequestKind, Resourc
 
 SUM_ROUNDING_ERROR = 2.0**-22
 """Of a float32 sum, relative to its largest term."""
+
+MULTIPLICATIONS_PER_UPLOAD_BYTE = 128
+"""The approximate cost of drawing an upload's sample, and of checking it."""
 
 
 class _InconsistentUploadError(Exception):
@@ -48,11 +53,24 @@ def split_into_groups(share: list[WorkItem]) -> list[list[WorkItem]]:
     return [share[offset::count] for offset in range(count)]
 
 
+def draw_groups(tasks: StageTasks, share: list[WorkItem]) -> list[list[WorkItem]]:
+    """Small random groups bound what a colluding auditor or a skipped audit lets pass.
+
+    If neither can occur, consecutive groups as large as the link allows cost less processor time.
+    """
+    quorum = compute_quorum(tasks.pool.enrolled_count, len(tasks.pool.links))
+    size = min(tasks.count_transferable(share[0].link), -(-len(share) // 2))
+    if quorum == 2 and tasks.verification.audit_fraction == 1 and size > MAX_GROUP_SIZE:
+        return [share[start : start + size] for start in range(0, len(share), size)]
+    return split_into_groups(tasks.host.random.sample(share, len(share)))
+
+
 async def challenge_upload(
     tasks: StageTasks, groups: list[list[WorkItem]], encoded: EncodedGradient
 ) -> list[GradientClaim] | None:
     """Return the claim of each group, or None if the worker gives no consistent answer."""
-    link, run_blocking = groups[0][0].link, tasks.host.run_blocking
+    host = select_compute_host(tasks.host, MULTIPLICATIONS_PER_UPLOAD_BYTE * len(encoded.payload))
+    link, run_blocking = groups[0][0].link, host.run_blocking
     inputs = [work.input for group in groups for work in group]
     seed = tasks.host.random.getrandbits(128)
     try:
@@ -84,7 +102,8 @@ async def _request_claims(
     """Send the challenge as short bulk requests, and return their replies as one."""
     value_size = 4 * count_declared_values(sample)
     claim_size = 4 * PROJECTION_COUNT * -(-count_declared_values(sample) // BUCKET_SIZE)
-    stride, calls, sizes = -(-link.count_slice_microbatches() // MAX_GROUP_SIZE), [], []
+    group_size = max([MAX_GROUP_SIZE, *map(len, groups)])
+    stride, calls, sizes = -(-link.count_slice_microbatches() // group_size), [], []
     for start in range(0, max(1, len(groups)), stride):
         part = [[work.microbatch for work in group] for group in groups[start : start + stride]]
         request = ChallengeUpload(tasks.attempt, None if start else sample, part)

@@ -14,7 +14,7 @@ from stagewise.verifier.attempt.audit_cases import (
     create_audit_case,
 )
 from stagewise.verifier.attempt.auditors import Auditors
-from stagewise.verifier.attempt.challenge import challenge_upload, split_into_groups
+from stagewise.verifier.attempt.challenge import challenge_upload, draw_groups
 from stagewise.verifier.attempt.tasks import EncodedGradient, StageTasks
 from stagewise.verifier.attempt.work_items import WorkItem
 
@@ -79,7 +79,7 @@ class ShareAudit:
 
     async def _collect_claims(self) -> bool:
         tasks, generator = self._tasks, self._tasks.host.random
-        groups = split_into_groups(generator.sample(self.share, len(self.share)))
+        groups = draw_groups(tasks, self.share)
         draws = [generator.random() < tasks.verification.audit_fraction for _ in groups]
         record = tasks.pool.detector.get_record(self.link.worker_id)
         # A dispute without a quorum needs the checksum's verdict.
