@@ -63,6 +63,7 @@ class Worker:
         self.overheads = {}
         self.last_admitted_attempt = -1
         self.audit_count = 0
+        self.delta_download = None
         self._stage, self._round_trip_seconds = stage, link.round_trip_seconds
         self._queues = Queue(), Queue(), Queue()
 
@@ -170,6 +171,7 @@ async def run_attempt(stages: list[Stage], number: int, microbatch_count: int) -
     loop, path = asyncio.get_running_loop(), [*stages, *reversed(stages)]
     start_time = loop.time()
     routes = {stage: stage.draw_route(number, microbatch_count) for stage in stages}
+    downloads = {worker: worker.delta_download for stage in stages for worker in stage.workers}
     draws = {stage: iter(route) for stage, route in routes.items()}
     counts, end_times = collections.Counter(), {}
 
@@ -179,6 +181,8 @@ async def run_attempt(stages: list[Stage], number: int, microbatch_count: int) -
             if not counts[stage]:
                 stage.capacity.lead_times.append(loop.time() - start_time)
             worker = workers[stage] = workers.get(stage) or next(draws[stage])
+            if downloads[worker] is not None:
+                await downloads[worker]
             has_input = hop not in (0, len(stages))
             has_result = hop not in (len(stages) - 1, len(path) - 1)
             pass_count = 1 if hop < len(stages) else costs.BACKWARD_PASS_COUNT
@@ -214,9 +218,8 @@ async def simulate_steps(stages: list[Stage], config: RunConfig) -> dict[str, fl
         durations.append(loop.time() - start_time)
         for stage in stages:
             for worker in stage.workers:
-                # The first stage's next tasks need the whole delta at once.
-                call = worker.call if stage is stages[0] else worker.call_in_slices
-                group.create_task(call(stage.delta_size, costs.ENCODING_PASS_COUNT, 0))
+                download = worker.call_in_slices(stage.delta_size, costs.ENCODING_PASS_COUNT, 0)
+                worker.delta_download = group.create_task(download)
 
     async with asyncio.TaskGroup() as group:
         for number in range(STEP_COUNT):
@@ -244,6 +247,9 @@ def main() -> None:
     options = parser.parse_args()
     config = load_config(preset=options.preset, overrides=options.set)
     stages = [Stage(config, index, options) for index in range(config.model.stage_count)]
+    active = [worker for stage in stages for worker in stage.workers[: stage.active_count]]
+    for stage in stages:
+        stage.capacity.typical_uplink = statistics.median(worker.uplink for worker in active)
     result = {"bound": max(compute_bound(stage, config) for stage in stages[1:-1])}
     result |= World(0).loop.run_simulation(simulate_steps(stages, config))
     print(json.dumps({name: round(value, 3) for name, value in result.items()}))

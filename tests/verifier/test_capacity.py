@@ -77,3 +77,12 @@ def test_few_fibre_links_do_not_make_every_other_delta_late():
     model.lead_times.append(0.3)
     shares = limit_capacities(model.compute_capacities(links))
     assert shares[14] < shares[0] * 0.75
+
+
+@pytest.mark.parametrize(("uplink", "codec"), [(3e5, "int0.5"), (4e5, "int1"), (8e5, "int2")])
+def test_all_stages_get_the_same_upload_time(uplink, codec):
+    links = dict(enumerate([create_link(uplink)] * 16))
+    model = create_model(links)
+    model.typical_uplink = 4e5
+    model.set_upload_budget(links.values(), free_seconds=0.05)
+    assert model.choose_gradient_codec(links[0], is_early=False) == codec

@@ -3,6 +3,8 @@
 import asyncio
 from unittest import mock
 
+import pytest
+
 from stagewise.protocol.base import Done
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import DeltaPart, FetchUpload, Forward, Ready, WeightsDelta
@@ -61,11 +63,39 @@ def test_hand_off_overtakes_bulk_requests_but_not_its_own_weights():
     asyncio.run(check_order(DELTA, Resource.DOWNLINK, "new", len(DELTA)))
 
 
+def test_older_attempt_overtakes_a_task_that_waits_for_its_weights():
+    async def check_order():
+        link = RecordedLink()
+        link.send_bulk(DELTA, Resource.DOWNLINK)
+        assert not link.is_awaited
+        waiting = link.send_forward("new")
+        assert link.is_awaited
+        older = link.send_forward("old")
+        await link.answer_requests()
+        assert link.sent_messages == [*DELTA[:BULK_WINDOW], older, *DELTA[BULK_WINDOW:], waiting]
+
+    asyncio.run(check_order())
+
+
+@pytest.mark.parametrize("planned_uplink", [0, 1e6])
+def test_download_is_a_delay_only_for_a_worker_with_admitted_work(planned_uplink):
+    async def measure_delay():
+        link = RecordedLink()
+        link.planned_uplink, link.allowed_overheads = planned_uplink, {RequestKind.WEIGHTS: 0.0}
+        link.send_request(DELTA[-1], Done, RequestCost(RequestKind.WEIGHTS))
+        await asyncio.sleep(0.01)
+        await link.answer_requests()
+        return link.delay_seconds
+
+    assert (asyncio.run(measure_delay()) > 0) == (planned_uplink > 0)
+
+
 def test_late_worker_loses_its_queued_tasks_and_still_gets_its_delta():
     async def abandon_link():
         link = RecordedLink()
         fetches = link.send_bulk(FETCHES, Resource.UPLINK)
         parts = link.send_bulk(DELTA, Resource.DOWNLINK)
+        link.send_forward("new")
         link.abandon_requests()
         assert [future.result() for future in fetches] == [None] * len(FETCHES)
         await link.answer_requests()

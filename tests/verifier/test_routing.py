@@ -1,5 +1,6 @@
 import random
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
@@ -8,6 +9,7 @@ from stagewise.verifier.scheduling.routing import (
     Router,
     choose_gradient_codec,
     compute_transfer_budget,
+    select_rotating,
 )
 
 
@@ -67,3 +69,15 @@ def test_complete_share_gets_no_further_task():
             complete_count += 1
             assert 0 not in [router.draw_worker() for _ in range(56)]
     assert complete_count > 10
+
+
+def test_slower_workers_alternate_unless_that_cannot_make_up_for_their_uplink():
+    uplinks = [*range(100, 90, -1), 50, 40]
+    workers = [SimpleNamespace(uplink=uplink, last_admitted_attempt=-1) for uplink in uplinks]
+    counts = Counter()
+    for attempt_number in range(6):
+        for worker in select_rotating(workers, 10, rotates=True):
+            worker.last_admitted_attempt = attempt_number
+            counts[worker.uplink] += 1
+    assert counts.total() == 60
+    assert (counts[93], counts[50], counts[40]) == (6, 3, 0)

@@ -58,6 +58,7 @@ class AttemptPlan(NamedTuple):
     weight_version: int
     replica_hashes: tuple[str, ...]
     sample_ids: list[int]
+    typical_uplink: float | None
 
 
 class _TooFewAdmittedError(AttemptRefusedError):
@@ -133,6 +134,7 @@ class Attempt:
                 weight_version=self.plan.weight_version,
                 sample_ids=self._sample_ids,
                 held_out_count=held_out_count,
+                typical_uplink=self.plan.typical_uplink,
                 tokens=encode_tokens(samples[:, :-1])
                 if stage_index == self._stage_indices[0]
                 else [],

@@ -8,6 +8,7 @@ from stagewise.coordinator.attempt import Attempt
 from stagewise.coordinator.deferred_records import DeferredRecords
 from stagewise.coordinator.health import POLL_SECONDS, HealthMonitor
 from stagewise.coordinator.placement import PlacementPlan, place_stages
+from stagewise.coordinator.rebalancing import compute_typical_uplink
 from stagewise.coordinator.registry import WorkerRegistry
 from stagewise.coordinator.status import estimate_max_attempt_seconds, estimate_min_attempt_seconds
 from stagewise.coordinator.window import AttemptWindow
@@ -113,7 +114,8 @@ class Leader:
         while True:
             await self._wait_until_ready()
             state, training = self._ledger.state, self._config.training
-            plan = self._window.plan_attempt(state, training.microbatch_count)
+            uplink = compute_typical_uplink(self._list_stage_reports())
+            plan = self._window.plan_attempt(state, training.microbatch_count, uplink)
             context = (self._host, self._config, self._ledger, self._peers, self._health)
             self._window.open_attempt(Attempt(*context, self._sampler, plan), group)
             if (depth := compute_depth(training, plan.id.step)) > 1:

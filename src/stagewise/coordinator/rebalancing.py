@@ -68,6 +68,17 @@ class WorkerCensus:
         ]
 
 
+def compute_typical_uplink(reports: Sequence[StageReport | None]) -> float | None:
+    """Return the median bytes per second of the workers with admitted work."""
+    uplinks = [
+        worker.uplink_bits_per_second / 8
+        for report in filter(None, reports)
+        for worker in report.workers
+        if worker.state == "active" and worker.uplink_bits_per_second
+    ]
+    return statistics.median_high(uplinks) if uplinks else None
+
+
 def plan_moves(
     ledger: LedgerState,
     reports: Sequence[StageReport | None],

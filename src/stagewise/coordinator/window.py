@@ -37,7 +37,9 @@ class AttemptWindow:
         has_failed_attempt = any(attempt.refusal is not None for attempt in self._attempts)
         return has_failed_attempt or len(self) > self._commits_since_refusal
 
-    def plan_attempt(self, state: LedgerState, microbatch_count: int) -> AttemptPlan:
+    def plan_attempt(
+        self, state: LedgerState, microbatch_count: int, typical_uplink: float | None
+    ) -> AttemptPlan:
         """Plan on the newest committed weights, assuming that every open attempt commits."""
         # The oldest attempt stays in the window for a moment after its record is confirmed.
         plans = [item.plan for item in self._attempts if item.plan.id.number >= state.attempt_count]
@@ -48,6 +50,7 @@ class AttemptWindow:
             version,
             tuple(stage.replica_hash if stage else "" for stage in state.stages),
             state.plan_samples(microbatch_count, reserved),
+            typical_uplink,
         )
 
     def open_attempt(self, attempt: Attempt, group: asyncio.TaskGroup) -> None:

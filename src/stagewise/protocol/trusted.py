@@ -44,6 +44,8 @@ class Plan(StageMessage, frozen=True):
     """Target token IDs by microbatch. Empty except at the last stage."""
     held_out_count: int = 0
     """The microbatches after those of `sample_ids`. They have only a forward pass."""
+    typical_uplink: float | None = None
+    """The median over all stages' workers with admitted work, in bytes per second."""
 
 
 class HandOff(StageMessage, frozen=True):

@@ -69,6 +69,7 @@ class Stage:
         """Open the attempt, and run its flow."""
         pool = self.workers.pool
         pool.enrolled_count = len(ledger.eligible_worker_ids[plan.stage_index])
+        pool.capacity.typical_uplink = plan.typical_uplink
         replica = self.workers.prepare_attempt(plan.weight_version)
         tasks = StageTasks(
             self._host,

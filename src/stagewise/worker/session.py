@@ -146,7 +146,9 @@ class Session:
 
     def _take_batch(self) -> tuple[list[Message], list[asyncio.Future[Message]]]:
         batch: list[Message] = []
-        futures, limits = [], (self._engine.max_batch_size, self._engine.depth)
+        # An emulated device stands for a real-size stage, which runs one microbatch at a time.
+        max_size = 1 if self._compute_rate < math.inf else self._engine.max_batch_size
+        futures, limits = [], (max_size, self._engine.depth)
         while self._queue and (not batch or can_batch(batch, self._queue[0][0], *limits)):
             request, future = self._queue.popleft()
             batch.append(request)

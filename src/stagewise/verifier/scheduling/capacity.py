@@ -13,10 +13,10 @@ from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.verifier.scheduling.link import RequestKind, WorkerLink
 from stagewise.verifier.scheduling.routing import (
+    SELECTION_SLACK,
     choose_gradient_codec,
     compute_capacity,
     compute_delay_factor,
-    compute_transfer_budget,
     limit_capacities,
 )
 
@@ -28,8 +28,8 @@ OVERHEAD_TOLERANCE = 3.0
 MIN_OVERHEAD_SECONDS = 0.002
 # Shorter transfers count as equal: the worker's computation takes as long.
 MIN_BUSY_SECONDS = 0.003
-# All work on a microbatch takes as long as 3 weight gradients, and it has two hand-offs.
-GRADIENTS_PER_HAND_OFF = 1.5
+# A microbatch takes 7 forward passes with its claim, a weight gradient 3, and it has two hand-offs.
+GRADIENTS_PER_HAND_OFF = 7 / 3 / 2
 # An upload may end one budget after the start of Reduce. At a stage with spare time it gets only
 # this fraction, so that the checks of all stages do not coincide.
 LATER_STAGE_BUDGET_RATIO = 0.75
@@ -50,10 +50,16 @@ class CapacityModel:
         self._codecs = codecs
         self._upload_sizes = upload_sizes
         self._min_upload_size = min(upload_sizes.values())
-        self._budget_size = upload_sizes.get(BUDGET_CODEC, self._min_upload_size)
+        # The end stages get the same time as the others, although they also have the vocabulary.
+        layout = codecs.layout
+        layer_sizes = layout.sizes[layout.is_first : len(layout.sizes) - layout.is_last]
+        budget_size = upload_sizes.get(BUDGET_CODEC, self._min_upload_size)
+        self._budget_size = budget_size * sum(layer_sizes) / layout.parameter_count
         self._upload_budget_seconds = 0.0
         self.depth = 1
         """The number of open attempts, with the next one."""
+        self.typical_uplink: float | None = None
+        """See `Plan`."""
         self.compression_ratio = 1.0
         """The size of the last flow's results, relative to their uncompressed size."""
         self.lead_times: deque[float] = deque(maxlen=TIME_SAMPLE_COUNT)
@@ -62,13 +68,15 @@ class CapacityModel:
         """Recent times from the end of this stage's flow to the start of Reduce."""
 
     def set_upload_budget(self, selected: Collection[WorkerLink], free_seconds: float) -> None:
-        """The budget is an upload in `BUDGET_CODEC` on the median uplink, or `free_seconds`."""
-        self._upload_budget_seconds = compute_transfer_budget(
-            [link.uplink for link in selected],
-            self._budget_size,
-            math.ceil(len(selected) / 2),
-            free_seconds,
+        """Allow the time of an upload in `BUDGET_CODEC` on the typical uplink of the whole run.
+
+        A slow stage then sends fewer bits instead of setting the pace, and a fast one sends more.
+        """
+        median = statistics.median_high(link.uplink for link in selected)
+        seconds = max(
+            self._budget_size / (self.typical_uplink or median), self._min_upload_size / median
         )
+        self._upload_budget_seconds = max(SELECTION_SLACK * seconds, free_seconds)
 
     def choose_gradient_codec(self, link: WorkerLink, is_early: bool) -> str:
         """An early upload starts when this stage's flow ends, before the Reduce phase."""

@@ -64,7 +64,7 @@ class Deadlines:
             link.waited_seconds
             for link in links
             if link.waited_seconds > stall_seconds
-            and _is_awaited(link)
+            and link.is_awaited
             and link.waited_seconds > self.compute_deadline(link)
         ]
         if not waits:
@@ -99,7 +99,7 @@ class Deadlines:
         pool, seconds = self._pool, link.predict_delay()
         if (
             seconds > compute_max_delay(pool.selected.values(), pool.flow_seconds)
-            and _is_awaited(link)
+            and link.is_awaited
             and pool.can_replace(link)
         ):
             logger.info("worker %d is late: its delays add up to %.2f s", link.worker_id, seconds)
@@ -117,7 +117,7 @@ class Deadlines:
             link.connection.close(f"no reply to a task for {waited_seconds:.0f} s")
         elif (
             waited_seconds > deadline
-            and _is_awaited(link)
+            and link.is_awaited
             and self._pool.can_replace(link, is_unresponsive=waited_seconds > limit)
         ):
             kind = link.pending[0].cost.kind.name
@@ -132,11 +132,4 @@ def _predict_compute_seconds(link: WorkerLink, cost: RequestCost) -> float:
     return max(
         peak.seconds * max(1, cost.microbatch_count / peak.microbatch_count),
         pass_seconds * MAX_PASS_COUNTS.get(cost.kind, 0) * cost.microbatch_count,
-    )
-
-
-def _is_awaited(link: WorkerLink) -> bool:
-    """Return whether an attempt waits for one of the worker's replies."""
-    return not link.is_busy and any(
-        request.is_task and not request.result.done() for request in link.pending
     )

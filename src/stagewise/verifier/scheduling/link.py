@@ -19,12 +19,13 @@ logger = logging.getLogger(__name__)
 MAX_BYTES_PER_SECOND = 125e6
 OVERHEAD_SMOOTHING = 0.1
 PEAK_DECAY = 0.8
-LATENCY_SAMPLE_COUNT = 32
+# Under overlapped steps, nearly every request waits behind another.
+LATENCY_SAMPLE_COUNT, UNQUEUED_FRACTION = 128, 1 / 32
 DOWNLINK_SAMPLE_COUNT = 3
 # Two bulk requests of one round trip each keep a resource busy. Shorter ones gain nothing in the
 # queue model, and cost the verifier processor time.
 BULK_WINDOW = 2
-MIN_SLICE_SECONDS = 0.06
+MIN_SLICE_SECONDS = 0.04
 # A transfer may take this multiple of the time that the measured rate explains.
 MAX_TRANSFER_RATIO = 1.5
 # Shorter latencies count as equal: they are scheduling noise.
@@ -138,6 +139,11 @@ class WorkerLink:
         return bool(self.pending) and self.pending[0].is_abandoned
 
     @property
+    def is_awaited(self) -> bool:
+        """An attempt waits for one of the worker's replies."""
+        return not (self.is_busy or all(task.result.done() for task in self._list_tasks()))
+
+    @property
     def is_silent(self) -> bool:
         """A request is pending, and not even a keepalive has arrived in its maximum interval."""
         return self.waited_seconds > 2 * TICK_SECONDS and not self.reply_byte_count
@@ -202,29 +208,39 @@ class WorkerLink:
     ) -> asyncio.Future[Reply | None]:
         """A bulk request names its `resource`, and waits here so that hand-offs overtake it."""
         pending = PendingRequest(cost, asyncio.get_running_loop().create_future(), resource)
-        if resource is None:
-            if isinstance(message, Forward | TakeOver | Audit):
-                self.last_task_attempt = max(self.last_task_attempt, message.attempt.number)
-                self._send_deltas_up_to(message.replica_hash)
-            self._start_request(message, reply_type, pending)
-        else:
+        deltas, part_count = self._deferred[Resource.DOWNLINK], 0
+        if isinstance(message, Forward | TakeOver | Audit):
+            self.last_task_attempt = max(self.last_task_attempt, message.attempt.number)
+            part_count = self._count_prerequisites(message.replica_hash)
+        if resource is not None:
             self._deferred[resource].append((message, reply_type, pending))
             self._send_deferred(resource)
+        elif part_count and not isinstance(message, TakeOver):
+            # It waits for its weights here, so that the tasks of older attempts overtake both.
+            deltas.insert(part_count, (message, reply_type, pending))
+        else:
+            for _ in range(part_count):  # The tasks that follow a `TakeOver` must not overtake it.
+                self._start_request(*deltas.popleft())
+            self._start_request(message, reply_type, pending)
         return pending.result
 
     def _send_deferred(self, resource: Resource) -> None:
         deferred = self._deferred[resource]
         count = sum(request.resource is resource for request in self.pending) if deferred else 0
-        while deferred and count < BULK_WINDOW:
+        while deferred and (count := count + (deferred[0][2].resource is resource)) <= BULK_WINDOW:
             self._start_request(*deferred.popleft())
-            count += 1
 
-    def _send_deltas_up_to(self, replica_hash: str) -> None:
-        """Send the rest of any delta that a task on `replica_hash` depends on."""
-        deferred = self._deferred[Resource.DOWNLINK]
-        hashes = [getattr(message, "replica_hash", None) for message, _, _ in deferred]
-        for _ in range(hashes.index(replica_hash) + 1 if replica_hash in hashes else 0):
-            self._start_request(*deferred.popleft())
+    def _count_prerequisites(self, replica_hash: str) -> int:
+        """Return how many deferred downlink requests must precede a task on `replica_hash`."""
+        deferred = enumerate(self._deferred[Resource.DOWNLINK], 1)
+        return max(
+            (n for n, item in deferred if getattr(item[0], "replica_hash", None) == replica_hash),
+            default=0,
+        )
+
+    def _list_tasks(self) -> list[PendingRequest]:
+        deferred = (item[2] for queue in self._deferred.values() for item in queue)
+        return [request for request in (*self.pending, *deferred) if request.is_task]
 
     def decay_peaks(self) -> None:
         """Lower the peaks that had a new sample. A rare kind of request keeps its deadline."""
@@ -237,13 +253,11 @@ class WorkerLink:
         """Resolve every pending task to None. Their replies are ignored when they arrive."""
         for pending in self.pending:
             pending.is_abandoned = True
-        tasks = [pending for pending in self.pending if pending.is_task]
-        for resource in (Resource.DEVICE, Resource.UPLINK):
-            tasks += (pending for _, _, pending in self._deferred[resource])
-            self._deferred[resource].clear()
-        for pending in tasks:
+        for pending in self._list_tasks():
             if not pending.result.done():
                 pending.result.set_result(None)
+        for resource, deferred in self._deferred.items():
+            self._deferred[resource] = deque(item for item in deferred if not item[2].is_task)
 
     def _start_request(
         self, message: Message, reply_type: type[Message], pending: PendingRequest
@@ -257,7 +271,7 @@ class WorkerLink:
 
     def _estimate_unqueued_latency(self, kind: RequestKind) -> float:
         samples = sorted(self._latencies[kind])
-        return samples[len(samples) // 8] if samples else 0.0
+        return samples[int(len(samples) * UNQUEUED_FRACTION)] if samples else 0.0
 
     def _restart_timers(self) -> None:
         self._head_start_time = asyncio.get_running_loop().time()
@@ -287,6 +301,9 @@ class WorkerLink:
     def _record_duration(self, pending: PendingRequest, seconds: float, reply_size: int) -> None:
         cost = pending.cost
         latency = self._head_start_time - pending.send_time - reply_size / self.uplink
+        if cost.kind is RequestKind.GRADIENT:
+            # With the round trip included, a small share would make the device look slow.
+            latency -= min(latency / 2, self.latency_seconds)
         self._latencies[cost.kind].append(max(0.0, latency) / cost.microbatch_count)
         overhead = max(0.0, seconds - self.compute_transfer_seconds(cost))
         peak = ComputePeak(overhead, cost.microbatch_count)
@@ -297,7 +314,9 @@ class WorkerLink:
             sample = overhead / cost.microbatch_count
             average = self.overheads.get(cost.kind, sample)
             self.overheads[cost.kind] = average + OVERHEAD_SMOOTHING * (sample - average)
-            self.delay_seconds += self.compute_delay(cost, seconds)
+            # No step waits for the download of a newcomer, whose downlink is still unknown.
+            if pending.is_task or self.planned_uplink:
+                self.delay_seconds += self.compute_delay(cost, seconds)
 
     def predict_delay(self) -> float:
         """Return `delay_seconds` after the queued parts of uploads, at the measured uplink."""

@@ -28,6 +28,9 @@ ROTATION_FRACTION = 0.2
 class _Candidate(Protocol):
     last_admitted_attempt: int
 
+    @property
+    def uplink(self) -> float: ...
+
 
 Candidate = TypeVar("Candidate", bound=_Candidate)
 
@@ -72,7 +75,10 @@ class Router:
 def select_rotating(by_speed: Sequence[Candidate], count: int, rotates: bool) -> list[Candidate]:
     """Select the fastest. Slow uplinks cannot carry an upload in every step, and alternate."""
     margin = round(ROTATION_FRACTION * count) * rotates
-    slower = by_speed[count - margin : count + margin]
+    min_uplink = by_speed[count - 1].uplink / 2  # Alternation halves the load.
+    slower = [
+        item for item in by_speed[count - margin : count + margin] if item.uplink >= min_uplink
+    ]
     return [
         *by_speed[: count - margin],
         *sorted(slower, key=lambda worker: worker.last_admitted_attempt)[:margin],
