@@ -62,11 +62,10 @@ def main() -> None:
     parser.add_argument("--start-step", type=int, help="the attack-free steps")
     parser.add_argument("--attempts", type=int, dest="attempt_limit")
     parser.add_argument(
-        "--full",
-        action="store_false",
-        default=None,
+        "--stop-early",
+        action=argparse.BooleanOptionalAction,
         dest="stops_early",
-        help="commit as many steps as --attempts, so that losses are comparable",
+        help="end once all attackers are evicted; otherwise commit as many steps as --attempts",
     )
     options = parser.parse_args()
     cases = select_cases(options)

@@ -52,9 +52,10 @@ def test_p4_holds_from_step_0(attacks, overrides):
     assert_evicted_without_damage(run_attacks(attacks, *overrides, attempt_limit=30, start_step=0))
 
 
-@pytest.mark.parametrize("interval", [1, 2, 3])
-def test_p4_holds_across_restarts_with_four_steps_in_flight(interval):
+@pytest.mark.parametrize(("interval", "links"), [(1, "ordinary"), (2, "ordinary"), (2, "slowest")])
+def test_p4_holds_across_restarts_with_four_steps_in_flight(interval, links):
     overrides = (f"scenario.restart_interval={interval}", "training.overlap_ramp_steps=0")
+    overrides += (f"scenario.attacker_links={links}",)
     result = run_attacks(create_gross_mixture(6), *overrides, attempt_limit=30, start_step=6)
     assert_evicted_without_damage(result)
 

@@ -146,6 +146,11 @@ def _create_gross_cases(stage_count: int) -> list[Case]:
         "slowest": (mixture, ("scenario.attacker_links=slowest",)),
         "fastest": (mixture, ("scenario.attacker_links=fastest",)),
         "restarts": (mixture, ("scenario.restart_interval=2",)),
+        "restarts_every_step": (mixture, ("scenario.restart_interval=1",)),
+        "restarts_slowest": (
+            mixture,
+            ("scenario.restart_interval=2", "scenario.attacker_links=slowest"),
+        ),
         "honest_audits": (create_gross_mixture(total_count, ",reviewer=honest"), ()),
         "slowest_honest_audits": (
             create_gross_mixture(total_count, ",reviewer=honest"),

@@ -1,6 +1,7 @@
 """Everything that a verifier does with a worker outside the steps: measure, update, shadow."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 
 from stagewise.protocol.worker import LinkSample, MeasureLink
@@ -26,8 +27,9 @@ class WorkerMaintenance:
         self._sample_size = min(max(hand_off_size, MIN_LINK_SAMPLE_SIZE), MAX_LINK_SAMPLE_SIZE)
         self._newest_attempt: tuple[ActiveWorkers, ShadowShareRunner] | None = None
         self._shadow_shares_changed = asyncio.Event()
+        self._shadow_share_ended = asyncio.Event()
         self._replicas_outdated = asyncio.Event()
-        self._running_shares: dict[WorkerLink, asyncio.Future[None]] = {}
+        self._running_shares: set[WorkerLink] = set()
 
     def begin_attempt(self, active: ActiveWorkers, run_shadow_share: ShadowShareRunner) -> None:
         """Start the shadow shares that are due, at the same time as the admitted ones."""
@@ -35,10 +37,15 @@ class WorkerMaintenance:
         _notify_waiters(self._shadow_shares_changed)
 
     async def wait_for_suspects(self, timeout_seconds: float) -> None:
-        """Wait for the verdicts on the running shadow shares of suspects."""
-        is_suspect, running = self._pool.detector.is_suspect, self._running_shares
-        if shares := [share for link, share in running.items() if is_suspect(link.worker_id)]:
-            await asyncio.wait(shares, timeout=timeout_seconds)
+        """Wait for the verdicts on the suspects' shadow shares that are running or due."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                while any(
+                    link in self._running_shares or self._is_shadow_share_due(link)
+                    for worker_id, link in self._pool.links.items()
+                    if self._pool.detector.is_suspect(worker_id)
+                ):
+                    await self._shadow_share_ended.wait()
 
     def update_replicas(self) -> None:
         for link in self._pool.links.values():
@@ -75,9 +82,10 @@ class WorkerMaintenance:
                 continue
             link.last_share_attempt = self._pool.detector.attempt_number
             delay_seconds = link.delay_seconds
-            self._running_shares[link] = asyncio.ensure_future(self._newest_attempt[1](link))
-            await self._running_shares[link]
-            del self._running_shares[link]
+            self._running_shares.add(link)
+            await self._newest_attempt[1](link)
+            self._running_shares.remove(link)
+            _notify_waiters(self._shadow_share_ended)
             if not self._pool.detector.is_suspect(link.worker_id):
                 link.is_busy = True
                 await self._measure_uplink(link)
@@ -86,11 +94,11 @@ class WorkerMaintenance:
             link.delay_seconds = min(link.delay_seconds, delay_seconds)
 
     def _is_shadow_share_due(self, link: WorkerLink) -> bool:
-        assert self._newest_attempt is not None
+        if self._newest_attempt is None:
+            return False
         detector = self._pool.detector
-        if link.last_share_attempt is None:  # Spread the periodic shares over the interval.
-            offset = 1 + link.worker_id % SHADOW_INTERVAL_ATTEMPTS
-            link.last_share_attempt = detector.attempt_number - offset
+        if link.last_share_attempt is None:  # Otherwise each restart would postpone the share.
+            link.last_share_attempt = -SHADOW_INTERVAL_ATTEMPTS
         record = detector.get_record(link.worker_id)
         if link in self._newest_attempt[0].initial_links or link.is_draining or link.is_overdue:
             return False
@@ -99,7 +107,11 @@ class WorkerMaintenance:
             last_attempt = max(link.last_share_attempt, record.strikes.attempt_number)
             return detector.attempt_number > last_attempt
         interval = 1 if record.needs_shadow_share else SHADOW_INTERVAL_ATTEMPTS
-        is_due = detector.attempt_number >= link.last_share_attempt + interval
+        # The worker ID spreads the periodic shares over the interval.
+        phase = (link.last_share_attempt + link.worker_id) % interval
+        is_due = detector.attempt_number >= link.last_share_attempt - phase + interval
+        if link.last_admitted_attempt >= 0:
+            is_due &= detector.attempt_number >= link.last_admitted_attempt + interval
         return is_due and not self._pool.is_active(link)
 
 
