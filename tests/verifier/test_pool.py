@@ -180,6 +180,16 @@ def test_round_trip_does_not_count_as_the_time_of_a_pass():
     assert len(pool.active) == 2
 
 
+def test_only_a_large_stage_gets_time_to_perturb_its_weights():
+    for model, seconds, active_count in ((LARGE_MODEL, 7, 4), (LARGE_MODEL, 9, 2), (None, 3, 2)):
+        pool = OpenPool(worker_count=4, model=model)
+        for link in pool.links.values():
+            link.compute_peaks[RequestKind.AUDIT] = ComputePeak(0.5, 1)
+        with mock.patch.object(WorkerLink, "latency_seconds", 0.5):
+            wait_for_replies(pool, RequestKind.AUDIT, seconds)
+        assert len(pool.active) == active_count
+
+
 def answer_requests(cost: RequestCost, reply_seconds: list[float]) -> dict[int, float]:
     """Let each worker answer 20 requests at its interval. Return when each late one is replaced."""
 

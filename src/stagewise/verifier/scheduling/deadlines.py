@@ -33,6 +33,11 @@ MAX_PASS_COUNTS = {
     RequestKind.AUDIT: 4,
     RequestKind.ENCODING: 8,
 }
+# These kinds also encode, sample or perturb all parameters, whatever the number of tokens. That
+# takes as long as a hand-off of this many tokens, and no device does it below this rate.
+PARAMETER_WORK_KINDS = (RequestKind.GRADIENT, RequestKind.AUDIT, RequestKind.ENCODING)
+PARAMETER_WORK_TOKEN_COUNT = 4096
+MIN_PARAMETERS_PER_SECOND = 5e7
 
 
 class Deadlines:
@@ -43,6 +48,8 @@ class Deadlines:
         self._timeout_seconds = config.scheduling.task_timeout_seconds
         pass_flops = 2 * layout.parameter_count * config.model.sequence_length
         self._max_pass_seconds = pass_flops / MIN_FLOPS_PER_SECOND
+        self._max_parameter_work_seconds = layout.parameter_count / MIN_PARAMETERS_PER_SECOND
+        self._parameter_work_ratio = PARAMETER_WORK_TOKEN_COUNT / config.model.sequence_length
 
     async def enforce_deadlines(self) -> None:
         """Abandon late workers, and disconnect unresponsive ones, until cancelled."""
@@ -73,14 +80,22 @@ class Deadlines:
 
     def compute_deadline(self, link: WorkerLink) -> float:
         """Return the seconds that the oldest request may take, given its cost and the peers."""
+        return self._compute_timeout(link, self._max_parameter_work_seconds)
+
+    def _compute_timeout(self, link: WorkerLink, max_parameter_work_seconds: float) -> float:
         cost = link.pending[0].cost
         compute_seconds = self._estimate_compute_seconds(link, cost)
         min_uplink = link.planned_uplink / MAX_SLOWNESS_RATIO
         transfer_seconds = cost.request_size / link.downlink
         transfer_seconds += cost.reply_size / max(link.uplink, min_uplink)
         expected_seconds = compute_seconds + transfer_seconds
-        grace_seconds = min(self._timeout_seconds, max(MIN_GRACE_SECONDS, expected_seconds))
-        return 1.5 * expected_seconds + grace_seconds
+        if cost.kind in PARAMETER_WORK_KINDS:
+            latencies = (peer.latency_seconds for peer in self._pool.links.values())
+            seconds = self._parameter_work_ratio * max(latencies)
+            expected_seconds += min(seconds, max_parameter_work_seconds)
+        # Replacing a large stage's worker takes longer than a short stall of its link.
+        grace_seconds = max(MIN_GRACE_SECONDS, expected_seconds, max_parameter_work_seconds)
+        return 1.5 * expected_seconds + min(self._timeout_seconds, grace_seconds)
 
     def _estimate_compute_seconds(self, link: WorkerLink, cost: RequestCost) -> float:
         """Scale the peers' time to the size of the request, and allow for a slower device."""
@@ -110,8 +125,8 @@ class Deadlines:
         min_limit = MIN_UNRESPONSIVE_SECONDS
         if not (link.is_measured and link.replica_hashes):
             min_limit = MAX_MEASUREMENT_SECONDS
-        limit = max(UNRESPONSIVE_DEADLINE_RATIO * deadline, min_limit)
-        # The slowest device may run all its requests as one batch.
+        limit = max(UNRESPONSIVE_DEADLINE_RATIO * self._compute_timeout(link, 0), min_limit)
+        # The slowest device may run all its requests as one batch. That covers parameter work too.
         microbatch_count = sum(request.cost.microbatch_count for request in link.pending)
         if waited_seconds > limit + microbatch_count * self._max_pass_seconds:
             link.connection.close(f"no reply to a task for {waited_seconds:.0f} s")
