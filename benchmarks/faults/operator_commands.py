@@ -3,6 +3,7 @@
 import contextlib
 import random
 import re
+import shutil
 import subprocess
 import tempfile
 import time
@@ -10,10 +11,14 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from stagewise.audit.run import audit_run
 from stagewise.deployment.backup import restore_backup
 from stagewise.deployment.control import STATUS_TIMEOUT_SECONDS, NoLeaderError, call_leader
+from stagewise.deployment.provisioning import update_run_files
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.launcher.resources import reserve_addresses
 from stagewise.protocol.status import GetStatus, RunStatus
 from stagewise.storage.files import read_records, read_state
 from stagewise.testing.history.events import OPERATOR_NODE, ChangeConfirmed, EventWriter
@@ -51,7 +56,9 @@ class RandomOperator:
             request = (GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS)
             status = call_leader(self._run_directory, *request)
             self._writer.write_event(describe_status(status, NODE_NAME))
-            commands = [self._change_settings, self._roll_back_run, self._create_backup]
+            commands = [self._change_settings, self._create_backup]
+            # Rollbacks of the first steps would keep the run from reaching its attacks.
+            commands += [self._roll_back_run] if len(status.retained_steps) > 1 else []
             self._generator.choice(commands)(status)
 
     def _change_settings(self, status: RunStatus) -> None:
@@ -93,6 +100,13 @@ def check_backups(run_directory: RunDirectory, history: History) -> Iterator[str
         records = list(read_records(backup))
         if records != history.records[: len(records)]:
             yield f"{backup} has records that the ledger lacks"
-        with tempfile.TemporaryDirectory() as name:
-            restore_backup(backup, RunDirectory(Path(name)), is_paused=False)
-            yield from audit_run(RunDirectory(Path(name))).violations
+        with contextlib.ExitStack() as stack:
+            directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+            copy = RunDirectory(shutil.copytree(backup, directory / "backup"))
+            config = copy.read_config()
+            # The run's own verifiers and etcd have later records.
+            verifiers = reserve_addresses([], len(config.cluster.verifiers), stack)
+            cluster = replace(config.cluster, verifiers=verifiers, etcd_endpoints=())
+            update_run_files(copy, replace(config, cluster=cluster))
+            restore_backup(copy.path, RunDirectory(directory / "run"), is_paused=False)
+            yield from audit_run(RunDirectory(directory / "run")).violations

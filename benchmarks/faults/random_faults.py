@@ -162,7 +162,6 @@ def main() -> None:
         assert not crashes, crashes
         history = check_history(cluster)
         run_command("audit", cluster.run_directory.path)
-    # etcd must be stopped, since it still has the records after each backup.
     assert not (violations := list(check_backups(cluster.run_directory, history))), violations
     attackers = [item for item in create_summary(cluster.run_directory).workers if item.attack]
     attempt_counts = [item.attempts_to_evict for item in attackers if item.attempts_to_evict]
