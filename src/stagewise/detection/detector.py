@@ -33,8 +33,8 @@ class StageDetector:
         self._secret = secret
         self.state = DetectorState() if state is None else decode_state(state)
         self._evicted_ids: Container[int] = ()
-        self.violator_ids: set[int] = set()
-        """The workers with a violation since their last confirmed share. It is not stored."""
+        self.violation_attempts: dict[int, int] = {}
+        """By worker ID, its last violation, unless a later share is confirmed. Not stored."""
         self.attempt_number = 0
         """Of the newest attempt that has opened."""
 
@@ -109,8 +109,14 @@ class StageDetector:
         record = self.get_record(worker_id)
         self.state.records[worker_id] = eviction_policy.add_failure(record, self.attempt_number)
 
+    def add_violation(self, worker_id: int) -> None:
+        self.violation_attempts[worker_id] = self.attempt_number
+
+    def confirm_share(self, worker_id: int, attempt: AttemptId) -> None:
+        if self.violation_attempts.get(worker_id, attempt.number) < attempt.number:
+            del self.violation_attempts[worker_id]
+
     def pass_shadow_share(self, worker_id: int) -> None:
-        self.violator_ids.discard(worker_id)
         if (record := self.state.records.get(worker_id)) is not None:
             self.state.records[worker_id] = eviction_policy.pass_shadow_share(record)
 

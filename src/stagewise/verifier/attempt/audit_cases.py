@@ -53,10 +53,6 @@ class AuditCase:
     def claimant_ids(self) -> set[int]:
         return {claim.worker_id for claim in self.claims}
 
-    @property
-    def violator_ids(self) -> set[int]:
-        return {claim.worker_id for claim in self.claims if claim.is_violation}
-
 
 def create_audit_case(
     tasks: StageTasks, group: Sequence[WorkItem], gradient: GradientClaim | None, seed: int

@@ -49,7 +49,6 @@ class Auditors:
         """Return the claims that must not be used. A repeated call reuses the earlier reviews."""
         is_suspect, is_evicted = self._pool.detector.is_suspect, self._pool.detector.is_evicted
         case.reviews = {key: item for key, item in case.reviews.items() if not is_evicted(key)}
-        self._pool.detector.violator_ids.update(case.violator_ids)
         while not (disputed := _find_contradicted(case)):
             missing_count = auditor_count - sum(not is_suspect(key) for key in case.reviews)
             if not (links := self._draw_auditors(case, missing_count)):
@@ -154,7 +153,7 @@ class Auditors:
 
     def _find_violating_quorum(self) -> set[int]:
         """Return the connected workers that send violations, or none if they are no quorum."""
-        worker_ids = self._pool.detector.violator_ids.intersection(self._pool.links)
+        worker_ids = self._pool.detector.violation_attempts.keys() & self._pool.links
         return worker_ids if len(worker_ids) >= self._compute_quorum() else set()
 
     def _are_all_suspects(self, worker_ids: Iterable[int]) -> bool:
@@ -180,7 +179,7 @@ class Auditors:
             ruling.is_reproducible or self._are_all_suspects(case.reviews)
         ):
             self._pool.detector.add_failure(claim.worker_id)
-            self.problem = f"workers disagree on a {claim.result_name}, and no quorum decides it"
+            self.problem = f"workers disagree on one {claim.result_name}, and no quorum decides it"
 
     def _draw_auditors(
         self, case: AuditCase, count: int, is_last_resort: bool = False
@@ -192,7 +191,8 @@ class Auditors:
         live = pool.list_live_links(case.request.replica_hash)
         prompt = pool.select_prompt_links(live)
         tiers = [pool.select_reliable_links(prompt)]
-        if case.violator_ids and (violator_ids := self._find_violating_quorum()):
+        is_violation = any(claim.is_violation for claim in case.claims)
+        if is_violation and (violator_ids := self._find_violating_quorum()):
             # Their contradictions keep the other workers in backoff.
             tiers.insert(0, [link for link in live if link.worker_id not in violator_ids])
         if is_last_resort or self._are_all_suspects(case.reviews):

@@ -273,6 +273,7 @@ class Flow:
         for microbatch, result in results.items():
             if not result.magnitude < MAX_MAGNITUDES[direction]:
                 result.flag = Flag(True, "the payload has a value that is not finite, or too large")
+                self._tasks.pool.detector.add_violation(result.worker_id)
             if result.flag and result.flag.is_violation:
                 if not self._is_held_out(microbatch):
                     self._flags[microbatch] = result.worker_id

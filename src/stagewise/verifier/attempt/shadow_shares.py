@@ -60,6 +60,8 @@ class ShadowShares:
         if encoded is not None:
             audit = ShareAudit(tasks, self._auditors, share, encoded, is_shadow=True)
             is_right = await audit.decide_verdict() is Verdict.ACCEPT
+        elif is_right and is_delivered:
+            detector.confirm_share(link.worker_id, tasks.attempt)
         # A slow worker's peers may have released these weights, which leaves no verdict.
         is_outdated = len(tasks.pool.list_live_links(tasks.replica_hash)) < 2
         if is_delivered and (is_right or is_outdated):

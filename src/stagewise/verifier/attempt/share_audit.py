@@ -74,7 +74,7 @@ class ShareAudit:
         is_violation = self._flag is not None and self._flag.is_violation
         if names or is_violation:
             return Verdict.REJECT
-        self._tasks.pool.detector.violator_ids.discard(self.link.worker_id)
+        self._tasks.pool.detector.confirm_share(self.link.worker_id, self._tasks.attempt)
         return Verdict.ACCEPT
 
     async def _collect_claims(self) -> bool:
@@ -92,6 +92,8 @@ class ShareAudit:
             tasks.inspect_upload(self.share, self.encoded, relies_on_audits),
         )
         is_violation = self._flag is not None and self._flag.is_violation
+        if is_violation:
+            tasks.pool.detector.add_violation(self.link.worker_id)
         for group, claim, is_sampled in zip(groups, claims or (), draws, strict=False):
             self._groups.append(
                 _Group(group, claim._replace(is_violation=is_violation), is_sampled)

@@ -232,7 +232,10 @@ class StageTasks:
         cohort = list_observations([*work_items, *peers], direction)
         flags = self.inspector.find_flags(cohort, direction is Direction.FORWARD)
         for work in work_items:
-            work.results[direction].flag = flags.get(work.microbatch)
+            result = work.results[direction]
+            result.flag = flags.get(work.microbatch)
+            if result.flag and result.flag.is_violation:
+                self.pool.detector.add_violation(result.worker_id)
 
     def create_decoder(self, encoded: EncodedGradient) -> GradientDecoder:
         codec = self.codecs.get_gradient_codec(encoded.codec)
