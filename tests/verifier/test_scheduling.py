@@ -11,6 +11,7 @@ from stagewise.detection.eviction_policy import (
     add_failure,
     pass_shadow_share,
 )
+from stagewise.protocol.records import AttemptId
 from stagewise.protocol.status import DIVERGENCE_PREFIX
 from stagewise.protocol.worker import ChallengeUpload
 from stagewise.testing.harness.options import create_settings
@@ -21,6 +22,7 @@ from stagewise.transport.link import LinkProfile
 from stagewise.verifier.attempt.shadow_shares import ShadowShares
 from stagewise.verifier.stage import Stage
 from stagewise.worker.engine import Engine
+from tests.verifier.test_pool import OpenPool
 
 SMALL_RUN = [
     *("model.stage_count=2", "model.layer_count=2", "training.microbatch_count=16"),
@@ -126,3 +128,28 @@ def test_repeated_failures_lengthen_the_backoff_up_to_its_limit():
         backoffs.append(record.backoff_end)
     assert backoffs == [*BACKOFF_ATTEMPTS, *[BACKOFF_ATTEMPTS[-1]] * 8]
     assert add_failure(record, 10**4).backoff_end == 10**4 + BACKOFF_ATTEMPTS[0]
+
+
+def test_burst_of_commits_refuses_no_attempt(monkeypatch):
+    """The deltas of the burst queue up at every worker, so none of them lags behind its peers."""
+    prepare_step = Stage.prepare_step
+
+    async def delay_one_step(stage, request, ledger):
+        await asyncio.sleep(3 * (request.attempt.number == 8))
+        return await prepare_step(stage, request, ledger)
+
+    monkeypatch.setattr(Stage, "prepare_step", delay_one_step)
+    with create_harness(4, "training.overlap_ramp_steps=0") as harness:
+        for worker in harness.cluster.workers:
+            worker.link.profile = LinkProfile(1e9, 1e9, 0.1)
+        harness.run_steps(18)
+    assert not harness.totals.refusal_causes
+
+
+def test_share_of_an_earlier_attempt_does_not_clear_a_violation():
+    detector = OpenPool(worker_count=2).detector
+    detector.attempt_number = 5
+    detector.add_violation(0)
+    for number, expected in ((4, {0: 5}), (6, {})):
+        detector.confirm_share(0, AttemptId(1, number, number))
+        assert detector.violation_attempts == expected

@@ -48,8 +48,7 @@ class WorkerMaintenance:
                     await self._shadow_share_ended.wait()
 
     def update_replicas(self) -> None:
-        for link in self._pool.links.values():
-            self._feed.push_last_delta(link)
+        self._feed.push_last_delta(self._pool.links.values())
         _notify_waiters(self._replicas_outdated)
 
     async def maintain_worker(self, link: WorkerLink) -> None:

@@ -1,8 +1,9 @@
 """Brings workers' replicas up to the committed weights: by deltas, or by a resumable download."""
 
 import asyncio
+import statistics
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 import msgspec
@@ -80,11 +81,19 @@ class ReplicaFeed:
         if (hashes := link.declared.replica_hashes) and self._can_reach_newest(hashes[0]):
             link.replica_hashes = hashes[: self._retained_count]
 
-    def push_last_delta(self, link: WorkerLink) -> None:
-        """Send the delta without waiting, if it is all that the worker lacks and it keeps up."""
-        delta = self._find_next_delta(link)
-        if delta and delta.replica_hash == self.replica_hash and link.queued_delta_count < 2:
-            self._send_delta(link, delta)
+    def push_last_delta(self, links: Collection[WorkerLink]) -> None:
+        """Send the delta without waiting, to each worker that lacks only this one and keeps up."""
+        deltas = {
+            link: delta
+            for link in links
+            if (delta := self._find_next_delta(link)) and delta.replica_hash == self.replica_hash
+        }
+        # Several attempts can commit at once, and their deltas then queue up at every worker.
+        counts = [link.queued_delta_count for link in links] if deltas else [0]
+        limit = statistics.median_low(counts) + 2
+        for link, delta in deltas.items():
+            if link.queued_delta_count < limit:
+                self._send_delta(link, delta)
 
     async def synchronize_replica(self, link: WorkerLink) -> bool:
         """Send what the worker lacks. Return False if it failed to apply something."""
