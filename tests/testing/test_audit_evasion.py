@@ -64,10 +64,11 @@ def test_corrupt_operands_give_the_other_stage_no_strike(monkeypatch, attack, st
     strike_counts = collections.Counter()
 
     def count_strike(detector, *arguments):
-        """Without a record of its strikes, the attacker keeps its admitted work."""
         strike_counts[detector._layout.stage_index] += 1
 
+    # Without a record, the attacker keeps its admitted work.
     monkeypatch.setattr(StageDetector, "add_strike", count_strike)
+    monkeypatch.setattr(StageDetector, "add_failure", lambda *arguments: None)
     overrides = ("local.workers_per_stage=5", "local.alternate_kernel_fraction=0.3")
     with create_harness(*TWO_STAGES, *overrides) as harness:
         harness.add_attacks([f"{attack},stage={stage_index}"])
