@@ -2,7 +2,6 @@
 
 import os
 import time
-from contextlib import ExitStack
 from pathlib import Path
 from unittest import mock
 
@@ -137,13 +136,12 @@ def test_status_comes_from_the_successor_of_a_leader_that_is_cut_off(tmp_path):
 def test_stage_with_only_attackers_commits_nothing(tmp_path, attack, stage_index):
     """The attackers agree with each other, and remain a majority when honest workers return."""
     attacks = [f"{attack},stage={stage_index},count=3,start_step=5"]
-    with RecordedCluster(tmp_path, attacks, workers_per_stage=5) as cluster, ExitStack() as outage:
+    with RecordedCluster(tmp_path, attacks, workers_per_stage=5) as cluster:
         attackers = read_attack_plan(cluster.run_directory).attacks
         honest_workers = set(cluster.list_nodes("worker", stage_index)).difference(attackers)
         with cluster.hold_in_phase("verifier-0", "flow"):
             for name in honest_workers:
                 cluster.stop_node(name)
-            outage.enter_context(cluster.record_outage(*honest_workers))
         status = cluster.wait_until(
             lambda status: (
                 status.committed_step_count > 5
@@ -159,7 +157,6 @@ def test_stage_with_only_attackers_commits_nothing(tmp_path, attack, stage_index
         )
         assert status.committed_step_count == 5
         assert [stall.stage_index for stall in status.stalls] == [stage_index], status.stalls
-        outage.close()
         for name in honest_workers:
             cluster.start_node(name)
         cluster.wait_for_steps(10)

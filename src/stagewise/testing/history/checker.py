@@ -50,10 +50,13 @@ def check_reported_steps(history: History) -> Iterator[str]:
         if count > max_count:
             yield f"{event.node} heard of {count} committed steps, and the ledger has {max_count}"
         elif count and isinstance(event, StatusReceived):
-            expected = [
+            expected: list[tuple[tuple[str, ...], float | None]] = [
                 (tuple(stage.weights_hash for stage in commit.stages), commit.loss)
                 for commit in _find_commits(history, event.attempt_count, count - 1)
             ]
+            if any(change[:2] == ("rollback", count) for change in history.timeline.changes):
+                # A status has no loss after a rollback past all of its `recent_steps`.
+                expected += [(hashes, None) for hashes, _ in expected]
             if (event.weights_hashes, event.loss) not in expected:
                 yield f"the operator saw other hashes or another loss for step {count - 1}"
 
@@ -248,22 +251,21 @@ def check_detector_state(history: History) -> Iterator[str]:
 def count_attacked_attempts(history: History) -> Counter[str]:
     """Count each gross attacker's attempts with a corrupt result.
 
-    An attempt is exempt only while declared outages leave its stage without honest workers.
+    Nobody can refute an attacker while faults stop all its honest peers. An attempt without a
+    result of those is therefore exempt, unless it commits.
     """
-    find_stage, outages = history.timeline.find_stage, history.select_events(OutageEnded)
-
-    def is_exempt(result: ResultSent) -> bool:
-        stage_index, time = find_stage(result.node, result.attempt), result.monotonic_time
-        absent = {item.node for item in outages if item.start_time < time < item.monotonic_time}
-        peers = set(history.names.values()) - history.attacks.keys() - absent
-        return bool(absent) and all(
-            find_stage(name, result.attempt) != stage_index for name in peers
-        )
-
+    find_stage = history.timeline.find_stage
+    committed = {step.commit.attempt for step in history.timeline.all_steps}
+    observed = {
+        (find_stage(result.node, result.attempt), result.attempt)
+        for result in history.select_events(ResultSent)
+        if result.node not in history.attacks
+    }
     attacked = {
         (result.node, result.attempt.number)
         for result in history.corrupt_microbatches
-        if not is_exempt(result)
+        if history.get_recorded_id(result.attempt) in committed
+        or (find_stage(result.node, result.attempt), result.attempt) in observed
     }
     return Counter(name for name, _ in sorted(attacked))
 
