@@ -155,3 +155,5 @@ Wrong guesses and changed tests:
   now has two attackers among six enrolled workers.
 - An upload at a quarter of its planned rate is abandoned after 2.4 s by the delay budget. The rule
   that this replaced took under 1 s.
+
+An independent check [rejected the last two replacements](real-machine-faults.md#replaced-tests).

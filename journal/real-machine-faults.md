@@ -76,3 +76,79 @@ Mistakes in the method: the first outage declarations and archives came from a s
 PyTorch and numba. On a loaded machine it took 8 to 18 s to start, and 3 of 5 declarations were lost.
 They are now a script without those imports, and `tar`. The logs were on the disk that lost power, and
 some came back empty.
+
+## Peer audits, four steps in flight and operator commands
+
+A tester who wrote none of the code repeated the check. The fault matrix had never used the default
+compression, so it does now. `benchmarks/faults/operator_commands.py` runs `configure`, `rollback` and
+`backup` at random during the faults, and workers move between stages.
+
+`benchmarks/faults/real_machines.py` ran on five virtual machines with 2 cores: 4 stages of 10 workers, 64
+microbatches, and 6 or 8 attackers that start at different steps. Each run ended in a power loss or a
+kill, after which the disks were merged and audited. etcd was down by then, so its copy was not compared.
+
+| Run | Power losses on all machines, on one | One-way partitions | Lost disks | Operator | Commits | Events |
+|---|---|--:|--:|---|--:|--:|
+| SQLite, one coordinator | 4, 4 | 4 | 3 | 17 rollbacks, 5 changes of settings, a new verifier | 946 | 783,584 |
+| etcd, three coordinators | 3, 1 | 4 | 2 | None: the test's script failed | 534 | 429,714 |
+| The same | 5, 1 | 3 | 2 | 11 rollbacks, 18 changes, a new verifier just before a power loss | 1,215 | 1,016,585 |
+| That run, restored on the new verifier | 3, 1 | 0 | All, then 1 | A power loss right after `restore` | 189 | |
+
+No run broke a promise. The restored run's history is the earlier one up to the backup, and the new one.
+
+### Faults found
+
+| Fault | Found by | Fix |
+|---|---|---|
+| **Three workers that sent zeros evicted the honest fourth**, in 16 attempts, and stayed. | Running the replaced P6 test | See below |
+| A healthy stage refused an attempt with "no verified live worker". After one late attempt, four commit at once. A worker with two queued deltas got no further one, and then that was every worker. | A harness run in which one uplink slows down. A round trip of 100 ms suffices. | The limit is relative to the stage's median queue. |
+| After a partition of the leader's machine, 5 workers moved to its stage of 10, and 4 moved on 13 s later. Its verifier had reported its workers as absent. | The first run | No absence counts while the ledger is stalled. |
+| `backup` from a node's bundle could not download from added verifiers, and stored a run file without them. | Reading, then a test | Both follow the ledger. |
+| `init` changed the model of a stopped run that it had never reached. | Known | A run with invitations counts as started. Without one it has trained nothing. |
+| `restore` said that later settings are undone. New bundles apply them again. | Reading | The message |
+
+Quorum reads do follow the ledger's membership. A test now tries every subset of replies with one old or
+empty disk, for five changes of membership, from a run file without the new verifiers.
+
+### Replaced tests
+
+| Replacement | As strict? | Now |
+|---|---|---|
+| Only attackers left: 2 of 6, in place of 3 of 4 | No. It hid an honest eviction. | 3 of 5 must resume. With 3 of 4, the honest worker must get no strike; alone it cannot resume, since nobody audits it. |
+| An upload at a quarter of its rate is abandoned in 2.5 s, in place of 1 s | No. 2.5 s was the old deadline itself. | The delay of the queued parts is predicted, and the limit is 1 s again. |
+| P4 counts only attempts with a result of an honest peer | No. A verifier that gave honest workers no tasks would pass. | Every committed attempt counts too. |
+| The simulator's reference is float64 | Yes. Both references caught a planted error of 3 × 10⁻⁴ in 5 of 5 seeds. | Kept |
+
+For the hostile majority, a diverged model with a hostile minority looks the same: most workers agree on
+violations, and a few send plausible tensors.
+
+| Option | Outcome |
+|---|---|
+| Any contradiction refutes a violation | Not built. One attacker could evict all workers of a diverged model. |
+| A quorum refutes a violation, without a majority | Not built. The closest 11 of 30 reviews agree better than the closest 16, so rounding in a diverged model would be blamed more often. It also protects no honest claim. |
+| While a quorum sends violations, those workers have no vote | Chosen. With 3 of 5, all five attacks that were tried ended in three evictions, within 6 refusals of the honest workers' return. |
+
+Its first two versions still gave the honest worker one strike, each in one test run. A dispute can end
+before the other attackers' results are flagged, so a reviewer that reproduces a violation now counts as
+well. A violation is also recorded with its flag, and an earlier attempt's verdict no longer clears it.
+
+### The checker
+
+It checked evictions but not strikes, although P9 promises none. It did not know the operator's
+confirmations, and ignored auditors in an outage. It has all three now.
+
+The first repair of its P4 check exempted only declared outages. The simulator declares none, and one of
+300 seeds counted 18 attempts, mostly while no honest peer answered, so 10,000 would have given false alarms.
+
+One P2 violation was the checker's. After a rollback of 390 steps, the status has no recent step, and so no
+loss. The hashes matched. Two attackers seemed to last 94 and 106 attempts, because rollbacks took the run
+below their `start_step`.
+
+### Left as it is
+
+- Colluders that are alone in a stage commit whatever passes the statistics. Requiring a live quorum would
+  close that, but workers that leave stay enrolled, so a small run with churn would stall for good.
+- A bundle from before the first start creates an empty ledger after a total loss. No trusted node
+  can tell that from a first start ([quorum reads](quorum-reads.md)).
+- One of 10 equal workers whose uplink fell to a third or a quarter lengthened the next 60 steps by 50% to
+  85%, with or without the predicted delay. The rotation selected it however slow it was.
