@@ -93,9 +93,9 @@ def decide_dispute(claimed, reviewed, quorum, rounding_error=1e-6, is_violation=
     ],
 )
 def test_only_a_quorum_outvotes(claimed, reviewed, quorum, is_confirmed, is_final, outvoted):
-    ruling = decide_dispute(claimed, reviewed, quorum)
-    assert (ruling.is_confirmed, ruling.is_final) == (is_confirmed, is_final)
-    assert ruling.outvoted.keys() == outvoted
+    outcome = decide_dispute(claimed, reviewed, quorum)
+    assert (outcome.is_confirmed, outcome.is_final) == (is_confirmed, is_final)
+    assert outcome.outvoted.keys() == outvoted
 
 
 @pytest.mark.parametrize(
@@ -111,9 +111,9 @@ def test_dispute_costs_an_imprecise_party(
     claimed, reviewed, rounding_error, is_final, expected_ids
 ):
     reviewed = TOLERANCE * np.array(reviewed)
-    ruling = decide_dispute(TOLERANCE * claimed, reviewed, 3, TOLERANCE * rounding_error)
-    assert ruling.is_confirmed
-    assert (ruling.is_final, set(ruling.imprecise_ids)) == (is_final, expected_ids)
+    outcome = decide_dispute(TOLERANCE * claimed, reviewed, 3, TOLERANCE * rounding_error)
+    assert outcome.is_confirmed
+    assert (outcome.is_final, set(outcome.imprecise_ids)) == (is_final, expected_ids)
 
 
 def test_violation_decides_between_two_workers_unless_it_is_reproduced():
@@ -123,8 +123,8 @@ def test_violation_decides_between_two_workers_unless_it_is_reproduced():
 
 @pytest.mark.parametrize(("rounding_error", "is_confirmed"), [(0.003, True), (0.3, False)])
 def test_identical_devices_do_not_outvote_a_rounding_error(rounding_error, is_confirmed):
-    ruling = decide_dispute(rounding_error / 2, [0, 0, 0], 3, rounding_error)
-    assert (ruling.outvoted, ruling.is_confirmed) == ({}, is_confirmed)
+    outcome = decide_dispute(rounding_error / 2, [0, 0, 0], 3, rounding_error)
+    assert (outcome.outvoted, outcome.is_confirmed) == ({}, is_confirmed)
 
 
 def test_one_reviewer_cannot_widen_the_tolerance():
@@ -137,8 +137,8 @@ def test_colluders_that_reply_first_cannot_widen_the_tolerance():
         worker_id: Review(np.zeros(1), np.array([[0], [rounding_error]]))
         for worker_id, rounding_error in enumerate([1000] * 7 + [1e-6] * 4, 1)
     }
-    ruling = evaluate_dispute(claim, reviews, compute_quorum(30, 30))
-    assert (ruling.is_confirmed, ruling.is_final) == (False, False)
+    outcome = evaluate_dispute(claim, reviews, compute_quorum(30, 30))
+    assert (outcome.is_confirmed, outcome.is_final) == (False, False)
 
 
 @pytest.mark.parametrize("worker_count", [2, 3, 30, 128])

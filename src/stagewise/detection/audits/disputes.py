@@ -37,7 +37,7 @@ class Review(NamedTuple):
     """The measurements on perturbed weights, one row each. Only requested in a dispute."""
 
 
-class Ruling(NamedTuple):
+class DisputeOutcome(NamedTuple):
     """The state of one claim, given the reviews so far."""
 
     is_confirmed: bool
@@ -61,7 +61,7 @@ def does_review_confirm(claim: Claim, review: Review) -> bool:
 
 def evaluate_dispute(
     claim: Claim, reviews: Mapping[int, Review], quorum: int, violator_ids: Set[int] = frozenset()
-) -> Ruling:
+) -> DisputeOutcome:
     """`reviews` is by worker ID, and not empty. The workers of `violator_ids` send violations.
 
     If a quorum sends or reproduces violations, the model has diverged or more than a third are
@@ -74,13 +74,13 @@ def evaluate_dispute(
         return _count_votes(claim, reviews, quorum)
     others = {key: review for key, review in reviews.items() if key not in violator_ids}
     if len(others) < quorum:
-        ruling = _count_votes(claim, reviews, quorum)
-        return ruling._replace(is_final=False, outvoted={}, imprecise_ids=[])
-    ruling = _count_votes(claim, others, quorum)
-    return ruling._replace(is_confirmed=ruling.is_confirmed and ruling.is_final)
+        outcome = _count_votes(claim, reviews, quorum)
+        return outcome._replace(is_final=False, outvoted={}, imprecise_ids=[])
+    outcome = _count_votes(claim, others, quorum)
+    return outcome._replace(is_confirmed=outcome.is_confirmed and outcome.is_final)
 
 
-def _count_votes(claim: Claim, reviews: Mapping[int, Review], quorum: int) -> Ruling:
+def _count_votes(claim: Claim, reviews: Mapping[int, Review], quorum: int) -> DisputeOutcome:
     """The claimant has one vote too."""
     deviations = {key: claim.compute_deviation(item.measurements) for key, item in reviews.items()}
     rounding_errors = {
@@ -115,7 +115,7 @@ def _count_votes(claim: Claim, reviews: Mapping[int, Review], quorum: int) -> Ru
     is_refuted = claim.worker_id in outvoted
     is_confirmed = not is_refuted and 2 * vote_count > len(reviews) + 1
     is_final = is_refuted or (vote_count >= majority and bool(is_explained or imprecise_ids))
-    return Ruling(is_confirmed, is_final, outvoted, is_reproducible, imprecise_ids)
+    return DisputeOutcome(is_confirmed, is_final, outvoted, is_reproducible, imprecise_ids)
 
 
 def _find_imprecise(

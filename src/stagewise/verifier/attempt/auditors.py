@@ -14,8 +14,8 @@ import numpy as np
 
 from stagewise.detection.audits.claims import TOLERANCE, Claim
 from stagewise.detection.audits.disputes import (
+    DisputeOutcome,
     Review,
-    Ruling,
     compute_quorum,
     does_review_confirm,
     evaluate_dispute,
@@ -115,38 +115,38 @@ class Auditors:
             for link in self._pool.list_live_links(case.request.replica_hash)
             if (review := case.reviews.get(link.worker_id)) and review.perturbed is None
         ]
-        panel = first_auditors + self._draw_auditors(case, quorum + 1 - len(case.reviews))
+        reviewers = first_auditors + self._draw_auditors(case, quorum + 1 - len(case.reviews))
         while True:
-            rulings = await self._poll_panel(case, panel, quorum)
-            if all(ruling.is_final for ruling in rulings.values()):
+            outcomes = await self._poll_reviewers(case, reviewers, quorum)
+            if all(outcome.is_final for outcome in outcomes.values()):
                 break
-            if not (panel := self._draw_auditors(case, quorum, is_last_resort=True)):
+            if not (reviewers := self._draw_auditors(case, quorum, is_last_resort=True)):
                 break
-        for claim, ruling in rulings.items():
-            self._apply_ruling(case, claim, ruling)
-        return [claim for claim, ruling in rulings.items() if not ruling.is_confirmed]
+        for claim, outcome in outcomes.items():
+            self._apply_outcome(case, claim, outcome)
+        return [claim for claim, outcome in outcomes.items() if not outcome.is_confirmed]
 
-    async def _poll_panel(
-        self, case: AuditCase, panel: list[WorkerLink], quorum: int
-    ) -> dict[Claim, Ruling]:
-        """Wait for the panel's reviews, but not for its slowest workers once a quorum decides."""
+    async def _poll_reviewers(
+        self, case: AuditCase, reviewers: list[WorkerLink], quorum: int
+    ) -> dict[Claim, DisputeOutcome]:
+        """Wait for the reviews, but not for the slowest workers once a quorum decides."""
         async with asyncio.TaskGroup() as group:
-            requests = (self.request_reviews(case, [link], is_dispute=True) for link in panel)
+            requests = (self.request_reviews(case, [link], is_dispute=True) for link in reviewers)
             pending = [group.create_task(request) for request in requests]
             while True:
                 pending = [task for task in pending if not task.done()]
                 review_count = sum(item.perturbed is not None for item in case.reviews.values())
                 if review_count >= quorum or not pending:
                     snapshot = dataclasses.replace(case, reviews=dict(case.reviews))
-                    rulings = await self._tasks.host.run_blocking(
+                    outcomes = await self._tasks.host.run_blocking(
                         _evaluate_claims, snapshot, quorum, self._find_violating_quorum()
                     )
-                    if not pending or all(ruling.is_final for ruling in rulings.values()):
+                    if not pending or all(outcome.is_final for outcome in outcomes.values()):
                         break
                 await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
             for task in pending:
                 task.cancel()
-        return rulings
+        return outcomes
 
     def _compute_quorum(self) -> int:
         return compute_quorum(self._pool.enrolled_count, len(self._pool.links))
@@ -160,8 +160,8 @@ class Auditors:
         """Suspects alone neither end the search for an auditor nor establish a divergence."""
         return all(map(self._pool.detector.is_suspect, worker_ids))
 
-    def _apply_ruling(self, case: AuditCase, claim: Claim, ruling: Ruling) -> None:
-        for worker_id, error in ruling.outvoted.items():
+    def _apply_outcome(self, case: AuditCase, claim: Claim, outcome: DisputeOutcome) -> None:
+        for worker_id, error in outcome.outvoted.items():
             is_claimant = worker_id == claim.worker_id
             subject = "its" if is_claimant else "its repetition of a peer's"
             detail = (
@@ -170,13 +170,13 @@ class Auditors:
             )
             check = "audit" if is_claimant else "review"
             self._pool.add_strike(worker_id, self._tasks.attempt, check, detail)
-        for worker_id in ruling.imprecise_ids:
+        for worker_id in outcome.imprecise_ids:
             self._pool.detector.add_failure(worker_id)
-        if claim.worker_id in ruling.outvoted:
+        if claim.worker_id in outcome.outvoted:
             self._refuted.add((claim.worker_id, claim.result_name))
             self.problem = f"worker {claim.worker_id} sent a wrong {claim.result_name}"
-        elif not ruling.is_confirmed and (
-            ruling.is_reproducible or self._are_all_suspects(case.reviews)
+        elif not outcome.is_confirmed and (
+            outcome.is_reproducible or self._are_all_suspects(case.reviews)
         ):
             self._pool.detector.add_failure(claim.worker_id)
             self.problem = f"workers disagree on one {claim.result_name}, and no quorum decides it"
@@ -234,6 +234,8 @@ def _find_contradicted(case: AuditCase) -> list[Claim]:
     ]
 
 
-def _evaluate_claims(case: AuditCase, quorum: int, violator_ids: set[int]) -> dict[Claim, Ruling]:
+def _evaluate_claims(
+    case: AuditCase, quorum: int, violator_ids: set[int]
+) -> dict[Claim, DisputeOutcome]:
     claims = _find_contradicted(case)
     return {claim: evaluate_dispute(claim, case.reviews, quorum, violator_ids) for claim in claims}
