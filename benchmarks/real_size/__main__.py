@@ -34,7 +34,7 @@ from stagewise.storage.files import read_state
 WARM_UP_STEP_COUNT = 4
 SETTINGS = (
     *("model.stage_count=2", "model.layer_count=4", "scheduling.min_workers_per_stage=30"),
-    *("compression.weight_gradient=int1", "storage.snapshot_interval_steps=12"),
+    *("compression.weight_gradient=int1", "storage.snapshot_interval_steps=10"),
     *("storage.checkpoint_count=0", "training.overlap_ramp_steps=0", "monitoring.dashboard=false"),
 )
 

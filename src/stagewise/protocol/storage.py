@@ -100,7 +100,10 @@ class ReadBlobChunk(Message, frozen=True):
 class BlobChunk(Message, frozen=True):
     """A part of a blob. A chunk shorter than the chunk size is the last one."""
 
-    data: bytes
+    data: memoryview
+
+    def get_payload_size(self) -> int:
+        return len(self.data)
 
 
 class LeaseBlobs(Message, frozen=True):

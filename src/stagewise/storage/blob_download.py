@@ -62,7 +62,7 @@ class BlobDownloader:
 
     async def _receive_chunks(
         self, name: str, blob_id: BlobId, first_request: asyncio.Task[BlobChunk]
-    ) -> AsyncGenerator[bytes, None]:
+    ) -> AsyncGenerator[memoryview, None]:
         hasher, window = blake3(), deque([first_request])
         offsets, is_last = count(self._chunk_bytes, self._chunk_bytes), False
         try:

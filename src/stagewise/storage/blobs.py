@@ -45,8 +45,9 @@ from stagewise.transport.peers import Peers
 
 BLOB_MISSING_CODE = "blob_missing"
 CHUNK_BYTES = 4 << 20
-BACKGROUND_BYTES_PER_SECOND = 250e6
-"""At this rate, a 7B stage writes and copies its snapshot in about a minute."""
+BACKGROUND_BYTES_PER_SECOND = 150e6
+"""At this rate, a 7B stage writes and copies its snapshot in under two minutes. TLS for one copy
+takes about a seventh of the event loop's time."""
 IDLE_SECONDS = 60.0
 MAX_INLINE_BYTES = 8 << 20
 MAX_CONCURRENT_REPAIRS = 4
@@ -312,10 +313,10 @@ class BlobStore:
         if request.blob_id in self._background_ids and request.offset > 0:
             await self._yield_to_foreground(CHUNK_BYTES)
         if (blob := self._outgoing.get(request.blob_id)) is not None:
-            return BlobChunk(bytes(blob[request.offset : request.offset + CHUNK_BYTES]))
+            return BlobChunk(memoryview(blob)[request.offset : request.offset + CHUNK_BYTES])
         if (data := await self._read_file(request.blob_id, request.offset, CHUNK_BYTES)) is None:
             raise BlobUnavailableError(f"{self._name} does not have blob {request.blob_id}")
-        return BlobChunk(data)
+        return BlobChunk(memoryview(data))
 
     async def _run_repair(self, blob_id: BlobId, source: str | None) -> None:
         if not await self._check_stored_blob(blob_id):

@@ -101,6 +101,7 @@ def _estimate_memory(config: RunConfig, stage_index: int, worker_count: int) -> 
     end_count = layout.is_first + layout.is_last
     # An end stage copies its embedding or its head, and has hand-offs on one side only.
     table = FLOAT32_BYTES * config.model.vocabulary_size * config.model.hidden_size
+    table //= 1 if table < MIN_LARGE_REPLICA_BYTES else 2
     attempt = end_count * table + (2 - end_count) * sizes.hand_offs
     if sizes.tensor < MIN_LARGE_REPLICA_BYTES:
         attempt += sizes.tensor

@@ -27,4 +27,5 @@ def find_divergence(state: StageState, successor: StageState) -> str | None:
 
 @np.errstate(all="ignore")
 def _compute_norm(flat: Tensor) -> float:
-    return math.sqrt(sum(map_row_ranges(lambda part: float(part @ part), flat.numpy())))
+    # Unlike `@`, `dot` releases the interpreter lock for a scalar result.
+    return math.sqrt(sum(map_row_ranges(lambda part: float(part.dot(part)), flat.numpy())))

@@ -11,6 +11,7 @@ import math
 
 import blake3
 import numpy as np
+import torch
 from torch import Tensor
 
 from stagewise.codecs.hand_off import decode_hand_offs, view_hand_offs
@@ -23,6 +24,7 @@ from stagewise.detection.hand_offs.projection import (
 )
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_floats
+from stagewise.storage.footprint import MIN_LARGE_REPLICA_BYTES
 
 
 @functools.lru_cache(maxsize=16)
@@ -36,9 +38,19 @@ def create_projection(layout: StageLayout, secret: bytes) -> Projection | None:
     return orthonormalize_bytes(entries.reshape(hidden_size, WIDTH))
 
 
-def _copy_weights(weights: Tensor) -> np.ndarray:
+def _copy_table(weights: Tensor) -> np.ndarray:
     """A view would keep the whole replica in memory for as long as the attempt is open."""
-    return allocate_floats(weights.numel()).view_as(weights).copy_(weights).numpy()
+    if weights.nbytes < MIN_LARGE_REPLICA_BYTES:
+        return allocate_floats(weights.numel()).view_as(weights).copy_(weights).numpy()
+    rounded = allocate_floats(weights.numel(), torch.bfloat16).view_as(weights).copy_(weights)
+    return rounded.view(torch.uint16).numpy()
+
+
+def _gather_rows(table: np.ndarray, indices: np.ndarray) -> np.ndarray:
+    """Return float32 rows of a result of `_copy_table`."""
+    if table.dtype == np.float32:
+        return table[indices]
+    return np.left_shift(table[indices], 16, dtype=np.uint32).view(np.float32)
 
 
 class Sketcher:
@@ -50,13 +62,13 @@ class Sketcher:
         if layout.is_first or layout.is_last:
             tensors = layout.split_fused(replica.detach())
             if tensors.embedding is not None:
-                self._embedding = _copy_weights(tensors.embedding)
+                self._embedding = _copy_table(tensors.embedding)
             if tensors.head is not None and tensors.final_norm is not None:
-                self._head = _copy_weights(tensors.head)
-                self._mean_head_row = self._head.mean(0)
-                self._final_gain = _copy_weights(tensors.final_norm)
+                self._head, head = _copy_table(tensors.head), tensors.head.numpy()
+                self._mean_head_row = head.mean(0)
+                self._final_gain = tensors.final_norm.numpy().copy()
                 # The final norm bounds the hidden state, and so every logit.
-                row_norm = np.sqrt(np.vecdot(self._head, self._head).max())
+                row_norm = np.sqrt(np.vecdot(head, head).max())
                 max_gain = np.abs(self._final_gain).max()
                 max_logit = float(row_norm * max_gain) * math.sqrt(self._model.hidden_size)
                 self.max_loss = 2 * max_logit + math.log(self._model.vocabulary_size)
@@ -68,7 +80,7 @@ class Sketcher:
         return project_tokens(hand_offs, self._projection)
 
     def get_embeddings(self, token_ids: np.ndarray) -> np.ndarray:
-        return self._embedding[token_ids]
+        return _gather_rows(self._embedding, token_ids)
 
     def compute_label_references(
         self, inputs: np.ndarray, input_sketches: np.ndarray, labels: np.ndarray
@@ -79,7 +91,7 @@ class Sketcher:
         alignment rises, and the input gradient is near that sketch times `1 - exp(-loss)`.
         """
         _, token_count, hidden_size = inputs.shape
-        label_rows = self._head[labels]
+        label_rows = _gather_rows(self._head, labels)
         label_rows -= self._mean_head_row
         label_rows *= self._final_gain
         mean_squares = np.vecdot(inputs, inputs) / hidden_size + self._model.norm_epsilon

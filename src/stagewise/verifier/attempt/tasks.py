@@ -1,6 +1,7 @@
 """The tasks that a verifier gives a worker, and the statistical checks of their results."""
 
 import asyncio
+import mmap
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
@@ -12,7 +13,7 @@ from stagewise.codecs.stage import StageCodecs
 from stagewise.config import VerificationConfig
 from stagewise.detection.hand_offs.observation import Flag, Observation
 from stagewise.detection.uploads.checksum import UploadChecksum
-from stagewise.numerics.buffers import allocate_bytes
+from stagewise.numerics.buffers import REUSE_MIN_BYTES, allocate_bytes
 from stagewise.protocol.base import Done
 from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import AttemptId
@@ -187,6 +188,9 @@ class StageTasks:
         cost = RequestCost(RequestKind.ENCODING, reply_size=sizes[0])
         if not (first := await link.send_request(request, WeightGradient, cost, Resource.DEVICE)):
             return None
+        payload = (array := allocate_bytes(size)).data
+        if size >= REUSE_MIN_BYTES:  # Page faults would otherwise stall the event loop.
+            await self.host.run_blocking(array[:: mmap.PAGESIZE].fill, 0)
         fetches = [
             link.send_request(
                 FetchUpload(self.attempt, seed, index * stride, stride),
@@ -196,7 +200,6 @@ class StageTasks:
             )
             for index in range(1, len(sizes))
         ]
-        payload = allocate_bytes(size).data
         # Each part is checked and released on arrival, so that parts cannot accumulate.
         for index, part_size in enumerate(sizes):
             reply = await fetches.pop(0) if index else first
