@@ -8,7 +8,8 @@ ignores the verdicts. A replayed neighbour sends the hand-offs, receives the sec
 stores its own updates and snapshots on the verifier. Links are unlimited, and each attempt's flow
 lasts as long as is needed for one step every `--step-seconds`.
 
-Needs about 40 GB of memory and 60 GB of disk. Prints a JSON line for each step, and a summary.
+Needs about 40 GB of memory and 70 GB of disk. Prints JSON lines: each step, the median and the
+maximum seconds of each part of a step, and a summary.
 """
 
 import argparse

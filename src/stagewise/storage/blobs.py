@@ -39,15 +39,13 @@ from stagewise.storage.blob_id import (
     is_blob_intact,
 )
 from stagewise.storage.errors import BlobUnavailableError
+from stagewise.storage.footprint import BACKGROUND_BYTES_PER_SECOND
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers
 
 BLOB_MISSING_CODE = "blob_missing"
 CHUNK_BYTES = 4 << 20
-BACKGROUND_BYTES_PER_SECOND = 150e6
-"""At this rate, a 7B stage writes and copies its snapshot in under two minutes. TLS for one copy
-takes about a seventh of the event loop's time."""
 IDLE_SECONDS = 60.0
 MAX_INLINE_BYTES = 8 << 20
 MAX_CONCURRENT_REPAIRS = 4

@@ -28,6 +28,11 @@ so short that a `Plan` can overtake one of an older version."""
 MIN_DELTA_COUNT = 8
 UPLOAD_BUDGET_BYTES = 2_500_000_000
 """Beyond this total, only the oldest open attempt of a stage requests uploads."""
+BACKGROUND_BYTES_PER_SECOND = 150e6
+"""At this rate, a 7B stage writes and copies its snapshot in under two minutes. TLS for one copy
+takes about a seventh of the event loop's time."""
+LARGE_STEP_SECONDS = 10
+"""Of a stage whose snapshot takes several steps. Their updates are retained meanwhile."""
 FLOAT32_BYTES = 4
 STATE_TENSOR_COUNT = 4
 
@@ -89,7 +94,9 @@ def estimate_footprint(
     """Return the peak of a stage that has `worker_count` workers and retains `checkpoint_count`."""
     sizes = estimate_stage_sizes(config, stage_index)
     memory = _estimate_memory(config, stage_index, worker_count)
-    update_count = min(config.storage.snapshot_interval_steps, config.training.step_count)
+    snapshot_step_count = 2 * sizes.snapshot / BACKGROUND_BYTES_PER_SECOND // LARGE_STEP_SECONDS
+    interval = config.storage.snapshot_interval_steps
+    update_count = min(interval + snapshot_step_count, config.training.step_count)
     retained_step = sizes.snapshot + update_count * sizes.update
     # The next snapshot is complete before the previous one is deleted.
     return Footprint(round(memory), round((checkpoint_count + 1) * retained_step + sizes.snapshot))

@@ -23,6 +23,7 @@ from stagewise.transport.tls import TlsNetwork
 _MIN_THREAD_COUNT = 4
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
+_M_ARENA_MAX = -8
 
 
 class SystemHost:
@@ -34,7 +35,7 @@ class SystemHost:
         self.network = TlsNetwork(identity, link)
         self.disk = SystemDisk(directory)
         self.random = random.SystemRandom()
-        # Threads beyond the cores add no speed, and each one retains its own heap.
+        # Threads beyond the cores add no speed, and each one has its own temporary arrays.
         self._executor = ThreadPoolExecutor(max(count_cores(), _MIN_THREAD_COUNT), "compute")
 
     def get_unix_time(self) -> float:
@@ -81,3 +82,4 @@ def _retain_freed_memory() -> None:
         set_option = ctypes.CDLL(None).mallopt
         set_option(_M_MMAP_THRESHOLD, 32 * 2**20)
         set_option(_M_TRIM_THRESHOLD, -1)
+        set_option(_M_ARENA_MAX, 1)  # Otherwise each thread retains its own peak.

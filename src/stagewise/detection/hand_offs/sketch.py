@@ -24,7 +24,9 @@ from stagewise.detection.hand_offs.projection import (
 )
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_floats
-from stagewise.storage.footprint import MIN_LARGE_REPLICA_BYTES
+
+MIN_BFLOAT16_TABLE_BYTES = 256 << 20
+"""Each open attempt has a copy. The rounding error is a quarter of an `int8` hand-off's."""
 
 
 @functools.lru_cache(maxsize=16)
@@ -40,7 +42,7 @@ def create_projection(layout: StageLayout, secret: bytes) -> Projection | None:
 
 def _copy_table(weights: Tensor) -> np.ndarray:
     """A view would keep the whole replica in memory for as long as the attempt is open."""
-    if weights.nbytes < MIN_LARGE_REPLICA_BYTES:
+    if weights.nbytes < MIN_BFLOAT16_TABLE_BYTES:
         return allocate_floats(weights.numel()).view_as(weights).copy_(weights).numpy()
     rounded = allocate_floats(weights.numel(), torch.bfloat16).view_as(weights).copy_(weights)
     return rounded.view(torch.uint16).numpy()
