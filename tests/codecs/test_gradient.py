@@ -4,6 +4,7 @@ import torch
 
 from stagewise.codecs.errors import CodecError
 from stagewise.codecs.gradient import INTEGER_CODECS, GradientCodec
+from stagewise.codecs.gradient_decoder import decode_values
 from stagewise.config import ModelConfig
 from stagewise.model.layout import EMBEDDING_NAME, create_layout
 
@@ -114,7 +115,9 @@ def test_ranges_decode_and_sum_to_the_values_of_the_whole_payload(name, hidden_s
     decoder = codec.create_decoder(payload, 3)
     actual, total = torch.empty_like(gradient), gradient.clone()
     for start in range(0, len(gradient), 37 * hidden_size):
-        decoder.decode_range(start, actual[start : start + 37 * hidden_size].numpy(), total.numpy())
+        output, sums = (flat[start : start + 37 * hidden_size].numpy() for flat in (actual, total))
+        decoder.decode_range(start, output)
+        decode_values(decoder.operands, start, np.empty_like(sums), sums)
     assert torch.equal(actual, expected)
     assert torch.equal(total, gradient + expected)
 

@@ -120,16 +120,12 @@ class GradientDecoder:
         """The first argument of `decode_values`."""
         self.value_count, self._block_size = value_count, block_size
 
-    def decode_range(self, start: int, output: np.ndarray, total: np.ndarray | None = None) -> None:
-        """Write the values from index `start` to the float32 `output`: whole blocks only.
-
-        If the flat gradient `total` is given, also add the values to its elements from `start`.
-        """
+    def decode_range(self, start: int, output: np.ndarray) -> None:
+        """Write the values from index `start` to the float32 `output`: whole blocks only."""
         size, stop = self._block_size, start + len(output)
         if start % size or stop % size or not 0 <= start <= stop <= self.value_count:
             raise ValueError(f"[{start}, {stop}) is not a range of blocks of {size} values")
-        sums = output[:0] if total is None else total[start:stop].reshape(output.shape)
-        decode_values(self.operands, start, output, sums)
+        decode_values(self.operands, start, output, output[:0])
 
     def decode_columns(self, start: int, shape: tuple[int, ...], columns: slice) -> np.ndarray:
         """Return `columns` of the matrix at index `start`, whose rows consist of whole blocks."""

@@ -3,30 +3,54 @@
 from collections.abc import Sequence
 
 import numpy as np
+from numba import typed, types
 from torch import Tensor
 
-from stagewise.codecs.gradient_decoder import GradientDecoder
+from stagewise.codecs.gradient_decoder import (
+    OPERANDS_TYPE,
+    DecoderOperands,
+    GradientDecoder,
+    decode_values,
+)
+from stagewise.jit import compile_kernel
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_floats
 from stagewise.numerics.parallel import get_task_thread_count, map_row_ranges, map_tasks
 
 TILE_SIZE = 1 << 18
 """The values to which all uploads are added before the next ones."""
+_UPLOADS_TYPE = types.ListType(OPERANDS_TYPE)
+
+
+@compile_kernel(_UPLOADS_TYPE())
+def _create_upload_list() -> list[DecoderOperands]:
+    """The Python methods of `typed.List` would be compiled in every process."""
+    return typed.List.empty_list(OPERANDS_TYPE)
+
+
+@compile_kernel(types.void(_UPLOADS_TYPE, OPERANDS_TYPE))
+def _append_upload(uploads: list[DecoderOperands], operands: DecoderOperands) -> None:
+    uploads.append(operands)
+
+
+@compile_kernel(types.void(_UPLOADS_TYPE, types.int64, types.float32[::1]))
+def _sum_tile(uploads: list[DecoderOperands], start: int, sums: np.ndarray) -> None:
+    """A call for each upload would spend most of its time waiting for the interpreter lock."""
+    sums[:] = 0
+    decoded = np.empty_like(sums)
+    for operands in uploads:
+        decode_values(operands, start, decoded, sums)
 
 
 def sum_uploads(layout: StageLayout, decoders: Sequence[GradientDecoder]) -> Tensor:
     total = allocate_floats(layout.parameter_count)
     values, stride = total.numpy(), TILE_SIZE + -TILE_SIZE % layout.model.hidden_size
-
-    @np.errstate(all="ignore")
-    def add_tile(start: int) -> None:
-        values[start : start + stride] = 0
-        tile = np.empty_like(values[start : start + stride])
-        for decoder in decoders:
-            decoder.decode_range(start, tile, values)
-
-    tiles = [(start,) for start in range(0, len(values), stride)]
-    map_tasks(add_tile, tiles, get_task_thread_count(len(decoders) * layout.parameter_count))
+    uploads = _create_upload_list()
+    for decoder in decoders:
+        _append_upload(uploads, decoder.operands)
+    starts = range(0, len(values), stride)
+    tiles = [(uploads, start, values[start : start + stride]) for start in starts]
+    map_tasks(_sum_tile, tiles, get_task_thread_count(len(decoders) * layout.parameter_count))
     return total
 
 
