@@ -1,4 +1,4 @@
-# One verifier at real size
+# The 7B model at real size
 
 A stage of the 7B model has 405M parameters (536M with the embedding or the head), a snapshot of
 6.5 GB, and hand-offs of 512 x 4,096 values. Code that was correct at 1.6M parameters did not commit
@@ -145,7 +145,85 @@ the projections 16%. A run with 128 microbatches on the Zen 3 machine did not fi
 A trusted node no longer trims its heap. Page faults end after the third step; their share of the
 time before this change was not separated from the heap's growth.
 
+## The whole model
+
+The available machines have 25.7 GB of free disk and 4 GiB for each of at most 8 cores. A verifier
+stores its own stage and a neighbour's. For 11 steps, the preset's 16 stages do not fit:
+
+| Stages | Snapshot, middle and end | Log of a step | Two middle stages: written, required | With one end stage |
+|--:|---|---|---|---|
+| 16 | 6.5 and 8.6 GB | 0.48 and 0.64 GB | 23.6, 36.5 GB | 27.4, 42.5 GB |
+| 32 | 3.2 and 5.3 GB | 0.24 and 0.40 GB | 11.8, 18.3 GB | 15.6, 24.2 GB |
+
+These sizes are calculated. The requirement includes room for the next snapshot. Half the layers
+would have fit in 16 stages. All 32 layers in 32 stages were chosen, because the weights and the export
+are then the real ones.
+
+A microbatch had 128 tokens in place of 512. In a rehearsal with 3 stages at 512 tokens, a CPU worker
+took 0.7 s forward and 2.7 s backward, which makes about 3 minutes a step with 32 stages.
+
+```
+stagewise init run --preset 7b --coordinator ... --verifier ... --set model.stage_count=32 \
+    --set model.sequence_length=128 --set training.microbatch_count=4 \
+    --set training.step_count=11 --set scheduling.min_workers_per_stage=2
+```
+
+The rest is the preset: Muon, every microbatch audited, and one step in flight, since the ramp takes
+2,000 steps. The data was the default byte corpus. There were 39 Zen 5 virtual machines with 196 cores,
+and one TCP connection between two such machines carried 47 MB/s. They ran a coordinator, 33 verifiers,
+70 honest workers with 4 threads, and two of `benchmarks/detection/attacking_worker.py`. A middle
+verifier shared its 5 cores with two workers of distant stages. The last verifier only kept a backup.
+
+| One run | Result |
+|---|---|
+| Steps | 11 committed, each with all 4 microbatches. The first came 236 s after the leader's election. |
+| A step after the evictions | 55 to 64 s: flow 17 to 18 s, reduce 13 to 14 s, prepare 23 to 33 s |
+| `noise` at stage 8, `upload_poisoning` at stage 24, both with `reviewer=honest` | A strike in each of the first 5 attempts, then evicted. Step 0 has two correct microbatches of the second, with a peer's weight gradient. |
+| Honest workers | None late, no strike, none evicted |
+| Verifier 16 killed with SIGKILL, restarted after 3 s | One refusal. The stage was loaded after 29 s, and the next step committed after 103 s. |
+| Peak memory, middle and end stage | Verifier 8.1 and 13.6 GB (estimated 9.0 and 15.8); worker 5.5 and 7.7 GB (required 7.1 and 11.5) |
+| `export --dtype bfloat16` on a further machine | 200 s during training, and 194 s after it. The 27 GB download was in a tmpfs, and the output has 13.5 GB. |
+| `transformers` 5.27 | Loads 6,738,415,616 parameters from both exports, with no missing or unexpected key. |
+
+On the samples of step 4, the export after 4 steps has a loss of 11.335, and the ledger has 11.340.
+The last export has 8.97 on them, which first looked like a replica that lags its master. On 8 unseen
+samples it has 10.96, near the ledger's last 11.18, so the model had fitted those samples. With a
+learning rate of at most 3.3e-6, the run says nothing about convergence.
+
+### Late honest workers
+
+A deadline came from the peers' longest time for the same kind of request. At real size, requests of
+one kind differ several times in cost, and the cheapest often comes first.
+
+| Cause | Observed | Change |
+|---|---|---|
+| A backward task repeats the forward pass and sums the weight gradient | 2.7 s after tasks of 0.7 s | A pass count in the request's cost. That missed challenges and audits. |
+| A challenge of one microbatch has no pass | Challenges and audits were still late | A minimum for each kind, in multiples of a hand-off's compute time |
+| A challenge of more is an audit and a second sample | Over 7.3 s, with passes of 1.2 s, loaded | Its minimum rose from 3 passes to 5. |
+| Each operation on a chunk of 1,024 blocks ends in a barrier of all threads | An upload took 7 s, or 14 s beside another one | Chunks of 16,384 blocks if there are several threads |
+| Sampling, encoding and perturbing cost time for each parameter, not for each token | Audits of 0.4 s, then 1.2 s with a gradient sample, then 7 s in a dispute | A term for that work, and the full grace period for a large stage |
+
+On 4 loaded threads, the `int1` encoding of 202M values takes 2.9 s with chunks of 1,024 blocks, 2.0 s
+with 4,096, and 1.1 s with 16,384 or 32,768. One thread takes 1.0 s with 1,024.
+
+The rehearsals at 512 tokens hid the last cause. The first run of the whole model found it, and was
+stopped. Only 5 of the 32 stages had enough workers to replace a late one, so a wrapper around
+`stagewise verifier` also logged how much of its deadline each awaited request of over 0.25 s used:
+
+| Whole model | Steps | Honest workers declared late | Requests over their deadline | Largest fraction of a deadline |
+|---|--:|--:|--:|--:|
+| Without the last change | 3 | 8 | 40 of 878 | 1.69 |
+| With it | 11 | 0 | 0 of 4,222 | 0.70 |
+
+The constants were chosen from the first of these runs, on the same machines. The cost: a silent
+auditor of a 405M stage is replaced up to 14 s later than before.
+
 ## GPU
 
-No GPU was available. `benchmarks/kernels/executor_gpu.py` has run only with `--device cpu`, so the CUDA
-executor and stages with both GPU and CPU workers are unmeasured.
+Every request for a GPU was refused. The CUDA paths of the worker and of Muon have never run, and
+these targets are unmeasured: 12 GB of device memory, 0.3 s a step outside the passes, and the
+agreement of GPU and CPU workers. [Memory](worker-memory.md) was counted, and
+[agreement](float32-agreement.md) was measured between two CPU implementations.
+
+`benchmarks/kernels/executor_gpu.py stage --device cpu --share-size 1` runs the last `7b` stage on CPU
+tensors. On 6 loaded threads, a step has 20.4 s of passes and 4.8 s outside them.
