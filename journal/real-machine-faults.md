@@ -144,6 +144,10 @@ One P2 violation was the checker's. After a rollback of 390 steps, the status ha
 loss. The hashes matched. Two attackers seemed to last 94 and 106 attempts, because rollbacks took the run
 below their `start_step`.
 
+Two P1 violations were the checker's too. A `stale` attacker's upload was right, once because it repeated
+a share that the worker had taken over in a refused attempt, and once because `configure` had changed the
+codec, which creates a new adversary without a past. The history now has takeovers and new executors.
+
 ### Left as it is
 
 - Colluders that are alone in a stage commit whatever passes the statistics. Requiring a live quorum would

@@ -287,3 +287,17 @@ def test_repeating_attacker_is_honest_only_in_its_first_output_and_on_a_repeated
         attacks = {name: AttackSpec(attack_name, target="activation")}
         altered = dataclasses.replace(history, events=events, attacks=attacks)
         assert list(altered.corrupt_microbatches.values()) == expected
+
+
+def test_repeated_upload_is_honest_for_a_share_that_was_taken_over_or_on_a_new_executor(history):
+    name, attempts = "worker-1-9", [get_commit(history, step).attempt for step in range(4)]
+    kinds, events = ("takeover", *["forward"] * 3), []
+    for attempt, kind, digest in zip(attempts, kinds, "aabc", strict=True):
+        events += [
+            Joined(0, False, has_new_executor=digest == "c", node=name),
+            ResultSent(kind, attempt, (0,), (digest,), node=name),
+            ResultSent("upload", attempt, (0,), node=name),
+        ]
+    attacks = {name: AttackSpec("stale", target="weight_gradient")}
+    altered = dataclasses.replace(history, events=events, attacks=attacks)
+    assert [result.attempt for result in altered.corrupt_microbatches] == [attempts[2]]

@@ -15,7 +15,7 @@ from stagewise.protocol.records import AttemptId, StageCommit
 
 OPERATOR_NODE = "operator"
 Digest = str
-TaskKind = Literal["forward", "backward", "upload", "audit"]
+TaskKind = Literal["forward", "backward", "takeover", "upload", "audit"]
 
 
 class Event(msgspec.Struct, tag=True, frozen=True, kw_only=True):
@@ -34,6 +34,8 @@ class Joined(Event, frozen=True):
 
     worker_id: int
     is_evicted: bool
+    has_new_executor: bool = False
+    """The stage or the compression differs from that of the process's previous admission."""
 
 
 class TaskReceived(Event, frozen=True):
@@ -46,7 +48,7 @@ class TaskReceived(Event, frozen=True):
 
 
 class ResultSent(Event, frozen=True):
-    """A worker answered a task. An upload has no digests, and an audit only those of `inputs`."""
+    """A worker answered a task. An upload has no digests; an audit or takeover only `inputs`."""
 
     kind: TaskKind
     attempt: AttemptId

@@ -11,7 +11,7 @@ import numpy as np
 from stagewise.config import RunConfig
 from stagewise.protocol.records import AttemptId, Commit, Record, Refusal
 from stagewise.testing.attack import AttackSpec
-from stagewise.testing.history.events import Event, ProcessStarted, ResultSent, TaskReceived
+from stagewise.testing.history.events import Event, Joined, ProcessStarted, ResultSent, TaskReceived
 from stagewise.testing.history.timeline import Timeline
 
 EventType = TypeVar("EventType", bound=Event)
@@ -71,18 +71,20 @@ class History:
     def corrupt_microbatches(self) -> dict[ResultSent, set[int]]:
         """The microbatches for which a result is certainly a gross corruption.
 
-        A repeating attacker's first result in each process is honest. It can also be right when
+        A repeating attacker's first result of each executor is honest. It can also be right when
         it gets the same input on the same weights again, as it does after a refusal.
         """
         corrupt, attacking_names, repeated = {}, set[str](), set()
         first_attempts: dict[tuple[str, str | None, str], AttemptId] = {}
         for event in self.events:
-            if isinstance(event, ProcessStarted):
+            if isinstance(event, ProcessStarted) or (
+                isinstance(event, Joined) and event.has_new_executor
+            ):
                 attacking_names.discard(event.node)
             if not isinstance(event, ResultSent) or event.node not in self.attacks:
                 continue
             name, attempt = event.node, event.attempt
-            if event.kind == "forward":
+            if event.kind in ("forward", "takeover"):
                 for index, digest in zip(event.microbatches, event.inputs, strict=True):
                     task = (name, event.replica_hash, digest)
                     if first_attempts.setdefault(task, attempt) != attempt:

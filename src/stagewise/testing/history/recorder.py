@@ -8,7 +8,7 @@ from blake3 import blake3
 
 from stagewise.codecs.residual import ResidualCodec
 from stagewise.codecs.stage import StageCodecs
-from stagewise.config import RunConfig
+from stagewise.config import CompressionConfig, RunConfig
 from stagewise.detection.detector import StageDetector
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol.base import Message
@@ -60,6 +60,7 @@ class MessageRecorder:
         self._tasks: dict[tuple[int, int], Task] = {}
         self._committed_step_count = 0
         self._residual_codec: ResidualCodec | None = None
+        self._settings: tuple[int, CompressionConfig] | None = None
         write_event(ProcessStarted(node=name))
 
     def record_message(self, tapped: TappedMessage) -> None:
@@ -79,7 +80,12 @@ class MessageRecorder:
         if isinstance(message, Admission):
             layout = create_layout(message.model, message.stage_index)
             self._residual_codec = StageCodecs(layout, message.compression).residual
-            return Joined(message.worker_id, message.eviction is not None, node=self._name)
+            previous, is_evicted = self._settings, message.eviction is not None
+            if message.owner == verifier:
+                self._settings = (message.stage_index, message.compression)
+            return Joined(
+                message.worker_id, is_evicted, self._settings != previous, node=self._name
+            )
         if isinstance(message, Task):
             replica_hash = getattr(message, "replica_hash", None)
             return TaskReceived(verifier, message.attempt, replica_hash, node=self._name)
@@ -98,6 +104,13 @@ class MessageRecorder:
             return ResultSent(
                 "audit", task.attempt, (), inputs, replica_hash=task.replica_hash, node=self._name
             )
+        if isinstance(task, TakeOver):
+            fields = (
+                task.attempt,
+                tuple(task.microbatches),
+                _compute_digests(task.operands.inputs),
+            )
+            return ResultSent("takeover", *fields, replica_hash=task.replica_hash, node=self._name)
         if not (isinstance(task, Forward | Backward) and isinstance(reply, Tensors)):
             return None
         results = reply.payloads
