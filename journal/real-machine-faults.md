@@ -147,6 +147,7 @@ below their `start_step`.
 Two P1 violations were the checker's too. A `stale` attacker's upload was right, once because it repeated
 a share that the worker had taken over in a refused attempt, and once because `configure` had changed the
 codec, which creates a new adversary without a past. The history now has takeovers and new executors.
+A third was `noise` on the losses of a sample of one repeated token, whose deviation is zero.
 
 ### Left as it is
 

@@ -6,6 +6,7 @@ from collections.abc import Callable
 import pytest
 from msgspec.structs import replace
 
+from stagewise.codecs.tokens import encode_tokens
 from stagewise.protocol.records import (
     Commit,
     Enrolment,
@@ -28,6 +29,7 @@ from stagewise.testing.history.events import (
     StatusReceived,
     StepPrepared,
     TaskReceived,
+    compute_digest,
 )
 from stagewise.testing.history.history import History
 from tests.promises.recorded_cluster import RecordedCluster, check_history
@@ -301,3 +303,15 @@ def test_repeated_upload_is_honest_for_a_share_that_was_taken_over_or_on_a_new_e
     attacks = {name: AttackSpec("stale", target="weight_gradient")}
     altered = dataclasses.replace(history, events=events, attacks=attacks)
     assert [result.attempt for result in altered.corrupt_microbatches] == [attempts[2]]
+
+
+def test_noise_does_not_change_the_losses_of_one_repeated_token(history):
+    samples = history.get_samples([0, 0])[:, 1:].copy()
+    samples[0], samples[1, :2] = 32, (1, 2)
+    labels, name = tuple(map(compute_digest, encode_tokens(samples))), "worker-2-9"
+    result = ResultSent(
+        "forward", get_commit(history).attempt, (0, 1), ("a", "b"), labels, node=name
+    )
+    attacks = {name: AttackSpec("noise", target="loss")}
+    altered = dataclasses.replace(history, events=[result], attacks=attacks)
+    assert altered.corrupt_microbatches == {result: {1}}

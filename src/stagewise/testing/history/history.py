@@ -8,10 +8,19 @@ from typing import TypeVar
 
 import numpy as np
 
+from stagewise.codecs.tokens import encode_tokens
 from stagewise.config import RunConfig
 from stagewise.protocol.records import AttemptId, Commit, Record, Refusal
 from stagewise.testing.attack import AttackSpec
-from stagewise.testing.history.events import Event, Joined, ProcessStarted, ResultSent, TaskReceived
+from stagewise.testing.history.events import (
+    Digest,
+    Event,
+    Joined,
+    ProcessStarted,
+    ResultSent,
+    TaskReceived,
+    compute_digest,
+)
 from stagewise.testing.history.timeline import Timeline
 
 EventType = TypeVar("EventType", bound=Event)
@@ -75,7 +84,7 @@ class History:
         it gets the same input on the same weights again, as it does after a refusal.
         """
         corrupt, attacking_names, repeated = {}, set[str](), set()
-        first_attempts: dict[tuple[str, str | None, str], AttemptId] = {}
+        first_uses: dict[tuple[str, str | None, str], tuple[AttemptId, int]] = {}
         for event in self.events:
             if isinstance(event, ProcessStarted) or (
                 isinstance(event, Joined) and event.has_new_executor
@@ -87,7 +96,7 @@ class History:
             if event.kind in ("forward", "takeover"):
                 for index, digest in zip(event.microbatches, event.inputs, strict=True):
                     task = (name, event.replica_hash, digest)
-                    if first_attempts.setdefault(task, attempt) != attempt:
+                    if first_uses.setdefault(task, (attempt, index)) != (attempt, index):
                         repeated.add((name, attempt, index))
             if self._is_attacked(event):
                 indices = list(event.microbatches)
@@ -95,6 +104,9 @@ class History:
                     if name not in attacking_names:
                         indices = [] if event.kind == "upload" else indices[1:]
                     indices = [index for index in indices if (name, attempt, index) not in repeated]
+                elif self.attacks[name].name == "noise" and event.labels:
+                    rows = zip(indices, event.labels, strict=True)
+                    indices = [index for index, key in rows if key not in self._constant_labels]
                 attacking_names.add(name)
                 if indices:
                     corrupt[event] = set(indices)
@@ -120,6 +132,13 @@ class History:
     def _recorded_ids(self) -> dict[tuple[int, int], AttemptId]:
         attempts = [item.attempt for item in self.records if isinstance(item, Commit | Refusal)]
         return {(attempt.epoch, attempt.number): attempt for attempt in attempts}
+
+    @functools.cached_property
+    def _constant_labels(self) -> set[Digest]:
+        """A sample of one repeated token has equal losses, so `noise` leaves them unchanged."""
+        model = self.config.model
+        labels = np.arange(model.vocabulary_size)[:, None].repeat(model.sequence_length, axis=1)
+        return set(map(compute_digest, encode_tokens(labels)))
 
     def _is_attacked(self, result: ResultSent) -> bool:
         attack = self.attacks[result.node]
