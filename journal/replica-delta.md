@@ -47,6 +47,24 @@ The guess was a trade of less lag for more noise. Up to about 1.5 both improve. 
 bytes and changes only the encoder. By itself it took the loss from 1.453 to 1.427, on one seed.
 Values other than 1 and 1.35 were not trained.
 
+## Half a bit
+
+With four steps in flight, a delta occupies a median downlink for a seventh of each step, and the first
+stage's next flow waits for it. `int0.5` sends the 1-bit delta of only the half of the weights whose
+difference is largest. That took the queue model of `home` from 1.34 to 1.27 s (mean of three seeds).
+
+The guess was that the added lag would cost as much as a fifth step in flight. It was wrong.
+`benchmarks/training/convergence.py`, hidden size 128, 8 layers in 4 stages, 128 microbatches, 1,000 steps,
+4,096 held-out sequences, one run each. These runs selected single blocks, where the codec selects segments
+of at least 1,024 weights.
+
+| Optimizer | Depth | Whole delta | Half | A quarter |
+|---|--:|--:|--:|--:|
+| Muon | 4 | 1.296 | 1.297 | 1.322 |
+| Muon, with [weighted uploads](overlapped-steps.md#weighted-uploads) | 4 | 1.289 | 1.286 | |
+| Muon | 5 | | 1.322 | |
+| AdamW | 2 | 1.364 | 1.363 | |
+
 ## Decisions
 
 - beta1 stays 0.8 and the learning rate 3e-3. A wider model probably needs a lower rate; that was not

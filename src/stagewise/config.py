@@ -93,7 +93,7 @@ class CompressionConfig(Section, frozen=True, kw_only=True):
         "auto", "float32", "bfloat16", "int8", "int4", "int2", "int1", "int0.5"
     ] = "auto"
     """`auto` selects, for each worker, the most precise integer code that fits its uplink."""
-    weights: Literal["float32", "int2", "int1"] = "int1"
+    weights: Literal["float32", "int2", "int1", "int0.5"] = "int0.5"
     """The encoding of the delta by which a worker's replica follows the master weights."""
 
 

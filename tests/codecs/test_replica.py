@@ -8,7 +8,7 @@ from stagewise.codecs.replica import ReplicaCodec, hash_weights
 from stagewise.config import ModelConfig
 from stagewise.model.layout import create_layout
 
-NAMES = ("float32", "int2", "int1")
+NAMES = ("float32", "int2", "int1", "int0.5")
 LAYOUT = create_layout(ModelConfig(hidden_size=72), 0)
 
 
@@ -72,3 +72,20 @@ def test_full_replica_is_lossless_and_sizes_are_checked(name):
 def test_hash_is_blake3_of_the_float32_bytes():
     weights = create_weights(0)
     assert hash_weights(weights) == blake3.blake3(weights.numpy().tobytes()).hexdigest()
+
+
+@pytest.mark.parametrize("hidden_size", [16, 72, 256])
+def test_half_bit_delta_is_the_one_bit_delta_where_the_difference_is_largest(hidden_size):
+    layout = create_layout(ModelConfig(hidden_size=hidden_size), 0)
+    sparse, dense = ReplicaCodec(layout, "int0.5"), ReplicaCodec(layout, "int1")
+    count = layout.parameter_count
+    weights, replica = torch.linspace(9, 1, count) * (-1) ** torch.arange(count), torch.zeros(count)
+    delta = sparse.encode_delta(weights, replica)
+    result = sparse.apply_delta(replica, delta)
+    expected = dense.apply_delta(replica, dense.encode_delta(weights, replica))
+    end = int(result.nonzero()[-1]) + 1
+    assert 0.4 * count < end < 0.6 * count and len(delta) < 0.6 * dense.delta_size
+    assert torch.equal(result[:end], expected[:end])
+    imported = sparse.import_delta(delta, torch.device("cpu"))
+    assert torch.equal(sparse.apply_with_torch(replica, imported, torch.empty(count)), result)
+    assert len(sparse.apply_delta(replica, b"\xff" * len(delta))) == count

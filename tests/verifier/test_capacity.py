@@ -11,7 +11,7 @@ from stagewise.verifier.scheduling.capacity import CapacityModel
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.scheduling.routing import limit_capacities
 
-CONFIG = load_config(preset="home")
+CONFIG = load_config(preset="home", overrides=["compression.weights=int1"])
 CODECS = StageCodecs(create_layout(CONFIG.model, 1), CONFIG.compression)
 
 

@@ -29,7 +29,7 @@ from stagewise.worker.engine import Engine
 from stagewise.worker.memory import MAX_MATERIALIZED_COUNT
 
 LAYOUT = create_layout(ModelConfig(sequence_length=8, intermediate_size=401), 1)
-CODEC = ReplicaCodec(LAYOUT, "int1")
+CODEC = ReplicaCodec(LAYOUT, CompressionConfig().weights)
 
 
 def create_versions(count):
@@ -98,7 +98,7 @@ def test_wrong_delta_discards_all_replicas(min_large_bytes, monkeypatch):
 
 
 @pytest.mark.parametrize("device", ["cpu", *["cuda"] * torch.cuda.is_available()])
-@pytest.mark.parametrize("name", ["int1", "int2"])
+@pytest.mark.parametrize("name", ["int0.5", "int1", "int2"])
 def test_accelerator_delta_has_the_bits_of_the_cpu_kernel(name, device, monkeypatch):
     monkeypatch.setattr(replica_module, "ACCELERATOR_CHUNK_BLOCK_COUNT", 1024)
     codec, replica = ReplicaCodec(LAYOUT, name), create_initial_weights(LAYOUT, 0)

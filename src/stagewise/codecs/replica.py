@@ -4,7 +4,7 @@ A delta quantizes `weights - replica`, so whatever one delta omits is part of th
 is one bfloat16 scale for each block, then the packed codes. Applying it computes
 `replica + scale * level`. The product of a bfloat16 and a small integer is exact in float32, so the
 result has one IEEE 754 rounding and is identical on every device, with or without fused
-multiply-add.
+multiply-add. `int0.5` sends half of such a delta.
 """
 
 import functools
@@ -27,6 +27,7 @@ from stagewise.codecs.blocks import (
 )
 from stagewise.codecs.errors import check_payload_size
 from stagewise.codecs.floats import decode_floats, view_bytes
+from stagewise.codecs.sparse_delta import SparseDeltaCodec
 from stagewise.jit import compile_kernel, create_input_type
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_floats, concatenate_buffers
@@ -34,7 +35,7 @@ from stagewise.numerics.devices import allocate_on_device
 from stagewise.numerics.parallel import get_thread_count
 from stagewise.protocol.parts import Buffer
 
-BIT_COUNTS = {"int1": 1, "int2": 2}
+BIT_COUNTS = {"int0.5": 1, "int1": 1, "int2": 2}
 MAX_BLOCK_SIZE = 256
 SIGN_GAIN = 1.35
 """The scale of a 1-bit delta over the block's mean magnitude. Any value below 2 reduces the error.
@@ -137,6 +138,7 @@ class ReplicaCodec:
         self.name = name
         self._parameter_count = layout.parameter_count
         self.full_size = self.delta_size = 4 * self._parameter_count
+        self._sparse: SparseDeltaCodec | None = None
         if name == "float32":
             return
         if name not in BIT_COUNTS:
@@ -146,6 +148,9 @@ class ReplicaCodec:
         self.packing = BlockPacking(block_count, block_size, BIT_COUNTS[name])
         self._scales_size = 2 * block_count
         self.delta_size = self._scales_size + self.packing.packed_size
+        if name == "int0.5":
+            self._sparse = SparseDeltaCodec(self.packing)
+            self.delta_size = self._sparse.payload_size
 
     def create_replica(self, weights: Tensor) -> Tensor:
         """Return the replica of version 0."""
@@ -171,19 +176,19 @@ class ReplicaCodec:
         blocks = (self._view_blocks(weights), self._view_blocks(replica))
         operands = (*blocks, self.packing.bit_count, sign_gain, packed, scales.numpy())
         self.packing.process_blocks(functools.partial(_encode_range, *operands))
-        return concatenate_buffers((view_bytes(scales.bfloat16()), packed.data))
+        parts = view_bytes(scales.bfloat16()), packed.data
+        return self._sparse.select_segments(*parts) if self._sparse else concatenate_buffers(parts)
 
     def apply_delta(self, replica: Tensor, delta: Buffer) -> Tensor:
         """Return the next replica as a new tensor."""
-        check_payload_size(f"the {self.name} replica delta", len(delta), self.delta_size)
+        delta = self._expand_delta(delta)
         if self.name == "float32":
             return decode_floats(delta, "float32")
         return self._apply_on_cpu(replica, delta, allocate_floats(self._parameter_count))
 
     def import_delta(self, delta: Buffer, device: torch.device) -> Tensor:
         """Return a copy of `delta` on `device`, for `apply_deltas`."""
-        check_payload_size(f"the {self.name} replica delta", len(delta), self.delta_size)
-        return torch.tensor(np.frombuffer(delta, np.uint8), device=device)
+        return torch.tensor(np.frombuffer(self._expand_delta(delta), np.uint8), device=device)
 
     def apply_deltas(self, replica: Tensor, deltas: Sequence[Tensor]) -> Tensor:
         """Like `apply_delta` for one or more imported deltas, on the device of `replica`."""
@@ -214,6 +219,10 @@ class ReplicaCodec:
             levels = codes.mul_(2).sub_(max_code).float().view_as(sources)
             torch.addcmul(sources, levels, scales, out=targets)
         return output
+
+    def _expand_delta(self, delta: Buffer) -> Buffer:
+        check_payload_size(f"the {self.name} replica delta", len(delta), self.delta_size)
+        return self._sparse.expand_payload(delta) if self._sparse else delta
 
     def _apply_on_cpu(self, replica: Tensor, delta: Buffer, output: Tensor) -> Tensor:
         scales = decode_floats(memoryview(delta)[: self._scales_size], "bfloat16").numpy()

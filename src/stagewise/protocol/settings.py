@@ -24,9 +24,10 @@ STORED_RUN_DEFAULTS: SettingValues = {
     "training.max_steps_in_flight": 1,
     "optimizer.name": "adamw",
     "optimizer.gradient_fraction": 0.0,
+    "compression.weights": "int1",
 }
-"""The value of each key for a run that was stored before the key existed. A new key needs an
-entry if its default would change the behavior of such a run."""
+"""The value of each key for a stored run that omits it. A key needs an entry if its default would
+change the behavior of a run that an earlier release stored."""
 SETTINGS_HASH_BYTES = 8
 
 

@@ -82,7 +82,7 @@ def create_scenario(generator: random.Random) -> Scenario:
         compression=sections.CompressionConfig(
             hand_off="float32",
             weight_gradient="float32",
-            weights=generator.choice(["float32", "int1"]),
+            weights=generator.choice(["float32", "int0.5"]),
         ),
         scheduling=sections.SchedulingConfig(min_workers_per_stage=generator.randint(1, 3)),
         storage=sections.StorageConfig(
