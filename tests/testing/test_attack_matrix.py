@@ -9,6 +9,8 @@ from stagewise.testing.harness.cases import (
     TENSOR_TARGETS,
     create_gross_mixture,
 )
+from stagewise.verifier.attempt import shadow_shares
+from stagewise.verifier.attempt.auditors import Auditors
 from tests.testing.harness_runs import (
     THIRTY_WORKERS,
     assert_evicted_without_damage,
@@ -52,7 +54,7 @@ def test_p4_holds_from_step_0(attacks, overrides):
     assert_evicted_without_damage(run_attacks(attacks, *overrides, attempt_limit=30, start_step=0))
 
 
-@pytest.mark.parametrize(("interval", "links"), [(1, "ordinary"), (2, "ordinary"), (2, "slowest")])
+@pytest.mark.parametrize(("interval", "links"), [(1, "ordinary"), (2, "ordinary"), (3, "fastest")])
 def test_p4_holds_across_restarts_with_four_steps_in_flight(interval, links):
     overrides = (f"scenario.restart_interval={interval}", "training.overlap_ramp_steps=0")
     overrides += (f"scenario.attacker_links={links}",)
@@ -97,6 +99,20 @@ def test_p4_forger_is_evicted_although_its_uplink_exceeds_the_shadow_budget(monk
     monkeypatch.setattr("stagewise.verifier.scheduling.capacity.MAX_SHADOW_BUDGET_RATIO", 0)
     attack = "noise,target=weight_gradient,reviewer=honest"
     assert_evicted_without_damage(run_attacks([attack], start_step=0))
+
+
+def test_p4_suspect_is_evicted_although_its_uploads_outlast_the_weights(monkeypatch):
+    """Only shadow shares lose their auditors, so the first strike comes from a quorum."""
+
+    def create_without_auditors(tasks):
+        auditors = Auditors(tasks)
+        auditors._draw_auditors = lambda *arguments, **options: []
+        return auditors
+
+    monkeypatch.setattr(shadow_shares, "Auditors", create_without_auditors)
+    monkeypatch.setattr(shadow_shares.ShadowShares, "_is_outdated", lambda _: True)
+    result = run_attacks(["noise,target=weight_gradient,reviewer=honest,count=3"], start_step=0)
+    assert_evicted_without_damage(result)
 
 
 def test_p4_attacker_that_withholds_every_backward_pass_is_evicted():

@@ -181,7 +181,9 @@ class Stage:
     def _start_shadow_shares(self, attempt: OpenAttempt) -> None:
         if self._shadow_sources.work_items:
             shadow_shares = ShadowShares(attempt.tasks, self._shadow_sources)
-            self.workers.maintenance.begin_attempt(attempt.shares.active, shadow_shares.run_share)
+            self.workers.maintenance.begin_attempt(
+                attempt.shares.active, shadow_shares.run_share, attempt.tasks.replica_hash
+            )
 
     def _compute_audit_timeout(self) -> float:
         return self._config.scheduling.task_timeout_seconds + self.workers.pool.flow_seconds

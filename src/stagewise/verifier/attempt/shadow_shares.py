@@ -41,12 +41,15 @@ class ShadowShares:
 
     async def run_share(self, link: WorkerLink) -> None:
         tasks, detector = self._tasks, self._tasks.pool.detector
-        if tasks.replica_hash not in link.replica_hashes:
-            return
         record = detector.get_record(link.worker_id)
-        if record.evidence and record.evidence.check == "review":
+
+        def has_new_strike() -> bool:
+            return detector.get_record(link.worker_id).strikes != record.strikes
+
+        # A review's weights are older, and often released before a slow worker's dispute ends.
+        if record.evidence and record.evidence.check == "review" and not record.needs_shadow_share:
             await self._repeat_review(link)
-            if detector.get_record(link.worker_id).strikes != record.strikes:
+            if has_new_strike():
                 return
         share = self._draw_share(link)
         with _occupy_link(link):
@@ -60,12 +63,18 @@ class ShadowShares:
         if encoded is not None:
             audit = ShareAudit(tasks, self._auditors, share, encoded, is_shadow=True)
             is_right = await audit.decide_verdict() is Verdict.ACCEPT
+            if audit.is_violation and self._is_outdated() and detector.is_suspect(link.worker_id):
+                # The peers' uploads were committed since, so the stage does not share the anomaly.
+                detail = "its weight gradient failed the checksum, and was too late for an audit"
+                tasks.pool.add_strike(link.worker_id, tasks.attempt, "violation", detail)
         elif is_right and is_delivered:
             detector.confirm_share(link.worker_id, tasks.attempt)
-        # A slow worker's peers may have released these weights, which leaves no verdict.
-        is_outdated = len(tasks.pool.list_live_links(tasks.replica_hash)) < 2
-        if is_delivered and (is_right or is_outdated):
+        if is_delivered and (is_right or (self._is_outdated() and not has_new_strike())):
             detector.pass_shadow_share(link.worker_id)
+
+    def _is_outdated(self) -> bool:
+        """Return whether the peers have released the weights, as they can during a slow share."""
+        return len(self._tasks.pool.list_live_links(self._tasks.replica_hash)) < 2
 
     async def _repeat_review(self, link: WorkerLink) -> None:
         """Let a reviewer that was outvoted review work whose claims are confirmed."""

@@ -60,6 +60,10 @@ class ShareAudit:
     def claim_log_norm(self) -> float:
         return self._groups[0].claim.log_norm
 
+    @property
+    def is_violation(self) -> bool:
+        return self._flag is not None and self._flag.is_violation
+
     def list_cases(self) -> list[AuditCase]:
         return [group.case for group in self._groups if group.case is not None]
 
@@ -71,8 +75,7 @@ class ShareAudit:
         names = {claim.result_name for claims in results for claim in claims}
         if names == {"weight gradient"}:
             return Verdict.REDO_UPLOAD
-        is_violation = self._flag is not None and self._flag.is_violation
-        if names or is_violation:
+        if names or self.is_violation:
             return Verdict.REJECT
         self._tasks.pool.detector.confirm_share(self.link.worker_id, self._tasks.attempt)
         return Verdict.ACCEPT
@@ -91,12 +94,11 @@ class ShareAudit:
             challenge_upload(tasks, groups, self.encoded),
             tasks.inspect_upload(self.share, self.encoded, relies_on_audits),
         )
-        is_violation = self._flag is not None and self._flag.is_violation
-        if is_violation:
+        if self.is_violation:
             tasks.pool.detector.add_violation(self.link.worker_id)
         for group, claim, is_sampled in zip(groups, claims or (), draws, strict=False):
             self._groups.append(
-                _Group(group, claim._replace(is_violation=is_violation), is_sampled)
+                _Group(group, claim._replace(is_violation=self.is_violation), is_sampled)
             )
         return claims is not None
 

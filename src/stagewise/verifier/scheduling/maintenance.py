@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from stagewise.protocol.worker import LinkSample, MeasureLink
 from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
@@ -18,6 +19,12 @@ SHADOW_INTERVAL_ATTEMPTS = 10
 ShadowShareRunner = Callable[[WorkerLink], Awaitable[None]]
 
 
+class _NewestAttempt(NamedTuple):
+    active: ActiveWorkers
+    run_shadow_share: ShadowShareRunner
+    replica_hash: str
+
+
 class WorkerMaintenance:
     """Runs the background coroutines of each connected worker of a stage."""
 
@@ -25,15 +32,17 @@ class WorkerMaintenance:
         self._pool = pool
         self._feed = feed
         self._sample_size = min(max(hand_off_size, MIN_LINK_SAMPLE_SIZE), MAX_LINK_SAMPLE_SIZE)
-        self._newest_attempt: tuple[ActiveWorkers, ShadowShareRunner] | None = None
+        self._newest_attempt: _NewestAttempt | None = None
         self._shadow_shares_changed = asyncio.Event()
         self._shadow_share_ended = asyncio.Event()
         self._replicas_outdated = asyncio.Event()
         self._running_shares: set[WorkerLink] = set()
 
-    def begin_attempt(self, active: ActiveWorkers, run_shadow_share: ShadowShareRunner) -> None:
+    def begin_attempt(
+        self, active: ActiveWorkers, run_shadow_share: ShadowShareRunner, replica_hash: str
+    ) -> None:
         """Start the shadow shares that are due, at the same time as the admitted ones."""
-        self._newest_attempt = active, run_shadow_share
+        self._newest_attempt = _NewestAttempt(active, run_shadow_share, replica_hash)
         _notify_waiters(self._shadow_shares_changed)
 
     async def wait_for_suspects(self, timeout_seconds: float) -> None:
@@ -82,7 +91,7 @@ class WorkerMaintenance:
             link.last_share_attempt = self._pool.detector.attempt_number
             delay_seconds = link.delay_seconds
             self._running_shares.add(link)
-            await self._newest_attempt[1](link)
+            await self._newest_attempt.run_shadow_share(link)
             self._running_shares.remove(link)
             _notify_waiters(self._shadow_share_ended)
             if not self._pool.detector.is_suspect(link.worker_id):
@@ -93,13 +102,16 @@ class WorkerMaintenance:
             link.delay_seconds = min(link.delay_seconds, delay_seconds)
 
     def _is_shadow_share_due(self, link: WorkerLink) -> bool:
-        if self._newest_attempt is None:
+        if (
+            self._newest_attempt is None
+            or self._newest_attempt.replica_hash not in link.replica_hashes
+        ):
             return False
         detector = self._pool.detector
         if link.last_share_attempt is None:  # Otherwise each restart would postpone the share.
             link.last_share_attempt = -SHADOW_INTERVAL_ATTEMPTS
         record = detector.get_record(link.worker_id)
-        if link in self._newest_attempt[0].initial_links or link.is_draining or link.is_overdue:
+        if link in self._newest_attempt.active.initial_links or link.is_draining or link.is_overdue:
             return False
         if detector.is_suspect(link.worker_id):
             # Only an attempt without a task before the last strike can give another.
