@@ -32,8 +32,9 @@ OVERRIDES = [
     "compression.hand_off=int8",
     "compression.weight_gradient=auto",
     "compression.weights=int1",
-    "storage.checkpoint_interval_steps=2",
+    "storage.checkpoint_interval_steps=8",
     "storage.checkpoint_count=1",
+    "training.validation_interval_steps=4",
     "monitoring.dashboard=false",
 ]
 EXCLUDED_NAMES = (
@@ -65,7 +66,7 @@ def train_run(run_directory):
     text_file.write_text("".join(f"{n} squared is {n * n}.\n" for n in range(150)))
     run_command("prepare-data", text_file, "-o", token_file)
     overrides = [*OVERRIDES, f"data.sources={token_file}"]
-    config = create_config(overrides, steps=3, stage_count=2, workers_per_stage=3)
+    config = create_config(overrides, steps=9, stage_count=2, workers_per_stage=3)
     attacks = ["zeros,stage=0,target=activation"]
     with _CheckpointingCluster(run_directory.path, config, attacks) as cluster:
         cluster.wait_until_finished()

@@ -48,6 +48,11 @@ def read_json(path):
     return json.loads(path.read_bytes())
 
 
+def get_checkpoint_step(run_directory):
+    (step,) = read_longest_ledger(run_directory)[1].checkpoints
+    return step
+
+
 def test_this_release_has_a_stored_run():
     assert "0.3.0" in RELEASES
     assert version("stagewise") in RELEASES
@@ -82,18 +87,20 @@ def test_stored_run_is_audited_resumed_and_audited_again(run_directory):
 
 def test_stored_run_rolls_back_to_its_checkpoint(run_directory):
     stored = read_json(run_directory.summary_file)
-    invoke_command("rollback", run_directory.path, "--step=2", "--yes")
+    step = get_checkpoint_step(run_directory)
+    invoke_command("rollback", run_directory.path, f"--step={step}", "--yes")
     run_command("local", "--run-dir", run_directory.path)
     repeated = read_json(run_directory.summary_file)
     assert repeated["losses"] == pytest.approx(stored["losses"], rel=1e-3)
     assert repeated["workers"] == stored["workers"]
 
 
-def test_stored_run_takes_another_verifier_after_its_first_start(run_directory):
+def test_stored_run_takes_another_verifier_after_its_first_start(run_directory, request):
     arguments = ("local", "--run-dir", run_directory.path)
     addition = "--set=local.verifier_count=3"
-    assert "Start it once" in run_command(*arguments, addition, expected_status=1).stderr
-    run_command(*arguments, "--steps=4")
+    if request.node.callspec.params["run_directory"] == "0.3.0":  # Its epochs name no verifiers.
+        assert "Start it once" in run_command(*arguments, addition, expected_status=1).stderr
+        run_command(*arguments, "--steps=4")
     config = load_config(
         overrides=["local.verifier_count=3", "training.step_count=100000"],
         base=run_directory.read_config(),
@@ -108,8 +115,9 @@ def test_stored_run_exports_its_committed_weights(run_directory, tmp_path):
     layouts = [create_layout(model, index) for index in range(model.stage_count)]
     hashes = [hash_weights(load_checkpoint_weights(layout)) for layout in layouts]
     assert hashes == read_json(run_directory.summary_file)["stage_hashes"]
-    run_command("export", run_directory.path, "--step=2", "-o", tmp_path / "earlier")
-    assert read_json(tmp_path / "earlier" / "stagewise.json")["step"] == 2
+    step = get_checkpoint_step(run_directory)
+    run_command("export", run_directory.path, f"--step={step}", "-o", tmp_path / "earlier")
+    assert read_json(tmp_path / "earlier" / "stagewise.json")["step"] == step
 
 
 def test_sample_ids_select_the_same_tokens(run_directory):
