@@ -48,5 +48,8 @@ it does with perturbed weights.
   Centering the head, or sums of 256 terms, gained nothing over sums of 1,024.
 - The worst memorized microbatches have a stage RMS of 6e-7 to 4e-6, and their tokens' gradients agree.
   The likely cause is that tokens cancel at the optimum, which no float32 kernel can avoid.
+- At hidden size 4,096 the target is a tenth of the tolerance. Hand-offs meet it, and the worst
+  coordinate of the weight gradient misses it. In a repetition with one microbatch, that coordinate
+  differed by 8.5e-5 between the implementations, and by 1.7e-4 and 1.4e-4 from float64.
 
 No GPU was available, so the agreement of a GPU with a CPU is not measured.

@@ -220,7 +220,7 @@ auditor of a 405M stage is replaced up to 14 s later than before.
 
 ## GPU
 
-Every request for a GPU was refused. The CUDA paths of the worker and of Muon have never run, and
+No GPU was available. The CUDA paths of the worker and of Muon have never run, and
 these targets are unmeasured: 12 GB of device memory, 0.3 s a step outside the passes, and the
 agreement of GPU and CPU workers. [Memory](worker-memory.md) was counted, and
 [agreement](float32-agreement.md) was measured between two CPU implementations.
