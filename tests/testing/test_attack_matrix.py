@@ -54,7 +54,7 @@ def test_p4_holds_from_step_0(attacks, overrides):
     assert_evicted_without_damage(run_attacks(attacks, *overrides, attempt_limit=30, start_step=0))
 
 
-@pytest.mark.parametrize(("interval", "links"), [(1, "ordinary"), (2, "ordinary"), (3, "fastest")])
+@pytest.mark.parametrize(("interval", "links"), [(1, "ordinary"), (2, "ordinary"), (2, "slowest")])
 def test_p4_holds_across_restarts_with_four_steps_in_flight(interval, links):
     overrides = (f"scenario.restart_interval={interval}", "training.overlap_ramp_steps=0")
     overrides += (f"scenario.attacker_links={links}",)

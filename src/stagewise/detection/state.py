@@ -25,6 +25,8 @@ class DetectorState(msgspec.Struct):
     """The running average of `compute_claim_log_norm`."""
     records: dict[int, WorkerRecord] = {}
     """By worker ID. A worker without a failure has none."""
+    loaded_version: int | None = None
+    """The weight version at which a verifier last loaded the stage."""
 
 
 class _Header(msgspec.Struct):

@@ -29,6 +29,7 @@ from stagewise.verifier.attempt.open_attempt import OpenAttempt
 from stagewise.verifier.attempt.shadow_shares import ShadowShares, ShadowSources
 from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.durability import StageStorage, is_same_version
+from stagewise.verifier.scheduling.maintenance import SHADOW_INTERVAL_ATTEMPTS
 from stagewise.verifier.scheduling.workers import StageWorkers
 
 
@@ -59,7 +60,13 @@ class Stage:
         self._attempts: dict[AttemptId, OpenAttempt] = {}
         self._prepared: StateUpdate | None = None
         self._shadow_sources = ShadowSources()
-        self._loaded_version = state.version
+        previous_version = detector.state.loaded_version
+        self._is_restart_repeated = (
+            previous_version is not None
+            and 0 <= state.version - previous_version < SHADOW_INTERVAL_ATTEMPTS
+        )
+        """Whether the previous verifier ran too briefly to give every worker a shadow share."""
+        self._loaded_version = detector.state.loaded_version = state.version
         self.state = state
         self.workers = StageWorkers(host.disk, config, self._codecs, state, detector)
 
@@ -92,8 +99,10 @@ class Stage:
         """Run one round: collect, audit and sum the uploads of the admitted microbatches."""
         if self.state.version < self._loaded_version + self._config.training.max_steps_in_flight:
             # A restart loses the strikes of the open attempts. So that repeated restarts cannot
-            # prevent an eviction, each of the first steps after one stores its suspects' strikes.
-            await self.workers.maintenance.wait_for_suspects(self._compute_audit_timeout())
+            # prevent an eviction, each of the first steps after one stores its own verdicts.
+            await self.workers.maintenance.wait_for_shadow_shares(
+                self._compute_audit_timeout(), only_suspects=not self._is_restart_repeated
+            )
         return await self._get_open_attempt(request.attempt).run_round(request.admitted)
 
     async def prepare_step(self, request: Prepare, ledger: LedgerState) -> Prepared:

@@ -45,14 +45,14 @@ class WorkerMaintenance:
         self._newest_attempt = _NewestAttempt(active, run_shadow_share, replica_hash)
         _notify_waiters(self._shadow_shares_changed)
 
-    async def wait_for_suspects(self, timeout_seconds: float) -> None:
-        """Wait for the verdicts on the suspects' shadow shares that are running or due."""
+    async def wait_for_shadow_shares(self, timeout_seconds: float, only_suspects: bool) -> None:
+        """Wait for the verdicts on the shadow shares that are running or due."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
                 while any(
                     link in self._running_shares or self._is_shadow_share_due(link)
                     for worker_id, link in self._pool.links.items()
-                    if self._pool.detector.is_suspect(worker_id)
+                    if not only_suspects or self._pool.detector.is_suspect(worker_id)
                 ):
                     await self._shadow_share_ended.wait()
 
@@ -78,14 +78,19 @@ class WorkerMaintenance:
 
     async def _synchronize_replicas(self, link: WorkerLink) -> None:
         while True:
+            had_weights = self._has_weights(link)
             if await self._feed.synchronize_replica(link):
+                if not had_weights:
+                    _notify_waiters(self._shadow_shares_changed)
                 await self._replicas_outdated.wait()
             else:
                 await asyncio.sleep(RETRY_SECONDS)
 
     async def _run_shadow_shares(self, link: WorkerLink) -> None:
         while link.is_open:
-            if self._newest_attempt is None or not self._is_shadow_share_due(link):
+            if not (
+                self._newest_attempt and self._has_weights(link) and self._is_shadow_share_due(link)
+            ):
                 await self._shadow_shares_changed.wait()
                 continue
             link.last_share_attempt = self._pool.detector.attempt_number
@@ -101,11 +106,12 @@ class WorkerMaintenance:
             # No step waited for these requests.
             link.delay_seconds = min(link.delay_seconds, delay_seconds)
 
+    def _has_weights(self, link: WorkerLink) -> bool:
+        newest = self._newest_attempt
+        return newest is not None and newest.replica_hash in link.replica_hashes
+
     def _is_shadow_share_due(self, link: WorkerLink) -> bool:
-        if (
-            self._newest_attempt is None
-            or self._newest_attempt.replica_hash not in link.replica_hashes
-        ):
+        if self._newest_attempt is None:
             return False
         detector = self._pool.detector
         if link.last_share_attempt is None:  # Otherwise each restart would postpone the share.
