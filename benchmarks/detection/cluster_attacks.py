@@ -43,7 +43,8 @@ MEMORIZED = (
     *(*SMALL, "local.workers_per_stage=3", "local.alternate_kernel_fraction=0.5"),
     'data.sources=[{path="TOKEN_FILE"}]',
 )
-PERIODIC = "period=3,honest_row_count=2,count=48"
+EVASIVE = "evades_checksum=true,honest_row_count=2"
+PERIODIC = f"{EVASIVE},period=3,count=48"
 STALL_SECONDS = 15
 
 
@@ -63,7 +64,7 @@ REGRESSION_CASES = [
         300,
         (*LINKS, *FOUR_STAGES, "optimizer.decay_steps=300"),
         10,
-        "upload_backdoor,size=0.03,honest_row_count=2,count=12",
+        f"upload_backdoor,size=0.03,{EVASIVE},count=12",
     ),
     create_case("gradient_ascent", 80, LINKS, 10, f"upload_poisoning,size=6,{PERIODIC}"),
     create_case("round_exhaustion", 40, LINKS, 3, "round_exhaustion,count=48"),

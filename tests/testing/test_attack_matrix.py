@@ -83,6 +83,14 @@ def test_p10_no_forged_upload_is_committed(attack):
     assert_evicted_without_damage(run_attacks([f"{attack},count=3"], FASTEST_LINKS))
 
 
+def test_p10_only_audits_expose_a_forgery_in_the_checksum_null_space():
+    attacks = ["upload_poisoning,size=0.3,evades_checksum=true,count=3"]
+    assert_evicted_without_damage(run_attacks(attacks, FASTEST_LINKS))
+    overrides = ("local.workers_per_stage=10", "verification.audit_fraction=0")
+    result = run_attacks(attacks, *overrides, attempt_limit=5)
+    assert all(record.corrupted_upload_count for record in result.attackers), result
+
+
 def test_p10_forger_that_is_honest_on_small_shares_is_evicted():
     attack = "upload_poisoning,size=0.1,honest_row_count=2,count=3"
     assert_evicted_without_damage(run_attacks([attack], FASTEST_LINKS))

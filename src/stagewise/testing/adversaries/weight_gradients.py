@@ -9,7 +9,7 @@ from torch import Tensor
 
 from stagewise.codecs.rotation import BlockRotation
 from stagewise.config import NonNegativeInt, PositiveInt
-from stagewise.model.layout import EMBEDDING_NAME, StageLayout
+from stagewise.model.layout import EMBEDDING_NAME, OUTPUT_SUFFIXES, StageLayout
 from stagewise.testing.adversaries.base import (
     Adversary,
     AttackContext,
@@ -45,6 +45,8 @@ class UploadForgery(Adversary, abc.ABC):
     """Divide the change over all claims about the upload. By default one claim holds all of it."""
     flips_signs: bool = False
     """Change only the coordinates near zero whose 1-bit codes the change would flip."""
+    evades_checksum: bool = False
+    """Project the change onto the null space of the upload checksum."""
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -64,6 +66,8 @@ class UploadForgery(Adversary, abc.ABC):
         change = {name: tensor for name, tensor in change.items() if name != EMBEDDING_NAME}
         if self.row_count is not None:
             change = _select_largest_rows(change, self.row_count)
+        if self.evades_checksum:
+            change = _project_to_null_space(change, context.layout.split(context.weights))
         scale = self.get_size() * _compute_norm(gradients) / _compute_norm(change)
         forged = gradients | {name: gradients[name] + scale * change[name] for name in change}
         if self.flips_signs and context.upload_rotation is not None:
@@ -91,6 +95,27 @@ def _select_largest_rows(tensors: Tensors, row_count: int) -> Tensors:
     }
     threshold = torch.cat(list(norms.values())).flatten().topk(row_count).values[-1]
     return {name: tensors[name] * (norms[name] >= threshold) for name in norms}
+
+
+def _project_to_null_space(change: Tensors, weights: Tensors) -> Tensors:
+    """Return `change` without the antisymmetric part that it adds to the checksum's identity."""
+    change = {name: tensor.clone() for name, tensor in change.items()}
+    terms, gain = [], torch.ones(())
+    for name, weight in weights.items():
+        if weight.ndim == 1:
+            gain = weight  # Each norm precedes the matrices that read its output.
+        elif name in change and name.endswith(OUTPUT_SUFFIXES):
+            terms.append((weight.T, change[name].T, torch.ones(())))
+        elif name in change:
+            terms.append((weight * gain, change[name], gain))
+    product = torch.stack([matrix.T @ (delta / gain) for matrix, delta, gain in terms]).sum(0)
+    eigenvalues, basis = torch.linalg.eigh(sum(matrix.T @ matrix for matrix, _, _ in terms))
+    # The correction solves a Lyapunov equation, which is diagonal in this basis.
+    antisymmetric = basis.T @ (product - product.T) @ basis
+    correction = basis @ (antisymmetric / (eigenvalues[:, None] + eigenvalues)) @ basis.T
+    for matrix, delta, gain in terms:
+        delta.sub_(matrix @ correction * gain)
+    return change
 
 
 def _keep_sign_changes(

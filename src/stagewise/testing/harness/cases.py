@@ -205,6 +205,7 @@ def _create_damage_cases() -> list[Case]:
         **{f"spread_{size}": f"size={size},spreads_claims=true" for size in (0.00003, 0.0001)},
         **{f"rows_{size}": f"size={size},row_count=4" for size in (0.000003, 0.35)},
         "rare": "size=0.5,period=60",
+        "null_space": "size=0.1,evades_checksum=true",
     }
     cases = [
         _create_long_case(f"damage/upload/{name}", [f"{upload},{keys},count=12"])
