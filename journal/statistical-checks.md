@@ -56,6 +56,17 @@ for staleness and repeats. It takes 0.23 core-seconds for 440M parameters and a 
 | A violation for a large residual | Honest residuals reached 13 times the noise's energy, and 10 times on SmolLM2. I expect more with larger massive activations, so it is only an outlier. |
 | The regression on every upload | 0.31 of the 0.5 CPU seconds that a `home` verifier spent on detection in a step. Fully audited uploads now skip it once one has passed. |
 
+### Thresholds of the checksum
+
+The verifier evaluates the checksum on 64 secret channels, or 128 at the last stage and from hidden size 512.
+It regresses the upload's side on the hand-offs' side, whitened by both codecs' noise.
+
+| Result | Condition |
+|---|---|
+| Confirmed | The slope is within 0.02 plus 5 standard errors of 1. That distance and the error are below 0.2, and the residual has under 4 times the noise's energy |
+| Violation | The slope is beyond 0.1 plus 5 standard errors |
+| Outlier | Anything else |
+
 ## Not solved
 
 A last stage without an honest worker can report wrong losses. Once one such cohort passes, it becomes
