@@ -8,6 +8,8 @@ verifiers. A start ends when the coordinator leads the run. Prints the median an
 
 import shutil
 import statistics
+import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -17,15 +19,28 @@ from pathlib import Path
 import click
 import numpy as np
 
-from benchmarks.operations.worker_caps import run_command, start_command
 from stagewise.deployment.control import get_run_status
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.protocol.records import Genesis
 from tests.storage.records import create_first_records, generate_history, write_ledger
 
+COMMAND = (sys.executable, "-m", "stagewise")
 REPEAT_COUNT = 5
 LOCAL_OPTIONS = ("--steps=10", "--workers-per-stage=2", "--microbatches=16")
+
+
+def run_command(*arguments: object) -> str:
+    return subprocess.check_output([*COMMAND, *map(str, arguments)], text=True)
+
+
+def start_command(stack: ExitStack, *arguments: object) -> subprocess.Popen:
+    process = subprocess.Popen(
+        [*COMMAND, *map(str, arguments)], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+    )
+    stack.enter_context(process)
+    stack.callback(process.kill)
+    return process
 
 
 def print_times(label: str, function: Callable[[], object]) -> None:
