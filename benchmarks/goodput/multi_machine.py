@@ -62,7 +62,8 @@ def assign_addresses(config: RunConfig, machines: list[str], first_port: int) ->
         ),
     )
     scheduling = replace(config.scheduling, min_workers_per_stage=config.local.workers_per_stage)
-    local = replace(config.local, memory_limit_gib=len(machines) * get_memory_limit() // 2**30)
+    total_gib = len(machines) * get_memory_limit() // 2**30
+    local = replace(config.local, memory_limit_gib=config.local.memory_limit_gib or total_gib)
     return replace(config, cluster=cluster, scheduling=scheduling, local=local)
 
 
