@@ -35,7 +35,7 @@ from stagewise.verifier.scheduling.routing import Router, select_rotating
 from stagewise.worker import costs
 
 UPDATE_LOG_BYTES_PER_PARAMETER = 1.07
-STEP_COUNT, WARMUP_STEP_COUNT = 32, 12
+STEP_COUNT, WARMUP_STEP_COUNT = 64, 12
 SPACING_FRACTION = 0.8
 
 

@@ -86,3 +86,8 @@ def test_all_stages_get_the_same_upload_time(uplink, codec):
     model.typical_uplink = 4e5
     model.set_upload_budget(links.values(), free_seconds=0.05)
     assert model.choose_gradient_codec(links[0], is_early=False) == codec
+
+
+def test_overestimated_uplink_gets_at_most_two_bits():
+    links = create_links(uplink=125e6)
+    assert create_model(links).choose_gradient_codec(links[15], is_early=False) == "int2"

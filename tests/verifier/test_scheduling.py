@@ -11,14 +11,16 @@ from stagewise.detection.eviction_policy import (
     add_failure,
     pass_shadow_share,
 )
+from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.status import DIVERGENCE_PREFIX
-from stagewise.protocol.worker import ChallengeUpload
+from stagewise.protocol.worker import ChallengeUpload, Upload
 from stagewise.testing.harness.options import create_settings
 from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario
 from stagewise.testing.simulator.loop import get_current_process
 from stagewise.transport.link import LinkProfile
+from stagewise.verifier.attempt.reduction import REDO_WORKER_COUNT
 from stagewise.verifier.attempt.shadow_shares import ShadowShares
 from stagewise.verifier.stage import Stage
 from stagewise.worker.engine import Engine
@@ -77,6 +79,23 @@ def test_worker_that_is_silent_after_its_upload_costs_one_deadline(monkeypatch):
         assert process.is_paused
     assert sum(intervals) < 3
     assert harness.totals.committed_by_kind.total() == harness.totals.planned_count
+
+
+def test_only_the_first_failed_uploads_are_split_among_several_peers(monkeypatch):
+    execute_batch, upload_failures = Engine.execute_batch, []
+
+    def fail_uploads(engine, batch):
+        if isinstance(batch[0], Upload) and engine.codecs.layout.is_first:
+            upload_failures.append(len(upload_failures) < 4)
+            if upload_failures[-1]:
+                raise RequestError("task_error", "no upload")
+        return execute_batch(engine, batch)
+
+    monkeypatch.setattr(Engine, "execute_batch", fail_uploads)
+    with create_harness(10, "training.microbatch_count=40", "training.step_count=1") as harness:
+        harness.run_steps(1)
+    assert harness.totals.committed_by_kind.total() == 40
+    assert 10 + 4 <= len(upload_failures) < 10 + 4 * REDO_WORKER_COUNT
 
 
 def test_shadow_share_ends_with_its_stage(monkeypatch):

@@ -21,7 +21,8 @@ from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.attempt.upload_requests import UploadRequests
 from stagewise.verifier.attempt.work_items import WorkItem, group_by_worker
 
-# Every worker that redoes a part of a share sends a full-size upload.
+# Every worker that redoes a part of a share sends a full-size upload. Each redo in an attempt
+# therefore uses one worker fewer than the last, or many failures would multiply the traffic.
 REDO_WORKER_COUNT = 3
 
 
@@ -37,6 +38,7 @@ class Reduction:
         self.accepted: list[ShareAudit] = []
         self._rejected: set[int] = set()
         self._background_tasks: list[asyncio.Task] = []
+        self._redo_worker_count = REDO_WORKER_COUNT
         self.admitted: list[int] = []
         self.gradient_sum: Tensor | None = None
         """The sum over `admitted`, if the last round rejected nothing."""
@@ -129,7 +131,10 @@ class Reduction:
     async def _redo_upload(self, share: list[WorkItem]) -> None:
         """Have peers supply the weight gradient, so that no other stage's uploads change."""
         self._shares.deactivate_link(share[0].link)
-        part_count = min(REDO_WORKER_COUNT, len(share), max(1, len(self._shares.active.links)))
+        part_count = max(
+            1, min(self._redo_worker_count, len(share), len(self._shares.active.links))
+        )
+        self._redo_worker_count -= 1
         async with asyncio.TaskGroup() as group:
             for offset in range(part_count):
                 self._shares.reassign_work(part := share[offset::part_count])

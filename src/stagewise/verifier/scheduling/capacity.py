@@ -23,6 +23,8 @@ from stagewise.verifier.scheduling.routing import (
 TIME_SAMPLE_COUNT = 4
 # Smaller uploads shorten the step, but their noise raises the loss: journal/overlapped-steps.md.
 BUDGET_CODEC = "int1"
+# More bits gain almost nothing, and a new link's estimate can be far too high: journal/scaling.md.
+MAX_UPLINK_RATIO = 3
 # Overheads below this multiple of the stage's median are scheduling noise.
 OVERHEAD_TOLERANCE = 3.0
 MIN_OVERHEAD_SECONDS = 0.002
@@ -55,7 +57,8 @@ class CapacityModel:
         layer_sizes = layout.sizes[layout.is_first : len(layout.sizes) - layout.is_last]
         budget_size = upload_sizes.get(BUDGET_CODEC, self._min_upload_size)
         self._budget_size = budget_size * sum(layer_sizes) / layout.parameter_count
-        self._upload_budget_seconds = 0.0
+        self.upload_budget_seconds = 0.0
+        self._max_uplink = math.inf
         self.depth = 1
         """The number of open attempts, with the next one."""
         self.typical_uplink: float | None = None
@@ -76,19 +79,22 @@ class CapacityModel:
         seconds = max(
             self._budget_size / (self.typical_uplink or median), self._min_upload_size / median
         )
-        self._upload_budget_seconds = max(SELECTION_SLACK * seconds, free_seconds)
+        self.upload_budget_seconds = max(SELECTION_SLACK * seconds, free_seconds)
+        self._max_uplink = MAX_UPLINK_RATIO * max(self.typical_uplink or 0.0, median)
 
     def choose_gradient_codec(self, link: WorkerLink, is_early: bool) -> str:
         """An early upload starts when this stage's flow ends, before the Reduce phase."""
         target_seconds = self._get_upload_target(is_early)
-        return choose_gradient_codec(self._upload_sizes, link.uplink, target_seconds)
+        return choose_gradient_codec(
+            self._upload_sizes, min(link.uplink, self._max_uplink), target_seconds
+        )
 
     def compute_upload_delay(self, link: WorkerLink) -> float:
         """Return by how many seconds the worker's smallest upload exceeds the target."""
         return self._min_upload_size / link.uplink - self._get_upload_target(is_early=True)
 
     def can_upload_shadow_share(self, link: WorkerLink) -> bool:
-        max_seconds = MAX_SHADOW_BUDGET_RATIO * self._upload_budget_seconds
+        max_seconds = MAX_SHADOW_BUDGET_RATIO * self.upload_budget_seconds
         return self._min_upload_size <= link.uplink * max_seconds
 
     def compute_capacities(self, links: Mapping[int, WorkerLink]) -> dict[int, float]:
@@ -112,7 +118,7 @@ class CapacityModel:
         pass_seconds = self._estimate_pass_seconds(capacities, busy_times)
         lead_seconds = max(min(self.lead_times, default=math.inf), min_delta_seconds)
         max_delta_delay = self.depth * pass_seconds
-        max_upload_delay = self.depth * self._upload_budget_seconds
+        max_upload_delay = self.depth * self.upload_budget_seconds
         return {
             worker_id: capacities[worker_id]
             * compute_delay_factor(delta_size / link.downlink - lead_seconds, max_delta_delay)
@@ -139,7 +145,7 @@ class CapacityModel:
         )
 
     def _get_upload_target(self, is_early: bool) -> float:
-        budget_seconds = self._upload_budget_seconds
+        budget_seconds = self.upload_budget_seconds
         # With overlapped steps, the others need the uplink for their hand-offs in that time.
         has_spare_time = is_early and self.depth == 1
         spare_seconds = min(self.spare_times, default=0.0) if has_spare_time else 0.0

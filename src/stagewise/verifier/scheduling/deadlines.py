@@ -80,9 +80,13 @@ class Deadlines:
 
     def compute_deadline(self, link: WorkerLink) -> float:
         """Return the seconds that the oldest request may take, given its cost and the peers."""
-        return self._compute_timeout(link, self._max_parameter_work_seconds)
+        # A replacement costs a peer one more upload, so it does not pay after a shorter wait.
+        upload_seconds = self._pool.capacity.upload_budget_seconds
+        return self._compute_timeout(link, self._max_parameter_work_seconds, upload_seconds)
 
-    def _compute_timeout(self, link: WorkerLink, max_parameter_work_seconds: float) -> float:
+    def _compute_timeout(
+        self, link: WorkerLink, max_parameter_work_seconds: float, upload_seconds: float
+    ) -> float:
         cost = link.pending[0].cost
         compute_seconds = self._estimate_compute_seconds(link, cost)
         min_uplink = link.planned_uplink / MAX_SLOWNESS_RATIO
@@ -93,8 +97,9 @@ class Deadlines:
             latencies = (peer.latency_seconds for peer in self._pool.links.values())
             seconds = self._parameter_work_ratio * max(latencies)
             expected_seconds += min(seconds, max_parameter_work_seconds)
-        # Replacing a large stage's worker takes longer than a short stall of its link.
-        grace_seconds = max(MIN_GRACE_SECONDS, expected_seconds, max_parameter_work_seconds)
+        grace_seconds = max(
+            MIN_GRACE_SECONDS, expected_seconds, max_parameter_work_seconds, upload_seconds
+        )
         return 1.5 * expected_seconds + min(self._timeout_seconds, grace_seconds)
 
     def _estimate_compute_seconds(self, link: WorkerLink, cost: RequestCost) -> float:
@@ -125,7 +130,7 @@ class Deadlines:
         min_limit = MIN_UNRESPONSIVE_SECONDS
         if not (link.is_measured and link.replica_hashes):
             min_limit = MAX_MEASUREMENT_SECONDS
-        limit = max(UNRESPONSIVE_DEADLINE_RATIO * self._compute_timeout(link, 0), min_limit)
+        limit = max(UNRESPONSIVE_DEADLINE_RATIO * self._compute_timeout(link, 0, 0), min_limit)
         # The slowest device may run all its requests as one batch. That covers parameter work too.
         microbatch_count = sum(request.cost.microbatch_count for request in link.pending)
         if waited_seconds > limit + microbatch_count * self._max_pass_seconds:
