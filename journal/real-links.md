@@ -58,7 +58,8 @@ frames cannot fire on a real link if results are under 16 KiB. Results of the 7B
 
 ## The full profile
 
-[Performance](../docs/performance.md#emulated-against-real-links) has the figures. The workers' four round
+At `7c7b285`, a step took 2.68 s on real links and 2.61 s emulated, for a goodput of 86 against 98.
+The workers' four round
 trips measured 3.5, 7.1, 10.6 and 14.0 ms, for drawn ones of 2 to 15 ms. Only seed 0 ran. Its median step
 is within 3% of the emulation's. Its lower goodput and longer p99, from ten measured steps, were not
 investigated.

@@ -1,7 +1,31 @@
 # From 480 to 2,048 workers
 
-The target is 3 times the goodput with 4 times the microbatches, so a step may take a third longer.
-[Performance](../docs/performance.md#scaling) has the totals. Every row is one run with seed 0.
+The target is 3.3 times the goodput with 4 times the microbatches, so a step may take a fifth longer.
+[Performance](../docs/performance.md#scaling) has the current totals. Every row is one run with seed 0.
+
+## Slow first steps, with four in flight
+
+The first attempt of 2,048 workers took 204 s, 153 of them in Reduce, with every processor idle. In five
+seconds, the first stage had declared 33 workers late after about 1 s each, while their machines had a load of
+32 on 8 cores. Each lost share went to three peers, and each of those sent a whole upload, in four open
+attempts. Most workers sent about 14 uploads. One connection carried 38 MB, probably `int8` uploads on an
+overestimated uplink.
+
+Three changes were made together: only an attempt's first lost shares are split, a worker gets at least the
+time of an upload before it is replaced, and the codec assumes at most 3 times the typical uplink. The
+second run also had a ramp of 3 steps.
+
+| | First attempt | Its Reduce | Late workers | Later steps |
+|---|--:|--:|--:|--:|
+| Before | 204 s | 153 s | 234 in 24 steps | 10.7 s |
+| After | 59 s | 26 s | 13 in 18 steps | 10.3 to 12.6 s |
+
+The first four attempts still take 59 to 70 s, against about 40 s later. They open together, while a quarter
+of the workers still download. Later steps stay far above the queue model's 7.5 s. The verifier's link is
+the bound, and nothing orders its traffic: audits and deltas compete with hand-offs there. The first
+stage's verifier also retransmitted 2.5% of its segments. A priority queue for that link is the next thing to try.
+
+The runs below had one step in flight, and no audits.
 
 ## Real links
 
