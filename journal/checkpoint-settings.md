@@ -26,3 +26,16 @@ special tokens come from `AutoTokenizer`.
 ## What remains
 
 The comparison misses a setting that acts only beyond 4,096 tokens or after the second layer.
+
+## The default learning rate under Muon
+
+The rate of 5e-5 for a checkpoint was chosen for AdamW. With Muon, the example of docs/models.md ended at a
+validation loss of 3.14, where AdamW had reached 2.90. `benchmarks/training/dense_reference.py` on that
+example, one run of 40 steps each, from 3.49:
+
+| Peak rate | 5e-5 | 2e-4 | 5e-4 |
+|---|---|---|---|
+| Validation loss | 3.133 | 2.843 | 2.811 |
+
+We chose 2e-4, which has nine tenths of the gain. So short a run favours high rates, and we measured neither
+a long run nor the loss on the checkpoint's original data.

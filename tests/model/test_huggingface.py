@@ -166,7 +166,7 @@ def test_tied_matrix_may_be_stored_as_the_head(tmp_path):
 
 def test_checkpoint_lowers_only_the_default_learning_rate(checkpoint):
     overrides = [f"model.checkpoint={checkpoint}", "model.stage_count=3"]
-    assert load_config(overrides=overrides).optimizer.learning_rate == 5e-5
+    assert load_config(overrides=overrides).optimizer.learning_rate == 2e-4
     explicit = load_config(overrides=[*overrides, "optimizer.learning_rate=3e-3"])
     assert load_config(base=explicit).optimizer.learning_rate == 3e-3
 

@@ -26,7 +26,7 @@ RUN_FILE_FORMAT_VERSION = 1
 RENAMED_KEYS = {("local", "bfloat16_worker_fraction"): "alternate_kernel_fraction"}
 """The current name of each key that stored run files have under another name."""
 # The default rate suits small models with random weights, and would ruin trained ones.
-CHECKPOINT_DEFAULTS: Settings = {"optimizer": {"learning_rate": 5e-5}}
+CHECKPOINT_DEFAULTS: Settings = {"optimizer": {"learning_rate": 2e-4}}
 
 
 def load_config(
