@@ -95,3 +95,13 @@ gave 1.284 and 1.287 with five iterations, and 1.283 and 1.291 with the polynomi
 preceded the move of the identity term.
 
 A `home` stage's orthogonalization went from 32 to 37 ms to 24 to 25 ms, on one core of a busy machine.
+
+| Optimizer step of a 7B stage, 16 virtual cores | Five iterations | Two polynomials |
+|---|--:|--:|
+| Idle Zen 3, two alternating runs, five steps in all | 28.1 to 33.0 s | 8.8 to 10.2 s |
+| Zen 5 at a load average of 33 to 50 on 32 cores | | 13.3 to 15.0 s |
+
+Zen 3 has no bfloat16, so the arithmetic explains a factor of 1.9, and int16 against float32 the other
+1.7. The 15.7 T operations run at 1.6 to 1.9 T a second there, and [C loops](upload-scan.md#roofline)
+reached 1.3 to 1.7. Sixteen idle Zen 5 cores would take 3 to 6 s, but none were available. Nor was a GPU,
+so that path has never run.
