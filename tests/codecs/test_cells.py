@@ -19,7 +19,9 @@ def create_values(*shape, seed=0):
     return torch.randn(shape, generator=torch.Generator().manual_seed(seed))
 
 
-def find_mismatch(codec, payload, gradient, seed=0, uses_whole_blocks=True, error=0.0):
+def find_mismatch(
+    codec, payload, gradient, seed=0, uses_whole_blocks=True, error=0.0, prefix_block_count=None
+):
     """Claim all coordinates of `gradient`, each off by `error` times its tolerance."""
     indices = np.arange(len(gradient))
     if not uses_whole_blocks:
@@ -29,7 +31,9 @@ def find_mismatch(codec, payload, gradient, seed=0, uses_whole_blocks=True, erro
     errors = error * tolerances * np.random.default_rng(0).choice([-1, 1], len(indices))
     values = codec.sample_coordinates(gradient, seed, indices) + errors
     block_count = codec.block_count * uses_whole_blocks
-    return codec.find_mismatch(payload, seed, indices, values, tolerances, block_count)
+    return codec.find_mismatch(
+        payload, seed, indices, values, tolerances, block_count, prefix_block_count
+    )
 
 
 @pytest.mark.parametrize("name", ALL_CODECS)
@@ -134,3 +138,16 @@ def test_outlier_inside_a_block_does_not_widen_cells(has_duplicates):
     if has_duplicates:
         record["outlier_indices"], record["outlier_values"] = 100, 1e6
     assert codec.decode_cells([record.tobytes()])[1].max() < float(values.abs().max()) / 250
+
+
+@pytest.mark.parametrize("name", ALL_CODECS)
+@pytest.mark.parametrize("hidden_size", [8, 72, 128])
+def test_prefix_of_a_payload_is_checked_without_the_rest(name, hidden_size):
+    codec = GradientCodec(create_layout(ModelConfig(hidden_size=hidden_size), 1), name)
+    gradient = create_values(codec.block_count * codec.block_size)
+    assert codec.compute_prefix_size(codec.block_count) == codec.payload_size
+    for count in (1, codec.block_count // 8, codec.block_count - 1):
+        prefix = codec.encode(gradient, 0)[: codec.compute_prefix_size(count)]
+        payload = prefix.ljust(codec.payload_size, b"\0")
+        assert find_mismatch(codec, payload, gradient, prefix_block_count=count) is None
+        assert find_mismatch(codec, payload, -gradient, prefix_block_count=count) is not None

@@ -15,7 +15,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from stagewise.codecs.blocks import CHUNK_BLOCK_COUNT, BlockPacking, select_block_size
+from stagewise.codecs.blocks import CHUNK_BLOCK_COUNT, GROUP_SIZE, BlockPacking, select_block_size
 from stagewise.codecs.errors import check_payload_size
 from stagewise.codecs.floats import (
     FLOAT_RELATIVE_ERRORS,
@@ -133,6 +133,13 @@ class GradientCodec:
         """Return the float32 rotated coordinates `indices` of `flat`, a tensor on any device."""
         return BlockRotation(self.block_size, seed, flat.device).sample_coordinates(flat, indices)
 
+    def compute_prefix_size(self, block_count: int) -> int:
+        """Return how many bytes of a payload hold all scales, and the codes of the first blocks."""
+        if self.name in FLOAT_TYPES:
+            return self.payload_size
+        group_count = -(-block_count * self.code_count // GROUP_SIZE)
+        return self._codes_offset + group_count * GROUP_SIZE * self._packing.bit_count // 8
+
     def find_mismatch(
         self,
         payload: Buffer,
@@ -141,11 +148,13 @@ class GradientCodec:
         values: np.ndarray,
         tolerances: np.ndarray,
         whole_block_count: int,
+        prefix_block_count: int | None = None,
     ) -> str | None:
         """Return why `payload` encodes no gradient within `tolerances` of `values`, or None.
 
         The first `whole_block_count * block_size` of `indices` are whole blocks, whose scales and
         steps are checked too. Only the first `code_count` coordinates of a block have a code.
+        With `prefix_block_count`, the bytes after `compute_prefix_size` are ignored.
         """
         data = self._view_payload(payload)
         claims = Intervals(values.astype(np.float64), tolerances.astype(np.float64))
@@ -156,6 +165,8 @@ class GradientCodec:
             else:
                 mismatches = self._compare_integers(data, seed, indices, claims, whole_block_count)
         for field, coordinates in mismatches.items():
+            if prefix_block_count is not None:
+                coordinates = coordinates[coordinates < prefix_block_count * self.block_size]
             if len(coordinates):
                 return (
                     f"the {self.name} payload's {field} at coordinate {coordinates[0]} does not "

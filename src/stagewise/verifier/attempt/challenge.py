@@ -147,6 +147,7 @@ def _parse_claims(
         values,
         TOLERANCE * get_sample_units(coordinates),
         sample.whole_block_count,
+        encoded.prefix_block_count,
     )
     if mismatch is not None:
         raise _InconsistentUploadError(f"the upload differs from its declared values: {mismatch}")

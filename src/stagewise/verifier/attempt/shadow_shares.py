@@ -6,6 +6,7 @@ admitted work, and an attacker collects its next strike.
 """
 
 import contextlib
+import math
 import statistics
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -20,6 +21,8 @@ from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.routing import MAX_SHARE_RATIO
 
 MAX_SOURCE_COUNT = 64
+PREFIX_FRACTION = 1 / 8
+"""Of a slow suspect's codes. Whole uploads would delay each of its strikes by several steps."""
 
 
 @dataclass(frozen=True)
@@ -56,7 +59,7 @@ class ShadowShares:
             is_delivered, encoded = await self._request_results(share)
         is_right = encoded is None and await audit_unused_results(tasks, self._auditors, share)
         if is_right and is_delivered and detector.is_suspect(link.worker_id):
-            # Its strike may be for a weight gradient, so it sends one however long that takes.
+            # Its strike may be for a weight gradient, so even a slow link sends one.
             with _occupy_link(link):
                 encoded = await self._request_upload(share)
             is_delivered = encoded is not None
@@ -111,8 +114,12 @@ class ShadowShares:
         return encoded is not None, encoded
 
     async def _request_upload(self, share: list[WorkItem]) -> EncodedGradient | None:
-        codec = self._tasks.pool.capacity.choose_gradient_codec(share[0].link, True)
-        return await self._tasks.request_upload(share, codec)
+        tasks, link, capacity = self._tasks, share[0].link, self._tasks.pool.capacity
+        codec = capacity.choose_gradient_codec(link, True)
+        if capacity.can_upload_shadow_share(link):
+            return await tasks.request_upload(share, codec)
+        block_count = tasks.codecs.get_gradient_codec(codec).block_count
+        return await tasks.request_upload(share, codec, math.ceil(PREFIX_FRACTION * block_count))
 
     async def _flag_results(self, share: list[WorkItem]) -> None:
         """Evaluate whatever came back in the cohort of its clean sources."""

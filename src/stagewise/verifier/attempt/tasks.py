@@ -65,6 +65,8 @@ class EncodedGradient:
     codec: str
     seed: int
     payload: memoryview
+    prefix_block_count: int | None = None
+    """Set if only these blocks' codes were fetched. The upload can then be audited only."""
 
 
 class StageTasks:
@@ -167,10 +169,14 @@ class StageTasks:
         return await asyncio.gather(*map(request, batches)) == batches
 
     async def request_upload(
-        self, work_items: Sequence[WorkItem], codec: str
+        self, work_items: Sequence[WorkItem], codec: str, prefix_block_count: int | None = None
     ) -> EncodedGradient | None:
         link, seed = work_items[0].link, self.host.random.getrandbits(31)
-        size = self.codecs.get_gradient_codec(codec).payload_size
+        gradient_codec = self.codecs.get_gradient_codec(codec)
+        size = gradient_codec.payload_size
+        fetched_size = gradient_codec.compute_prefix_size(
+            prefix_block_count or gradient_codec.block_count
+        )
         microbatches, count = (
             [work.microbatch for work in work_items],
             link.count_slice_microbatches(),
@@ -183,7 +189,7 @@ class StageTasks:
             cost = RequestCost(RequestKind.GRADIENT, microbatch_count=count)
             link.send_request(addition, Done, cost, Resource.DEVICE)
         stride = link.compute_slice_size(link.uplink)
-        sizes = [min(stride, size - offset) for offset in range(0, size, stride)]
+        sizes = [min(stride, size - offset) for offset in range(0, fetched_size, stride)]
         request = Upload(self.attempt, microbatches, codec, seed, stride, added_count)
         cost = RequestCost(RequestKind.ENCODING, reply_size=sizes[0])
         if not (first := await link.send_request(request, WeightGradient, cost, Resource.DEVICE)):
@@ -206,7 +212,8 @@ class StageTasks:
             if reply is None or not self.check_sizes(link, [reply.payload], [part_size]):
                 return None
             payload[index * stride :][:part_size] = reply.payload
-        return EncodedGradient(codec, seed, payload)
+        array[sum(sizes) :] = 0
+        return EncodedGradient(codec, seed, payload, prefix_block_count)
 
     async def map_batches(
         self, function: Callable[[list[WorkItem]], list[Value]], work_items: list[WorkItem]
@@ -252,6 +259,8 @@ class StageTasks:
         If peers repeat the whole share, the checksum only guards against a stage without an honest
         worker. With `relies_on_audits`, one confirmed upload in the attempt is therefore enough.
         """
+        if encoded.prefix_block_count is not None:
+            return None
         if not relies_on_audits:
             return await self.host.run_blocking(self._evaluate_checksum, share, encoded)
         async with self._checksum_lock:
