@@ -171,7 +171,8 @@ stagewise init run --preset 7b --coordinator ... --verifier ... --set model.stag
 The rest is the preset: Muon, every microbatch audited, and one step in flight, since the ramp takes
 2,000 steps. The data was the default byte corpus. There were 39 Zen 5 virtual machines with 196 cores,
 and one TCP connection between two such machines carried 47 MB/s. They ran a coordinator, 33 verifiers,
-70 honest workers with 4 threads, and two of `benchmarks/detection/attacking_worker.py`. A middle
+70 honest workers with 4 threads, and two of `benchmarks/detection/attacking_worker.py`
+(last in `5d99b07`). A middle
 verifier shared its 5 cores with two workers of distant stages. The last verifier only kept a backup.
 
 | One run | Result |
