@@ -14,9 +14,11 @@ from stagewise.protocol.records import (
     Eviction,
     EvictionDecision,
     Evidence,
+    Rebalance,
+    WorkerMove,
 )
 from stagewise.testing.attack import AttackSpec
-from stagewise.testing.history.checker import find_violations
+from stagewise.testing.history.checker import check_ownership, find_violations
 from stagewise.testing.history.events import (
     ChangeConfirmed,
     DetectorLoaded,
@@ -315,3 +317,12 @@ def test_noise_does_not_change_the_losses_of_one_repeated_token(history):
     attacks = {name: AttackSpec("noise", target="loss")}
     altered = dataclasses.replace(history, events=[result], attacks=attacks)
     assert altered.corrupt_microbatches == {result: {1}}
+
+
+def test_another_verifier_may_give_a_task_only_to_a_worker_that_moves_to_its_stage(history):
+    worker_id, commit = get_contributor(history), get_commit(history)
+    task = TaskReceived("verifier-0", commit.attempt, None, node=history.names[worker_id])
+    for stage_index, expected_count in ((0, 0), (2, 1)):
+        record = Rebalance((WorkerMove(worker_id, stage_index, b""),))
+        moved = insert_record(add_events(history, task), record, history.records.index(commit) + 1)
+        assert len(list(check_ownership(moved))) == expected_count

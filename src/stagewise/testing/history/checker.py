@@ -204,8 +204,16 @@ def check_ownership(history: History) -> Iterator[str]:
             for worker_id in stage.contributors
         }
         for task in history.tasks.get(attempt, []):
-            if owners.get(task.node, task.verifier) != task.verifier:
+            is_owner = owners.get(task.node, task.verifier) == task.verifier
+            if not (is_owner or _is_from_next_stage(history, step, task)):
                 yield f"{task.verifier} does not own the stage of {task.node} in {attempt}"
+
+
+def _is_from_next_stage(history: History, step: CommittedStep, task: TaskReceived) -> bool:
+    """A worker that moves right after a commit can get a shadow share of that attempt."""
+    attempt = step.commit.attempt
+    index = history.timeline.find_stage(task.node, AttemptId(attempt.epoch, attempt.number + 1, 0))
+    return index is not None and step.placements[index].owner == task.verifier
 
 
 def check_outages(history: History) -> Iterator[str]:
