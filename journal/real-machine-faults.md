@@ -149,6 +149,22 @@ a share that the worker had taken over in a refused attempt, and once because `c
 codec, which creates a new adversary without a past. The history now has takeovers and new executors.
 A third was `noise` on the losses of a sample of one repeated token, whose deviation is zero.
 
+### The repeat after the last fixes
+
+At `5d99b07`, all 56 scenarios passed, and so did a fifth run on five machines ([figures](../docs/guarantees.md#measurements)).
+Its faults began late, so its attackers were already evicted. Two runs with random faults were at `1eab14f`.
+
+That run and one of these two first showed a P6 violation: a task from a verifier that did not own the worker's
+stage. The worker had moved right after a commit, and its new stage labelled a shadow share with that
+attempt. The checker now accepts exactly that, and both stored histories pass.
+
+The matrix briefly counted all attempts from an attacker's first corrupt result, and showed over 100. With four
+steps in flight, one attacker sends results for step 2 before the test stops it until its phase. From their
+return, the 24 attackers of two inspected scenarios were evicted within 5 attempts.
+
+The p99 latency under churn was 2.05 times the median at a load average of 126, against 1.40 at 21 to 70 on
+earlier code. The two were not timed alternately, so a regression is not ruled out.
+
 ### Left as it is
 
 - Colluders that are alone in a stage commit whatever passes the statistics. Requiring a live quorum would
