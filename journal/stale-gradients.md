@@ -94,3 +94,20 @@ comes from the weak directions of the gradient, which that noise covers.
   and whitening both sides gave 2.41. Half the exponent gained about 0.5% (1.252 against 1.258), which
   is too little for a change of the protocol and of the upload checks.
 - **Weighting uploads by their precision** was not tried. It would give the fastest links more influence.
+
+## On `home`
+
+1,000 steps, 256 held-out sequences, one run each.
+
+| Change | Before | After |
+|---|--:|--:|
+| Tuned coefficients and schedule for dense AdamW; the vocabulary also grew from 256 to 2,000 | 1.248 | 1.171 |
+| Muon in place of AdamW, dense | 1.171 | 1.111 |
+| The cluster: compression and four steps in flight | 1.111 | 1.152 |
+| Seconds a step on that cluster, from one step in flight to four | 3.5 | 1.61 |
+
+An earlier dense run with five Newton-Schulz iterations reached 1.094. Its settings were not kept, so it is
+unknown whether they or the polynomials explain the difference. The small model showed none between the two methods.
+
+Muon stays the default although it misses its own reference: AdamW meets its reference only with about two
+steps in flight, and then gives a worse model at a lower goodput.
