@@ -41,10 +41,11 @@ last polled records to a restarted verifier. Its poll interval is about as long 
   auditor. At 16 stages the maximum is 8.
 - A slow suspect first repeated a review on old weights. Peers then released the weights of its share
   before the upload arrived, so there was no verdict, for ever. The share now comes first, and a suspect's
-  checksum violation is a strike when no peer can audit it. That attacker leaves after 35 attempts. Pure
+  checksum violation is a strike when no peer can audit it. That attacker then left after 35 attempts. Pure
   false reviewers pay for the order: 26 attempts at most, against 15.
-- **35 still misses the limit.** Its upload and challenge take about 6 steps, and five are needed. Fetching
-  only a secret window of the codes could fix that, and is not built.
+- Its upload and challenge took about 6 steps, and five are needed. A slow suspect now sends only the scales
+  and an eighth of the codes (`f687e14`): at most 9, 16 and 18 attempts in three seeds. With a restart every
+  2 commits as well, the maximum is still 26, which misses the limit.
 
 ## Goodput
 
@@ -68,4 +69,6 @@ were ended after 220 to 287 of 300 steps, and preceded the last changes to the a
 
 On real processes, 1 of 3 runs on 64 memorized tokens refused step 245 as `diverged`: the last stage
 dropped all 32 microbatches. Nobody was evicted. The script stops at that state, so it is unknown whether
-the run would have continued. The harness has not reproduced it.
+the run would have continued. Seven harness runs of 400 steps had no violation, so the rule that fired is
+unknown too. A guess is the last stage's slope during a loss spike: it ranged from 0.4 to 1.25 in such runs.
+Committing violations that peers reproduce would end the stall, but also admit a stage of attackers only.
