@@ -121,9 +121,10 @@ class StageWorkers:
         ready_count = sum(not (link.is_overdue or link.is_draining) for link in live)
         joined_count = sum(link.is_measured for link in self.pool.links.values())
         start_count = self._config.scheduling.min_workers_per_stage
-        if is_first_attempt and joined_count < start_count:
-            return f"waiting for workers: {joined_count} of {start_count} have joined"
         min_count = self._config.verification.min_live_workers
+        if is_first_attempt and joined_count < start_count:
+            required_count = max(start_count, min_count)
+            return f"waiting for workers: {joined_count} of {required_count} have joined"
         quorum = max(min_count, SETTLED_FRACTION * start_count if is_first_attempt else 0)
         if len(live) < min(quorum, joined_count) and not all(
             link.replica_hashes for link in self.pool.links.values()
