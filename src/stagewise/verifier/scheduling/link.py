@@ -185,8 +185,8 @@ class WorkerLink:
 
     def count_slice_microbatches(self) -> int:
         """Return how many microbatches' weight gradients one bulk request computes."""
-        seconds = self.gradient_seconds or math.inf
-        return max(1, int(self.slice_seconds / max(seconds, self.slice_seconds / MAX_SHARE_SIZE)))
+        seconds, slice_seconds = self.gradient_seconds or math.inf, self.slice_seconds
+        return max(1, int(slice_seconds / max(seconds, slice_seconds / MAX_SHARE_SIZE)))
 
     def compute_transfer_seconds(self, cost: RequestCost) -> float:
         return cost.request_size / self.downlink + cost.reply_size / self.uplink
@@ -227,7 +227,10 @@ class WorkerLink:
     def _send_deferred(self, resource: Resource) -> None:
         deferred = self._deferred[resource]
         count = sum(request.resource is resource for request in self.pending) if deferred else 0
-        while deferred and (count := count + (deferred[0][2].resource is resource)) <= BULK_WINDOW:
+        while deferred:
+            count += deferred[0][2].resource is resource  # A waiting task is not a bulk request.
+            if count > BULK_WINDOW:
+                return
             self._start_request(*deferred.popleft())
 
     def _count_prerequisites(self, replica_hash: str) -> int:

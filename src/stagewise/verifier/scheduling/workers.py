@@ -118,7 +118,7 @@ class StageWorkers:
     def find_stall_cause(self, enrolled_count: int, is_first_attempt: bool) -> str | None:
         """Return why no attempt can open. Only the first one waits for a newcomer."""
         live = self.pool.list_live_links(self.feed.replica_hash)
-        ready_count = sum(not (link.is_overdue or link.is_draining) for link in live)
+        ready_count = _count_ready_links(live)
         joined_count = sum(link.is_measured for link in self.pool.links.values())
         start_count = self._config.scheduling.min_workers_per_stage
         min_count = self._config.verification.min_live_workers
@@ -156,7 +156,7 @@ class StageWorkers:
         """Return the cause of a stall, if there are too few."""
         self.pool.select_workers(replica_hash)
         live = self.pool.list_live_links(replica_hash)
-        ready_count = sum(not (link.is_overdue or link.is_draining) for link in live)
+        ready_count = _count_ready_links(live)
         if not self.pool.selected:
             return NO_WORKER_CAUSE
         if ready_count < (min_count := self._config.verification.min_live_workers):
@@ -191,3 +191,7 @@ class StageWorkers:
                 )
                 if link.is_draining and not self.pool.is_active(link):
                     link.connection.close("drained")
+
+
+def _count_ready_links(links: list[WorkerLink]) -> int:
+    return sum(not (link.is_overdue or link.is_draining) for link in links)
