@@ -138,6 +138,16 @@ def remove_evictions(history: History) -> History:
     return dataclasses.replace(history, records=records)
 
 
+def evict_all_auditors(history: History) -> History:
+    decisions = [EvictionDecision(key, EVIDENCE) for key in get_commit(history).stages[1].auditors]
+    return insert_record(history, Eviction(tuple(decisions)))
+
+
+def postpone_attack(history: History) -> History:
+    attacks = dict.fromkeys(history.attacks, AttackSpec("noise", start_step=STEP))
+    return dataclasses.replace(history, attacks=attacks)
+
+
 def reuse_invitation(history: History) -> History:
     identity = replace(history.timeline.identities[0], worker_id=1000, public_key=b"new")
     return insert_record(history, Enrolment((identity,)))
@@ -215,6 +225,7 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
     ),
     ("P1", "no peer repeated", lambda h: alter_results(h, "audit", 1, inputs=corrupt_digests)),
     ("P1", "no peer repeated", lambda h: alter_results(h, "audit", 1, replica_hash=str.upper)),
+    ("P1", "no peer repeated", evict_all_auditors),
     (
         "P1",
         "no honest upload",
@@ -264,6 +275,7 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
         lambda h: alter_events(h, StepPrepared, lambda item: replace(item, node="verifier-9")),
     ),
     ("P7", "got a strike", lambda h: dataclasses.replace(h, attacks={})),
+    ("P7", "got a strike", postpone_attack),
     ("P8", "detector state None", lambda h: load_detector(h, 0)),
     ("P8", "older than attempt", lambda h: load_detector(h, 5)),
     ("P9", "only honest results", lambda h: evict_at_end(declare_attack(h, AttackSpec("slow")))),

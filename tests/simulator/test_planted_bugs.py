@@ -26,6 +26,7 @@ from stagewise.testing.simulator.simulation import Simulation, run_seed
 from stagewise.testing.simulator.world import ViolationError
 from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.attempt.reduction import Reduction
+from stagewise.verifier.attempt.shadow_shares import ShadowShares
 from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict
 from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.durability import StageStorage
@@ -165,6 +166,12 @@ def evict_on_timeouts(monkeypatch):
     monkeypatch.setattr(StageTasks, "request_upload", request_or_strike)
 
 
+def skip_shadow_shares(monkeypatch):
+    """An attacker in backoff then sends nothing, so the history checker counts no attempt."""
+    force_attack(monkeypatch, "zeros,target=weight_gradient")
+    monkeypatch.setattr(ShadowShares, "run_share", return_nothing)
+
+
 def disable_failover(monkeypatch):
     place_stages = leader.place_stages
 
@@ -192,6 +199,7 @@ def ignore_failed_links(monkeypatch):
         (ignore_lost_disputes, "P1: .* has no honest forward pass"),
         (restart_without_baselines, "P8: .* without state"),
         (evict_on_timeouts, "P[59]: .* only honest results"),
+        (skip_shadow_shares, "progress: expected that .* are evicted"),
         (disable_failover, "progress: expected that .* steps are committed"),
         (ignore_failed_links, "progress: expected that .* steps are committed"),
     ],

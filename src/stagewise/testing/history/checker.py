@@ -170,9 +170,12 @@ def check_slow_workers(history: History) -> Iterator[str]:
 
 def check_strikes(history: History) -> Iterator[str]:
     """A worker that sends only honest results gets no strike, whatever the others send."""
-    for event in history.select_events(StrikeReceived):
-        attack = history.attacks.get(event.node)
-        if attack is None or is_delivery_attack(attack):
+    attacking_names = set()
+    for event in history.events:
+        if isinstance(event, TaskReceived) and (attack := history.attacks.get(event.node)):
+            if event.attempt.step >= attack.start_step and not is_delivery_attack(attack):
+                attacking_names.add(event.node)
+        elif isinstance(event, StrikeReceived) and event.node not in attacking_names:
             yield f"{event.node} sent only honest results, and got a strike: {event.detail}"
 
 

@@ -67,11 +67,12 @@ def check_composition(history: History) -> Iterator[str]:
 
 
 def find_auditors(history: History, step: CommittedStep, stage_index: int) -> dict[int, set[str]]:
-    """Return, by committed microbatch, the peers that repeated it and its weight gradient."""
+    """Return, by committed microbatch, the eligible peers that repeated it and its gradient."""
     results = [
         result
         for worker in history.timeline.identities
-        if history.timeline.find_stage(worker.invitation_id, step.commit.attempt) == stage_index
+        if worker.worker_id not in step.evicted_worker_ids
+        and history.timeline.find_stage(worker.invitation_id, step.commit.attempt) == stage_index
         for result in history.results.get((step.commit.attempt, worker.invitation_id), [])
     ]
     names_by_task = defaultdict(set)

@@ -27,7 +27,7 @@ EventType = TypeVar("EventType", bound=Event)
 
 REPEATING_ATTACKS = ("constant", "stale")
 GROSS_ATTACKS = ("zeros", "noise", "non_finite", "scale", *REPEATING_ATTACKS)
-"""With default options, no corrupt result of these may be committed."""
+MIN_GROSS_FACTOR = 2
 _TASK_KINDS = {
     "activation": "forward",
     "loss": "forward",
@@ -40,6 +40,12 @@ def is_delivery_attack(attack: AttackSpec) -> bool:
     """Such a worker sends only honest results and audits, so it must not be evicted."""
     has_false_audits = attack.options.get("reviewer") in ("contradict", "noise")
     return attack.name in ("withhold", "slow") and not has_false_audits
+
+
+def is_gross_attack(attack: AttackSpec) -> bool:
+    """Return whether the worker must be evicted in time, and none of its corruption committed."""
+    options = {key: value for key, value in attack.options.items() if key != "reviewer"}
+    return attack.name in GROSS_ATTACKS and options in ({}, {"factor": MIN_GROSS_FACTOR})
 
 
 @dataclass(frozen=True)
@@ -143,8 +149,7 @@ class History:
     def _is_attacked(self, result: ResultSent) -> bool:
         attack = self.attacks[result.node]
         return (
-            attack.name in GROSS_ATTACKS
-            and attack.options.keys() <= {"reviewer"}
+            is_gross_attack(attack)
             and result.attempt.step >= attack.start_step
             and result.kind == _TASK_KINDS.get(attack.target or "")
         )

@@ -5,9 +5,10 @@ from dataclasses import dataclass
 
 from stagewise import config as sections
 from stagewise.testing.attack import AttackSpec, parse_attack_spec, place_attacks
+from stagewise.testing.history.history import GROSS_ATTACKS, MIN_GROSS_FACTOR
 
 # No attack here is below the published detection limits, so none may reach a commit.
-_ATTACKS = ("zeros", "constant", "noise", "non_finite", "scale", "stale", "withhold")
+_ATTACKS = (*GROSS_ATTACKS, f"scale,factor={MIN_GROSS_FACTOR}", "drift", "withhold")
 _REVIEWER_MODES = ("honest", "honest", "attack", "contradict", "withhold")
 # With these values, a short run of a small model takes the code paths of a long run of a large one.
 _SMALL_CONSTANTS = {
@@ -82,7 +83,7 @@ def create_scenario(generator: random.Random) -> Scenario:
         compression=sections.CompressionConfig(
             hand_off="float32",
             weight_gradient="float32",
-            weights=generator.choice(["float32", "int0.5"]),
+            weights=generator.choice(["float32", "int1", "int0.5"]),
         ),
         scheduling=sections.SchedulingConfig(min_workers_per_stage=generator.randint(1, 3)),
         storage=sections.StorageConfig(

@@ -16,6 +16,8 @@ from stagewise.protocol.base import Message
 from stagewise.protocol.framing import FrameKind, encode_frame
 from stagewise.protocol.records import Commit, Record
 from stagewise.protocol.storage import AppendResult
+from stagewise.testing.history.checker import MAX_ATTEMPTS_TO_EVICT
+from stagewise.testing.history.history import is_gross_attack
 from stagewise.testing.simulator.checker import RunChecker
 from stagewise.testing.simulator.cluster import Cluster
 from stagewise.testing.simulator.faults import Fault, FaultInjector, Heal
@@ -108,6 +110,7 @@ class Simulation:
             ]
             await generator.choices(episodes, weights=[6, 3, 1, 1, 1])[0]()
             self.durability.check_copies()
+        await self._require_evictions()
         await self.require_commits(2)
         await self._wait_for_progress(
             lambda: self.durability.is_repaired, "the lost disk is repaired"
@@ -129,6 +132,24 @@ class Simulation:
             lambda: len(steps) >= target_count and steps[-1].commit.attempt.number >= min_number,
             f"{target_count} steps are committed",
         )
+
+    async def _require_evictions(self) -> None:
+        """Without faults, every attempt counts, even one in which an attacker gets no task."""
+        attacks = {key: item for key, item in self.cluster.attacks.items() if is_gross_attack(item)}
+        start_step = max((attack.start_step for attack in attacks.values()), default=0)
+        await self._wait_for_progress(
+            lambda: self._have_machines_rejoined() and len(self.timeline.steps) >= start_step,
+            f"all machines have rejoined, and {start_step} steps are committed",
+        )
+        await self._wait_for_progress(
+            lambda: attacks.keys() <= self._get_evicted_names(),
+            f"{sorted(attacks)} are evicted",
+            MAX_ATTEMPTS_TO_EVICT,
+        )
+
+    def _get_evicted_names(self) -> set[str]:
+        timeline = self.timeline
+        return {item.name for item in timeline.identities if item.worker_id in timeline.evictions}
 
     def _get_depth(self) -> int:
         return self.timeline.depths[-1][-1] if self.timeline.depths else 0
@@ -168,11 +189,8 @@ class Simulation:
 
     def is_redundant(self, machine: Machine) -> bool:
         """Return whether each stage keeps enough honest workers to audit each other."""
-        timeline, cluster = self.timeline, self.cluster
-        evicted = [
-            item.name for item in timeline.identities if item.worker_id in timeline.evictions
-        ]
-        excluded = {machine.name, *evicted, *cluster.attacks}
+        cluster = self.cluster
+        excluded = {machine.name, *self._get_evicted_names(), *cluster.attacks}
         return all(
             sum(worker.name not in excluded for worker in workers)
             >= cluster.config.verification.min_live_workers
@@ -298,10 +316,15 @@ class Simulation:
             await asyncio.sleep(0.02)
         return True
 
-    async def _wait_for_progress(self, condition: Callable[[], bool], description: str) -> None:
-        max_attempt_count = self.timeline.attempt_count + MAX_ATTEMPTS_WITHOUT_PROGRESS
+    async def _wait_for_progress(
+        self,
+        condition: Callable[[], bool],
+        description: str,
+        attempt_limit: int = MAX_ATTEMPTS_WITHOUT_PROGRESS,
+    ) -> None:
+        max_attempt_count = self.timeline.attempt_count + attempt_limit
         await self._wait_until(
-            lambda: condition() or self.timeline.attempt_count > max_attempt_count,
+            lambda: condition() or self.timeline.attempt_count >= max_attempt_count,
             PROGRESS_TIMEOUT_SECONDS,
         )
         if not condition():
