@@ -102,12 +102,23 @@ def check_run(directory: Path) -> None:
     sys.exit(bool(violations) or not history.timeline.steps)
 
 
+def count_active_attackers(history: History, attempt_number: int) -> int:
+    """Count the attackers that have started by this attempt, and are not evicted before it."""
+    evictions = history.timeline.evictions.items()
+    evicted = {history.names[key] for key, (count, _) in evictions if count < attempt_number}
+    results = history.corrupt_microbatches
+    return len({item.node for item in results if item.attempt.number <= attempt_number} - evicted)
+
+
 def print_summary(history: History) -> None:
     commits = [step.commit for step in history.timeline.all_steps]
     for earlier, later in itertools.pairwise(commits):
         if (seconds := later.unix_time - earlier.unix_time) > MIN_REPORTED_INTERVAL_SECONDS:
             start = time.strftime("%H:%M:%S", time.gmtime(earlier.unix_time))
-            print(f"{start} UTC: no commit for {seconds:.1f} s after step {earlier.attempt.step}")
+            print(
+                f"{start} UTC: no commit for {seconds:.1f} s after step {earlier.attempt.step}, "
+                f"with {count_active_attackers(history, earlier.attempt.number + 1)} attackers"
+            )
     record_counts = Counter(type(record).__name__ for record in history.records)
     print(f"{len(history.events)} events; records: {dict(record_counts)}")
     print(f"attempts to evict each attacker that started: {count_attempts_to_evict(history)}")

@@ -213,10 +213,13 @@ def check_ownership(history: History) -> Iterator[str]:
 
 
 def _is_from_next_stage(history: History, step: CommittedStep, task: TaskReceived) -> bool:
-    """A worker that moves right after a commit can get a shadow share of that attempt."""
-    attempt = step.commit.attempt
-    index = history.timeline.find_stage(task.node, AttemptId(attempt.epoch, attempt.number + 1, 0))
-    return index is not None and step.placements[index].owner == task.verifier
+    """A worker that moves can get a shadow share of any attempt of the last open window."""
+    attempt, timeline = step.commit.attempt, history.timeline
+    indices = {
+        timeline.find_stage(task.node, AttemptId(attempt.epoch, attempt.number + offset + 1, 0))
+        for offset in range(max(depth for *_, depth in timeline.depths))
+    }
+    return any(key is not None and step.placements[key].owner == task.verifier for key in indices)
 
 
 def check_outages(history: History) -> Iterator[str]:
