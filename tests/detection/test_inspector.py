@@ -11,6 +11,8 @@ from stagewise.config import ModelConfig, OptimizerConfig, RunConfig
 from stagewise.data.sampler import Sampler
 from stagewise.detection.detector import StageDetector
 from stagewise.detection.hand_offs.cohort import compute_statistics
+from stagewise.detection.hand_offs.losses import LossFeature
+from stagewise.detection.hand_offs.rules import LOSS_THRESHOLDS, find_cohort_outliers
 from stagewise.testing.shares import CORRUPTIONS, Pipeline
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -122,6 +124,12 @@ def test_worker_with_most_results_has_one_vote():
     features = np.array([[100.0]] * 20 + [[1.0], [2.0]], np.float32)
     statistics = compute_statistics(features, [7] * 20 + [8, 9])
     assert np.concatenate(statistics).tolist() == [2, 2, 1]
+
+
+def test_one_of_two_workers_cannot_raise_the_spread():
+    features = np.zeros((8, len(LossFeature)), np.float32)
+    features[:, LossFeature.CORRELATION] = [0.93, -0.14, 0.36, 0.95, 0.93, 0.88, 0.96, 0.94]
+    assert find_cohort_outliers(features, [4] * 3 + [9] * 5, LOSS_THRESHOLDS).keys() >= {1, 2}
 
 
 def test_few_honest_results_are_outliers():

@@ -12,7 +12,7 @@ class CohortStatistics(NamedTuple):
     lower_medians: np.ndarray
     upper_medians: np.ndarray
     spreads: np.ndarray
-    """The median over workers of the mean absolute deviation."""
+    """The median over workers of the mean absolute deviation from the nearer median."""
 
 
 def group_rows(worker_ids: Sequence[int]) -> np.ndarray:
@@ -30,7 +30,11 @@ def compute_statistics(features: np.ndarray, worker_ids: Sequence[int]) -> Cohor
     is_valid = rows[..., None] >= 0
     counts, workers = is_valid.sum((1, 2)), np.arange(len(rows))
     ordered = np.sort(np.where(is_valid, features[rows], np.inf), 1)
-    votes = np.sort((ordered[workers, (counts - 1) // 2] + ordered[workers, counts // 2]) / 2, 0)
+    votes = (ordered[workers, (counts - 1) // 2] + ordered[workers, counts // 2]) / 2
     lower, upper = (len(rows) - 1) // 2, len(rows) // 2
-    deviations = np.abs(ordered - votes[lower]).mean(1, where=is_valid)
-    return CohortStatistics(votes[lower], votes[upper], np.sort(deviations, 0)[lower])
+    lower_medians, upper_medians = np.sort(votes, 0)[[lower, upper]]
+    # If half of the workers are hostile, they determine one median. The distance between the two
+    # medians therefore must not count as spread.
+    centers = votes.clip(lower_medians, upper_medians)
+    deviations = np.abs(ordered - centers[:, None]).mean(1, where=is_valid)
+    return CohortStatistics(lower_medians, upper_medians, np.sort(deviations, 0)[lower])
