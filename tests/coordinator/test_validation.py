@@ -20,10 +20,21 @@ OVERRIDES = [
 ]
 
 
-def test_only_samples_that_every_stage_confirmed_are_averaged():
-    stage_losses = [{8: 0.0, 9: 0.0}, {8: 0.0, 9: 0.0, 10: 0.0}, {8: 2.0, 9: 3.0, 10: 0.1}]
-    reports = [ReduceReport([], {}, 0.0, 0.0, [], losses) for losses in stage_losses]
-    assert create_validation(7, reports) == Validation(7, 2.5, 2)
+def create_reports(first_stage_scheduled):
+    return [
+        ReduceReport([], {}, 0.0, 0.0, [], {8: 0.0, 9: 0.0}, first_stage_scheduled),
+        ReduceReport([], {}, 0.0, 0.0, [], {8: 0.0, 9: 0.0, 10: 0.0}, [8, 9, 10]),
+        ReduceReport([], {}, 0.0, 0.0, [], {8: 2.0, 9: 3.0, 10: 0.1}, [8, 9, 10]),
+    ]
+
+
+def test_one_unconfirmed_sample_discards_the_measurement():
+    assert create_validation(7, create_reports([8, 9, 10])) is None
+
+
+def test_memory_limit_shortens_the_measurement():
+    assert create_validation(7, create_reports([8, 9])) == Validation(7, 2.5, 2)
+    assert create_validation(7, create_reports([])) is None
 
 
 def test_run_without_held_out_data_has_no_validation():
@@ -39,6 +50,7 @@ def test_held_out_loss_matches_evaluate_and_omits_corrupt_results(tmp_path):
     validations = {item.step_count: item for item in status.validations}
     assert status.recent_steps[2].admitted_count == cluster.config.training.microbatch_count
     assert sum(item.sample_count for item in validations.values()) < 7 * SAMPLE_COUNT
+    assert {item.sample_count for item in validations.values()} == {SAMPLE_COUNT}
     for step in (2, 14):
         options = ["--step", step, "--samples", SAMPLE_COUNT, "--json"]
         expected = json.loads(invoke_command("evaluate", tmp_path, *options))["validation_loss"]

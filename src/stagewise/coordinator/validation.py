@@ -15,10 +15,12 @@ def count_held_out_samples(config: RunConfig, step: int) -> int:
 
 
 def create_validation(weight_version: int, reports: Sequence[ReduceReport]) -> Validation | None:
-    """Average the samples that every stage confirmed, if there are any."""
-    losses = [
-        loss
-        for index, loss in reports[-1].held_out_losses.items()
-        if all(index in report.held_out_losses for report in reports)
-    ]
-    return Validation(weight_version, statistics.fmean(losses), len(losses)) if losses else None
+    """Average the scheduled samples, or return None unless every stage confirmed all of them.
+
+    A worker can cause any sample of its share to fail, and so could bias the mean of the others.
+    """
+    scheduled = min((report.scheduled_held_out for report in reports), key=len)
+    if not scheduled or any(scheduled - report.held_out_losses.keys() for report in reports):
+        return None
+    loss = statistics.fmean(reports[-1].held_out_losses[index] for index in scheduled)
+    return Validation(weight_version, loss, len(scheduled))

@@ -122,7 +122,7 @@ class Validation(msgspec.Struct, frozen=True):
     step_count: int
     loss: float
     sample_count: int
-    """The samples that passed every check. `loss` omits the others."""
+    """`loss` covers the first `sample_count` samples. Worker memory can limit it."""
 
 
 class Record(msgspec.Struct, tag=True, frozen=True):

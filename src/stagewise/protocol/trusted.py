@@ -97,6 +97,8 @@ class ReduceReport(Message, frozen=True):
     eviction_decisions: list[EvictionDecision]
     held_out_losses: dict[int, float] = msgspec.field(default_factory=dict)
     """By held-out microbatch that audits confirmed here, its loss. 0 except at the last stage."""
+    scheduled_held_out: list[int] = msgspec.field(default_factory=list)
+    """The planned held-out microbatches, up to the first for which the workers had no memory."""
 
 
 class Prepare(StageMessage, frozen=True):

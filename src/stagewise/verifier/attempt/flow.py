@@ -97,7 +97,9 @@ class Flow:
             address = (plan.attempt, plan.stage_index, Direction.FORWARD)
             self._inbox.put(Direction.FORWARD, HandOff(*address, microbatches, plan.tokens))
             self._inbox.put(Direction.FORWARD, Seal(*address, microbatches))
-        self._upload_requests.begin_flow(len(plan.sample_ids) + plan.held_out_count)
+        total_count = len(plan.sample_ids) + plan.held_out_count
+        self._shares.scheduled_held_out = list(range(len(plan.sample_ids), total_count))
+        self._upload_requests.begin_flow(total_count)
         async with self._group:
             self._group.create_task(self._run_forward_pass())
             passed = await self._run_pass(Direction.BACKWARD)
@@ -184,6 +186,7 @@ class Flow:
             for index, payload in arrivals:
                 is_held_out = self._is_held_out(index)
                 if is_held_out and index >= self._shares.compute_total_limit():
+                    del self._shares.scheduled_held_out[index - len(self._plan.sample_ids) :]
                     continue  # It must not displace a training microbatch that arrives later.
                 if not self._shares.has_room():
                     self.problem = NO_MEMORY_CAUSE

@@ -96,9 +96,9 @@ class Reduction:
             if len(worker_ids := work_items[index].worker_ids) > 1
         }
         decisions = self._tasks.pool.detector.get_eviction_decisions()
-        losses = self._held_out_audit.compute_losses()
+        held_out = self._held_out_audit.compute_losses(), self._shares.scheduled_held_out
         return ReduceReport(
-            sorted(self._rejected), added_workers, squared_norm, loss_sum, decisions, losses
+            sorted(self._rejected), added_workers, squared_norm, loss_sum, decisions, *held_out
         )
 
     def _audit_others(self, microbatches: Container[int]) -> None:

@@ -25,6 +25,8 @@ class Shares:
         self.tasks = tasks
         self.active = active
         self.work_items: dict[int, WorkItem] = {}
+        self.scheduled_held_out: list[int] = []
+        """The value of `ReduceReport.scheduled_held_out`."""
         self._share_sizes = Counter[WorkerLink]()
         capacities = self.pool.capacity.compute_capacities(active.links)
         self._router = Router(capacities, tasks.host.random)
