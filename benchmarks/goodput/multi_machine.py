@@ -13,7 +13,6 @@ rejoins the run. Machine 0 prints the JSON line of `goodput.py`. `kernel_links.p
 
 import argparse
 import contextlib
-import hashlib
 import json
 import random
 import signal
@@ -25,56 +24,25 @@ from pathlib import Path
 import kernel_links
 import msgspec
 from goodput import summarize_run
+from machines import add_machine_options, assign_addresses, get_machine_index, provision_machine
 from msgspec.structs import replace
 
 from stagewise.config import RunConfig
-from stagewise.deployment.provisioning import provision_run
-from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_file import load_config
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.file_limit import raise_open_file_limit
-from stagewise.files import replace_file
 from stagewise.launcher.attackers import AttackPlan, extend_attack_plan, write_attack_plan
-from stagewise.launcher.heap import get_memory_limit
 from stagewise.launcher.messages import NodeSpec
 from stagewise.launcher.resources import lock_run_directory
 from stagewise.launcher.summary import create_summary
 from stagewise.launcher.supervisor import Supervisor
-from stagewise.launcher.topology import create_node_specs, get_verifier_count
+from stagewise.launcher.topology import create_node_specs
 from stagewise.storage.errors import LogDamagedError
-from stagewise.transport.identity import Credentials
 from stagewise.transport.peers import parse_address
 
-COORDINATOR_PORT_OFFSET = 100
 POLL_SECONDS = 1.0
 CONNECT_TIMEOUT_SECONDS = 10.0
-
-
-def assign_addresses(config: RunConfig, machines: list[str], first_port: int) -> RunConfig:
-    def list_addresses(count: int, port: int) -> tuple[str, ...]:
-        return tuple(f"{machines[index % len(machines)]}:{port + index}" for index in range(count))
-
-    cluster = replace(
-        config.cluster,
-        verifiers=list_addresses(get_verifier_count(config), first_port),
-        coordinators=list_addresses(
-            config.local.coordinator_count, first_port + COORDINATOR_PORT_OFFSET
-        ),
-    )
-    scheduling = replace(config.scheduling, min_workers_per_stage=config.local.workers_per_stage)
-    total_gib = len(machines) * get_memory_limit() // 2**30
-    local = replace(config.local, memory_limit_gib=config.local.memory_limit_gib or total_gib)
-    return replace(config, cluster=cluster, scheduling=scheduling, local=local)
-
-
-def get_machine_index(spec: NodeSpec, config: RunConfig, machine_count: int, spread: int) -> int:
-    number = int(spec.name.rpartition("-")[2])
-    if spec.role != "worker":
-        return number % machine_count
-    if spread == 0:
-        return spec.stage_index % machine_count
-    position = spec.stage_index * config.local.workers_per_stage + number
-    return machine_count - spread + position % spread
 
 
 def select_node_specs(
@@ -106,18 +74,6 @@ def create_kernel_links(
         print(f"{len(names)} workers need a round trip of {seconds * 1000:.1f} ms", file=sys.stderr)
         stack.callback(kernel_links.delete_links, names)
         kernel_links.create_links(config, names)
-
-
-def provision_machine(
-    run_directory: RunDirectory, config: RunConfig, secret: str, creates_ledger: bool
-) -> Credentials:
-    """Write the run file, and the credentials that every machine derives from `secret`."""
-    credentials = Credentials(OPERATOR_NAME, hashlib.sha256(secret.encode()).digest())
-    credentials.save(run_directory.get_credentials_directory(OPERATOR_NAME))
-    provision_run(run_directory, config)
-    if creates_ledger:
-        replace_file(run_directory.new_run_marker, b"")
-    return credentials
 
 
 def count_committed_steps(run_directory: RunDirectory) -> int:
@@ -159,14 +115,7 @@ def wait_for_coordinator_exit(config: RunConfig) -> None:
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "--machines",
-        type=lambda text: text.split(","),
-        required=True,
-        help="host names, separated by commas",
-    )
-    parser.add_argument("--index", type=int, required=True, help="this machine's index")
-    parser.add_argument("--secret", required=True, help="the run's keys are derived from this text")
+    add_machine_options(parser, is_required=True)
     parser.add_argument("--new", action="store_true", help="create the run")
     parser.add_argument("--run-dir", type=Path, required=True)
     parser.add_argument("--preset", default="home")
@@ -174,7 +123,6 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--warmup-steps", type=int, default=5)
     parser.add_argument("--set", action="append", default=[])
     parser.add_argument("--attack", action="append", default=[])
-    parser.add_argument("--port", type=int, default=9000)
     parser.add_argument("--spread-workers", type=int, default=0, metavar="N")
     parser.add_argument(
         "--lifetime",
