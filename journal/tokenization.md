@@ -54,6 +54,25 @@ padding are switched off after loading.
 
 The benchmark's count for one large text file was off by 1 in 3.2 million with SmolLM2's tokenizer. The
 alias table of `locale.py` has no letter before a space for 16,384 characters, so it is cut inside a run of
-spaces. Also splitting after punctuation made the count exact. We did not keep that: text sources are
-tokenized at each start and their tokens are fingerprinted, so stored runs would refuse their own data.
-Both tokenizations decode to the same text. The benchmark now omits such stretches.
+spaces. At first we left this, because text sources are fingerprinted by their tokens, so a stored run
+would refuse its own data. But it is a wrong answer, and text without spaces gets it at every cut.
+
+| Option | Outcome |
+|---|---|
+| Also split after punctuation | Exact for `locale.py`, but still a guess about the tokenizer, with a blind cut behind it. |
+| Overlap the fragments, and select tokens by their offsets | Not built. In a long run of digits or spaces the two sides can disagree, which loses or repeats text. |
+| Never cut without a word end before a space | Not built. A Chinese text file would be one input of the tokenizer. |
+| Tokenize 64 characters on each side of a word end, with and without the cut, and cut only if they agree | Chosen. Without such a boundary the fragment grows, up to a refusal at 4 million characters. |
+
+Surplus tokens against the tokenization of the whole document, before the change. After it, all twelve
+token sequences are equal to the whole document's.
+
+| Text | SmolLM2 | GPT-2 | T5 |
+|---|--:|--:|--:|
+| The standard library, 11 MB | 1 | 1 | 1 |
+| Random Chinese characters and punctuation, 500,000 | 0 | 0 | 29 |
+| Base64, 533 KB | 4 | 4 | 12 |
+| Minified JSON, 640 KB | 6 | 15 | 12 |
+
+Keeping the old splitter for stored runs was rejected: it would be a second tokenization path for ever.
+Such a run exits with the remedy, `data.revision`, and the changelog has the step.

@@ -22,7 +22,7 @@ import pyarrow
 import pyarrow.parquet
 
 from stagewise.config import DataConfig, DataSource, ModelConfig, RunConfig
-from stagewise.data.documents import WORD_END_PATTERN, Fragment
+from stagewise.data.documents import Fragment
 from stagewise.data.preparation import read_metadata
 from stagewise.data.sampler import Sampler
 from stagewise.data.tokenizer import Tokenizer, load_tokenizer
@@ -35,9 +35,7 @@ def load_documents() -> list[str]:
     content = bytes(Sampler(RunConfig()).sources[0].shards[0].tokens)
     text = content.decode(errors="ignore").replace("\r", "")
     starts = range(0, len(text), DOCUMENT_LENGTH)
-    documents = (text[start : start + DOCUMENT_LENGTH] for start in starts)
-    # A long table without a word end, as in locale.py, is cut inside a token, which adds one.
-    return list(filter(WORD_END_PATTERN.search, documents))
+    return [text[start : start + DOCUMENT_LENGTH] for start in starts]
 
 
 def write_corpus(path: Path, documents: list[str], repeat_count: int) -> None:

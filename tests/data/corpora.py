@@ -52,7 +52,7 @@ def write_megatron_file(path, documents, dtype_code=4, dtype="<i4"):
     return path
 
 
-def write_tokenizer(directory, style="byte_level", vocabulary_size=300):
+def write_tokenizer(directory, style="byte_level", vocabulary_size=300, extra_words=()):
     """Trains a small tokenizer in the style of GPT-2 (`byte_level`) or Llama 2."""
     tokenizer = Tokenizer(models.BPE())
     alphabet = []
@@ -71,7 +71,7 @@ def write_tokenizer(directory, style="byte_level", vocabulary_size=300):
         initial_alphabet=alphabet,
         show_progress=False,
     )
-    tokenizer.train_from_iterator(["\n", *" ".join(DOCUMENTS).split()], trainer)
+    tokenizer.train_from_iterator(["\n", *" ".join(DOCUMENTS).split(), *extra_words], trainer)
     directory.mkdir(exist_ok=True)
     tokenizer.save(str(directory / "tokenizer.json"))
     settings = {"eos_token": "</s>", "tokenizer_class": "PreTrainedTokenizerFast"}

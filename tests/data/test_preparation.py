@@ -137,6 +137,33 @@ def test_fragments_give_the_tokens_of_whole_documents(tmp_path, monkeypatch, sty
     assert tokens.tolist() == [*tokenizer.encode(text).ids, 1] * 2
 
 
+LONG_TEXTS = {
+    "table": "".join(f"    'key_{index}':{' ' * 23}'value',\n" for index in range(200)),
+    "japanese": "東京は大きい、京都は古い。\n" * 300,
+    "digits": "1234567" * 300 + " end" * 100,
+    "repeated phrase": "of the " * 1000 + "and of the, " * 100,
+}
+
+
+@pytest.mark.parametrize("style", ["byte_level", "sentencepiece"])
+@pytest.mark.parametrize("text", LONG_TEXTS.values(), ids=LONG_TEXTS)
+def test_long_document_is_never_cut_inside_a_token(tmp_path, monkeypatch, style, text):
+    monkeypatch.setattr(documents, "FRAGMENT_LENGTH", 101)
+    pieces = [text[start : start + 8] for start in range(0, len(text), 5)]
+    tokenizer = write_tokenizer(tmp_path / "model", style, 330, pieces)
+    path = write_file(tmp_path / "a.txt", text.encode())
+    tokens = prepare_tokens(tmp_path, path, "--tokenizer", tmp_path / "model")
+    assert tokens.tolist() == [*tokenizer.encode(text).ids, 1]
+
+
+def test_text_without_a_token_boundary_is_refused_past_the_limit(tmp_path):
+    write_tokenizer(tmp_path / "model")
+    path = write_file(tmp_path / "a.txt", b"ACGT" * (documents.MAX_FRAGMENT_LENGTH // 3))
+    result = run_prepare_data(tmp_path, path, "--tokenizer", tmp_path / "model")
+    assert result.exit_code == 1 and "no word ends a token" in result.output
+    assert bytes(prepare_tokens(tmp_path, path)) == path.read_bytes() + b"\0"
+
+
 def test_text_without_whitespace_loses_nothing(tmp_path):
     text = "東京" * 100_000
     tokens = prepare_tokens(tmp_path, write_file(tmp_path / "a.txt", text.encode()))

@@ -12,9 +12,8 @@ import io
 import json
 import lzma
 import os
-import re
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from types import ModuleType
@@ -23,6 +22,7 @@ from typing import IO, Any, NamedTuple
 from stagewise.data.errors import DataError
 
 FRAGMENT_LENGTH = 1 << 14
+MAX_FRAGMENT_LENGTH = 1 << 22
 MAX_LINE_LENGTH = 1 << 28
 FORMATS_BY_SUFFIX = {
     ".txt": "text",
@@ -36,7 +36,9 @@ UNSUPPORTED_SUFFIXES = (
     *(".bin", ".npy", ".npz", ".pt", ".safetensors", ".h5", ".pkl"),
 )
 COMPRESSION_SUFFIXES = (".gz", ".bz2", ".xz", ".zst")
-WORD_END_PATTERN = re.compile(r"[^\W_](?=[ \n])")
+
+BoundaryFinder = Callable[[str, int, int], int | None]
+"""See `Tokenizer.find_boundary`."""
 
 
 class Fragment(NamedTuple):
@@ -87,7 +89,9 @@ def is_document_file(path: Path) -> bool:
     return _get_format_suffix(path) in FORMATS_BY_SUFFIX
 
 
-def read_fragments(path: Path, options: ReadOptions) -> Iterator[Fragment]:
+def read_fragments(
+    path: Path, options: ReadOptions, find_boundary: BoundaryFinder
+) -> Iterator[Fragment]:
     """Yields the documents of one file in order. Empty and null documents are omitted."""
     suffix = _get_format_suffix(path)
     if options.format_name is None and suffix in UNSUPPORTED_SUFFIXES:
@@ -99,14 +103,11 @@ def read_fragments(path: Path, options: ReadOptions) -> Iterator[Fragment]:
     format_name = options.format_name or FORMATS_BY_SUFFIX.get(suffix, "text")
     try:
         if format_name == "text":
-            yield from _split_document(_read_text_blocks(path, options))
+            yield from _split_document(_read_text_blocks(path, options), find_boundary, path)
             return
         read_documents = _read_parquet if format_name == "parquet" else _read_json_lines
         for text in read_documents(path, options):
-            if len(text) > 2 * FRAGMENT_LENGTH:
-                yield from _split_document([text])
-            elif text:
-                yield Fragment(text, True, True)
+            yield from _split_document([text], find_boundary, path)
     except UnicodeError as error:
         raise DataError(
             f"{path} is not valid {options.encoding.removesuffix('-sig')} text ({error}). Give "
@@ -121,20 +122,29 @@ def _get_format_suffix(path: Path) -> str:
     return (path.with_suffix("") if is_compressed else path).suffix.lower()
 
 
-def _split_document(blocks: Iterable[str]) -> Iterator[Fragment]:
-    """Cuts between a word and the next whitespace, where no tokenizer merges characters."""
-    remainder, is_first = "", True
+def _split_document(
+    blocks: Iterable[str], find_boundary: BoundaryFinder, path: Path
+) -> Iterator[Fragment]:
+    """Ends each fragment at the first token boundary after `FRAGMENT_LENGTH` characters."""
+    text, search_start, is_first = "", FRAGMENT_LENGTH, True
     for block in blocks:
-        text, start = remainder + block, 0
-        while len(text) - start > 2 * FRAGMENT_LENGTH:
-            limit = start + 2 * FRAGMENT_LENGTH
-            word_end = WORD_END_PATTERN.search(text, start + FRAGMENT_LENGTH, limit)
-            end = word_end.end() if word_end else limit
-            yield Fragment(text[start:end], is_first, False)
-            start, is_first = end, False
-        remainder = text[start:]
-    if remainder:
-        yield Fragment(remainder, is_first, True)
+        text, start = text + block, 0
+        # Whether an index is a boundary also depends on the text after it.
+        while search_start + 2 * FRAGMENT_LENGTH <= len(text):
+            end = find_boundary(text, search_start, search_start + FRAGMENT_LENGTH)
+            if end is not None:
+                yield Fragment(text[start:end], is_first, False)
+                start, search_start, is_first = end, end, False
+            search_start += FRAGMENT_LENGTH
+            if search_start - start > MAX_FRAGMENT_LENGTH:
+                raise DataError(
+                    f"{path} has more than {MAX_FRAGMENT_LENGTH} consecutive characters in which "
+                    f"no word ends a token, near {text[search_start:][:20]!r}. Remove them, or "
+                    "divide them into several documents."
+                )
+        text, search_start = text[start:], search_start - start
+    if text:
+        yield Fragment(text, is_first, True)
 
 
 def _open_text(path: Path, encoding: str) -> IO[str]:

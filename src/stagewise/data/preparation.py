@@ -61,7 +61,11 @@ def encode_files(
     paths: Iterable[Path], options: ReadOptions, tokenizer: Tokenizer
 ) -> Iterator[tuple[list[Fragment], EncodedBatch]]:
     """Yields the fragments of `paths` with their tokens, in order."""
-    fragments = (fragment for path in paths for fragment in read_fragments(path, options))
+    fragments = (
+        fragment
+        for path in paths
+        for fragment in read_fragments(path, options, tokenizer.find_boundary)
+    )
     pending: collections.deque[tuple[list[Fragment], Future[EncodedBatch]]] = collections.deque()
     with ThreadPoolExecutor(PENDING_BATCH_COUNT - 1) as executor:
         for batch in _batch_fragments(fragments):

@@ -8,6 +8,7 @@ import hashlib
 import itertools
 import json
 import os
+import re
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
@@ -28,6 +29,11 @@ COMPANION_FILE_NAMES = (
     "generation_config.json",
 )
 CONTEXT_WORD = "a"
+WORD_END_PATTERN = re.compile(r"[^\W_](?=[\W_])|\S(?=\s)")
+"""Inside a run of digits or spaces, a boundary depends on the distance from the run's start, which
+no window of `BOUNDARY_WINDOW_LENGTH` characters shows. So only the ends of words are candidates."""
+BOUNDARY_WINDOW_LENGTH = 64
+BOUNDARY_CANDIDATE_COUNT = 64
 
 
 class EncodedBatch(NamedTuple):
@@ -48,6 +54,10 @@ class Tokenizer(Protocol):
     dtype: np.dtype
 
     def encode_fragments(self, fragments: Sequence[Fragment]) -> EncodedBatch: ...
+
+    def find_boundary(self, text: str, start: int, stop: int) -> int | None:
+        """Returns an index in `range(start, stop)` at which a cut of `text` changes no token."""
+        ...
 
     def get_files(self) -> dict[str, bytes]:
         """Returns the files from which `transformers.AutoTokenizer` loads this tokenizer."""
@@ -92,6 +102,9 @@ class ByteTokenizer:
     def encode_fragments(self, fragments: Sequence[Fragment]) -> EncodedBatch:
         parts = [text.encode() + b"\0" * is_last for text, _, is_last in fragments]
         return EncodedBatch(np.frombuffer(b"".join(parts), self.dtype), list(map(len, parts)))
+
+    def find_boundary(self, text: str, start: int, stop: int) -> int | None:
+        return start
 
     def get_files(self) -> dict[str, bytes]:
         byte_level = {
@@ -144,19 +157,29 @@ class HuggingFaceTokenizer:
     def encode_fragments(self, fragments: Sequence[Fragment]) -> EncodedBatch:
         # SentencePiece vocabularies insert a space at the start of each input. A word before a
         # continuation absorbs that space, and its tokens are then removed.
-        has_context = [not is_first and text[0].isspace() for text, is_first, _ in fragments]
         encodings = self._tokenizer.encode_batch_fast(
-            [CONTEXT_WORD * flag + f.text for f, flag in zip(fragments, has_context, strict=True)],
+            [text if is_first else CONTEXT_WORD + text for text, is_first, _ in fragments],
             add_special_tokens=False,
         )
         parts = [
-            self._prefix * fragment.is_first
-            + encoding.ids[self._context_length * flag :]
-            + [self.end_token_id] * fragment.is_last
-            for fragment, encoding, flag in zip(fragments, encodings, has_context, strict=True)
+            (self._prefix + encoding.ids if is_first else encoding.ids[self._context_length :])
+            + [self.end_token_id] * is_last
+            for (_, is_first, is_last), encoding in zip(fragments, encodings, strict=True)
         ]
         tokens = np.fromiter(itertools.chain.from_iterable(parts), self.dtype)
         return EncodedBatch(tokens, list(map(len, parts)))
+
+    def find_boundary(self, text: str, start: int, stop: int) -> int | None:
+        """Tokenizes the text around each word end, with and without a cut, until both agree."""
+        word_ends = WORD_END_PATTERN.finditer(text, start, stop)
+        for match in itertools.islice(word_ends, BOUNDARY_CANDIDATE_COUNT):
+            index = match.end()
+            left = text[max(0, index - BOUNDARY_WINDOW_LENGTH) : index]
+            right = text[index : index + BOUNDARY_WINDOW_LENGTH]
+            right_ids = self._encode_text(CONTEXT_WORD + right)[self._context_length :]
+            if self._encode_text(left) + right_ids == self._encode_text(left + right):
+                return index
+        return None
 
     def get_files(self) -> dict[str, bytes]:
         names = (TOKENIZER_FILE_NAME, *COMPANION_FILE_NAMES)
@@ -174,6 +197,9 @@ class HuggingFaceTokenizer:
             special_tokens.setdefault("eos_token", self._tokenizer.id_to_token(self.end_token_id))
         settings |= {key: token for key, token in special_tokens.items() if not settings.get(key)}
         return files | {"tokenizer_config.json": json.dumps(settings, indent=2).encode()}
+
+    def _encode_text(self, text: str) -> list[int]:
+        return self._tokenizer.encode(text, add_special_tokens=False).ids
 
     def _find_special_tokens(self, files: dict[str, bytes]) -> dict[str, Any]:
         """Includes the defaults that `transformers` infers from the original's `model_type`."""
