@@ -37,11 +37,11 @@ operator's directory and the workers survive, so only they can tell the two apar
 
 | Option | Outcome |
 |---|---|
-| A command or flag for the first start, as etcd has | Not built. It has no gap, but every existing start script would hang. |
-| `invite` deletes the `new-run` marker | Not built. It breaks a run whose invitations precede the copying of its bundles. |
-| Any command that reaches the started run deletes the marker | Chosen. `invite` asks the coordinators for this purpose. |
-| A worker says that it is enrolled, and a ledger without its key refuses it | Chosen too, for a bundle that was archived before the start. |
+| `invite` deletes the `new-run` marker from the operator's bundle | Not built. It breaks a run whose invitations precede the copying of its bundles. |
+| Any command that reaches the started run deletes that marker | Built first, because it changed no documented step. A bundle that was archived before the start kept its marker and created an empty ledger, which new workers joined. `init` also had to guess from the invitations whether a stopped run had started. |
+| A flag of the coordinator, as etcd has | Not built. It would stay in a service unit, and act again after the loss. |
+| The first `invite` or `status` creates the ledger | Not built. An archive of the operator's directory would have the same gap, through a command that only seems to read. |
+| `stagewise start`, which consumes a marker in the operator's directory | Chosen. No bundle holds the permission. Existing start scripts need the command, and both `status` and the coordinator's log name it. |
+| A worker says that it is enrolled, and a ledger without its key refuses it | Kept, for an operator who runs `start` on an archive of their own directory. |
 
-Such an archived bundle still creates an empty ledger after a total loss, but the run's workers do not
-train on it, and they print why. A restored ledger admits them, because it knowingly lacks later
-enrolments.
+A restored ledger admits such workers, because it knowingly lacks later enrolments.

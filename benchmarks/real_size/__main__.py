@@ -27,6 +27,7 @@ import psutil
 
 from benchmarks.real_size.timers import summarize_durations
 from stagewise.config import MAX_STEPS_IN_FLIGHT
+from stagewise.deployment.control import start_run
 from stagewise.deployment.requirements import estimate_requirements
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
@@ -59,6 +60,7 @@ def start_nodes(stack: contextlib.ExitStack, directory: Path, options: argparse.
         environment = os.environ | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
         processes[role] = stack.enter_context(subprocess.Popen(command, env=environment))
         stack.callback(processes[role].kill)
+    start_run(RunDirectory(directory))
     return processes
 
 

@@ -54,6 +54,10 @@ class Machines(contextlib.ExitStack):
         for name in names or self.names:
             self._start_process(name, name.partition("-")[0], self.root / name, *options)
 
+    def start_run(self):
+        self.start_nodes()
+        invoke_command("start", self.operator)
+
     def start_worker(self, name, invitation):
         """Type `invitation` at the prompt, as the README says."""
         self._start_process(name, "worker", "--device=cpu", "--state-dir", self.root / name)

@@ -15,7 +15,7 @@ def is_running(directory, name):
 def test_added_verifier_replaces_a_lost_one_without_any_restart(tmp_path):
     with Machines(tmp_path, verifier_count=2) as machines:
         operator = machines.operator
-        machines.start_nodes()
+        machines.start_run()
         for index in range(3):
             machines.start_worker(f"worker-{index}", machines.create_invitation())
         machines.wait_for_more_steps(2)
@@ -48,7 +48,7 @@ def test_added_verifier_replaces_a_lost_one_without_any_restart(tmp_path):
 
 def test_backup_from_an_older_run_file_includes_the_added_verifiers(tmp_path):
     with Machines(tmp_path, verifier_count=1) as machines:
-        machines.start_nodes()
+        machines.start_run()
         machines.start_worker("worker", machines.create_invitation())
         machines.wait_for_more_steps(2)
         addresses = reserve_addresses([], 2, machines)

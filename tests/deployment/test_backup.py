@@ -37,7 +37,7 @@ def delay_first_download(machines, monkeypatch):
 def test_deployment_continues_from_a_slow_backup_of_a_live_run(tmp_path, monkeypatch):
     backup, bundle = tmp_path / "backup", tmp_path / "verifier-1"
     with Machines(tmp_path, 2, "storage.snapshot_interval_steps=2") as machines:
-        machines.start_nodes()
+        machines.start_run()
         evicted_invitation = machines.create_invitation()
         machines.start_worker("evicted", evicted_invitation)
         machines.wait_for_status(lambda status: status["workers"])

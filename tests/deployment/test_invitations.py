@@ -39,7 +39,7 @@ def test_invitations_are_listed_and_revoked_and_an_eviction_is_explained(tmp_pat
         lines = invoke_command("invite", operator, "-n", 5, "--label=forum\x1b[2J").splitlines()
         assert list_invitations(machines, "state") == ["unused"] * 5
         invitation_ids = list_invitations(machines, "invitation_id")
-        machines.start_nodes()
+        machines.start_run()
         machines.start_worker("worker", lines[0])
         machines.wait_for_more_steps(1)
 
@@ -65,7 +65,7 @@ def test_invitations_are_listed_and_revoked_and_an_eviction_is_explained(tmp_pat
 
 def test_worker_rejoins_after_every_verifier_has_moved(tmp_path):
     with Machines(tmp_path, 2) as machines:
-        machines.start_nodes()
+        machines.start_run()
         invitation = machines.create_invitation()
         machines.start_worker("worker", invitation)
         machines.wait_for_more_steps(1)

@@ -6,10 +6,11 @@ from contextlib import closing
 
 import pytest
 
+from stagewise.deployment import control
 from stagewise.protocol.records import Revocation
 from stagewise.storage.chain import CHECKPOINT_KEY, CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import create_entry, encode_checked
-from stagewise.storage.files import iterate_entries
+from stagewise.storage.files import iterate_entries, read_state
 from stagewise.storage.sqlite_log import LedgerFile
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines, wait_until
@@ -40,7 +41,7 @@ def machines(tmp_path):
 
 
 def test_old_disks_conflicting_disks_and_lost_disks(machines, tmp_path):
-    machines.start_nodes()
+    machines.start_run()
     machines.start_worker("worker", machines.create_invitation())
     machines.wait_for_more_steps(3)
     machines.kill_nodes("verifier-1")
@@ -108,25 +109,50 @@ def check_loss_of_all_disks(machines):
     assert status["epoch"] == 0 and not status["is_current"]
 
 
-def test_worker_joins_no_ledger_from_a_bundle_that_was_archived_before_the_start(tmp_path):
+def test_directories_that_were_archived_before_the_start_train_nothing(tmp_path):
     with Machines(tmp_path, 1) as machines:
-        archive = shutil.copytree(tmp_path / "coordinator-0", tmp_path / "archive")
-        machines.start_nodes()
+        archive = shutil.copytree(machines.operator, tmp_path / "archive")
+        (archive / "bundles" / "coordinator-0" / "new-run").touch()  # As 0.3.0 wrote it.
+        machines.start_run()
         machines.start_worker("worker", machines.create_invitation())
         machines.wait_for_more_steps(1)
         machines.kill_nodes()
-        machines.copy_bundles()
-        machines.replace_disk("coordinator-0", archive)
+        for name in machines.names:
+            machines.replace_disk(name, archive / "bundles" / name)
         machines.start_nodes()
+        status = machines.wait_for_status(lambda s: "stagewise restore" in str(s["stalls"]))
+        assert status["epoch"] == 0
+        assert "already started" in invoke_command("start", machines.operator, expected_status=1)
+        assert not any(read_state(path).length for path in tmp_path.glob("*/nodes/*"))
+
+        invoke_command("start", archive)
         expected = "ledger has lost this worker's enrolment"
         wait_until(lambda: expected in " ".join(machines.read_output("worker").split()))
         assert not machines.get_status()["workers"]
 
 
-def test_init_assumes_that_an_unreachable_run_with_invitations_has_started(machines):
-    invoke_command("init", machines.operator, "--set=model.sequence_length=16")
+def test_start_from_an_archived_directory_leaves_a_running_run_unchanged(tmp_path):
+    with Machines(tmp_path, 1) as machines:
+        archive = shutil.copytree(machines.operator, tmp_path / "archive")
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"])
+        machines.pause_run()
+        machines.kill_nodes("coordinator-0")
+        machines.replace_disk("coordinator-0", archive / "bundles" / "coordinator-0")
+        machines.start_nodes("coordinator-0")
+        invoke_command("start", archive)
+        assert machines.wait_for_status(lambda status: status["state"] == "paused")["epoch"] > 1
+
+
+def test_init_changes_the_model_only_until_a_start_succeeds(machines, monkeypatch):
+    with monkeypatch.context() as context:
+        context.setattr(control, "REQUEST_TIMEOUT_SECONDS", 0)
+        assert "Start one" in invoke_command("start", machines.operator, expected_status=1)
     machines.create_invitation()
+    invoke_command("init", machines.operator, "--set=model.sequence_length=16")
+    machines.copy_bundles()
+    machines.start_nodes("coordinator-0")
+    invoke_command("start", machines.operator)
+    machines.kill_nodes("coordinator-0")
     arguments = ("init", machines.operator, "--set=model.sequence_length=24")
-    assert "may have started" in invoke_command(*arguments, expected_status=1)
-    shutil.rmtree(machines.operator / "invitations")
-    invoke_command(*arguments)
+    assert "was created with 16" in invoke_command(*arguments, expected_status=1)

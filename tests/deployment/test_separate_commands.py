@@ -52,6 +52,7 @@ def test_run_from_init_to_eviction_and_a_new_run(tmp_path):
         for role in ("coordinator", "verifier"):
             bundle = shutil.copytree(directory / "bundles" / f"{role}-0", tmp_path / role)
             trusted_nodes.append(start_command(stack, role, bundle))
+        invoke_command("start", directory)
         assert wait_for_status(directory, lambda status: status.leader).committed_step_count == 0
 
         invitation = invoke_command("invite", directory).strip()
@@ -131,6 +132,7 @@ def test_verifier_without_the_checkpoint_exits_with_the_cause(tmp_path):
         setting = f"[model]\ncheckpoint = '{tmp_path / 'absent'}'"
         bundle.run_file.write_text(bundle.run_file.read_text().replace("[model]", setting))
         start_command(stack, "coordinator", tmp_path / "bundles" / "coordinator-0")
+        invoke_command("start", tmp_path)
         output = start_command(stack, "verifier", bundle.path).communicate()[0]
     assert "absent is not a directory" in output and "Traceback" not in output
 

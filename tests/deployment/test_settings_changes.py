@@ -92,6 +92,7 @@ def test_outdated_and_edited_run_files_do_not_change_the_settings(tmp_path):
         outdated = shutil.copytree(directory / "bundles" / "coordinator-1", tmp_path / "outdated")
         start_node("verifier-0")
         coordinator = start_node("coordinator-0")
+        invoke_command("start", directory)
         wait_for_status(directory, lambda status: status.settings)
 
         run_files = {path: path.read_text() for path in directory.rglob("run.toml")}

@@ -44,7 +44,7 @@ def wait_for_stall(machines, *texts):
 @pytest.fixture
 def machines(tmp_path):
     with Machines(tmp_path, 3, "storage.snapshot_interval_steps=100000") as machines:
-        machines.start_nodes()
+        machines.start_run()
         for index in range(3):
             machines.start_worker(f"worker-{index}", machines.create_invitation())
         machines.wait_for_more_steps(2)

@@ -185,7 +185,7 @@ def _print_requirements(config: RunConfig) -> None:
 
 
 def _format_next_steps(run_directory: RunDirectory, config: RunConfig) -> str:
-    directory, bundles = run_directory.path, run_directory.path / "bundles"
+    directory, bundles = run_directory.path, run_directory.bundles_directory
     lines = ["", "Next:"]
     lines.append(f"- To change a setting or an address, edit {run_directory.run_file} and run")
     lines.append(f"  `stagewise init {directory}` again.")
@@ -194,6 +194,8 @@ def _format_next_steps(run_directory: RunDirectory, config: RunConfig) -> str:
     if config.model.checkpoint:
         lines.append(f"- Each verifier must have access to {config.model.checkpoint}")
     lines.append("- Run `stagewise coordinator BUNDLE` or `stagewise verifier BUNDLE` there.")
+    if run_directory.new_run_marker.exists():
+        lines.append(f"- Run `stagewise start {directory}` here, once.")
     lines.append(f"- Run `stagewise invite {directory} --count N` for the volunteers.")
     lines.append(
         f"- Once it runs, `stagewise configure {directory}` applies edits and new verifiers."

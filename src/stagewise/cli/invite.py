@@ -3,7 +3,6 @@
 import click
 
 from stagewise.cli.options import pass_run_directory
-from stagewise.deployment.control import detect_start
 from stagewise.deployment.invitations import issue_invitations
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.transport.invitation import format_invitation
@@ -25,7 +24,5 @@ def command(run_directory: RunDirectory, count: int, stage_index: int | None, la
     if stage_index is not None and stage_index >= config.model.stage_count:
         message = f"{stage_index} is not below model.stage_count = {config.model.stage_count}."
         raise click.BadParameter(message, param_hint="--stage")
-    # Most operators run this right after the start, which the bundles must reflect.
-    detect_start(run_directory)
     for invitation in issue_invitations(run_directory, count, stage_index, label):
         click.echo(format_invitation(invitation))

@@ -25,6 +25,7 @@ COMMAND_SUMMARIES = {
     "local": "Train on this machine, with one process for each node.",
     "prepare-data": "Tokenize a corpus into a token file.",
     "init": "Write the run file, certificates and node bundles of a new run.",
+    "start": "Start a new run, once its coordinator is running.",
     "invite": "Create single-use invitations for volunteers.",
     "invitations": "List the invitations, and who used them.",
     "revoke": "Revoke unused invitations.",

@@ -18,6 +18,7 @@ from stagewise.protocol.records import (
     OPERATOR_CHECK,
     EvictionDecision,
     Evidence,
+    Genesis,
     Pause,
     Record,
     Revocation,
@@ -36,6 +37,7 @@ from stagewise.protocol.status import (
     RunStatus,
     SetPaused,
     Stall,
+    StartRun,
     VerifiersAdded,
 )
 from stagewise.storage.errors import LeadershipLostError, RecordError
@@ -140,6 +142,8 @@ class Coordinator:
     def _handle_operator(self, message: Message) -> Message | Awaitable[Message]:
         if isinstance(message, GetStatus) and (status := self.get_status()) is not None:
             return status
+        if isinstance(message, StartRun):
+            return self._start_run(message.run_id)
         if self._leader is None:
             raise RequestError("not_leader", f"{self._name} does not lead the run")
         if isinstance(message, SetPaused):
@@ -158,6 +162,10 @@ class Coordinator:
         if isinstance(message, RevokeInvitations):
             return self._append_record(Revocation(message.invitation_ids))
         raise RequestError("unexpected_message", f"a coordinator does not accept {type(message)}")
+
+    async def _start_run(self, run_id: str) -> Done:
+        await self._ledger.store_genesis(Genesis(run_id, self._config.model))
+        return Done()
 
     async def _add_verifiers(self, verifiers: tuple[str, ...]) -> VerifiersAdded:
         state = self._ledger.state

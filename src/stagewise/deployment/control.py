@@ -2,16 +2,17 @@
 
 import asyncio
 import contextlib
+import time
 from typing import cast
 
 import msgspec
 
 from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, OPERATOR_NAME, RunDirectory
+from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.deployment.stored_status import read_stored_status
-from stagewise.protocol.base import Message, RequestError
-from stagewise.protocol.status import GetStatus, RunStatus, Stall
+from stagewise.protocol.base import Done, Message, RequestError
+from stagewise.protocol.status import GetStatus, RunStatus, Stall, StartRun
 from stagewise.transport.connection import Reply
 from stagewise.transport.peers import Peers, get_coordinator_addresses
 from stagewise.transport.system import create_host
@@ -20,6 +21,7 @@ REQUEST_TIMEOUT_SECONDS = 60.0
 CHANGE_TIMEOUT_SECONDS = 3600.0
 STATUS_TIMEOUT_SECONDS = 5.0
 SUCCESSOR_TIMEOUT_SECONDS = 0.25
+START_RETRY_SECONDS = 0.25
 
 
 class NoLeaderError(DeploymentError):
@@ -60,14 +62,37 @@ def request_change(run_directory: RunDirectory, request: Message, reply_type: ty
         ) from error
 
 
+def start_run(run_directory: RunDirectory) -> None:
+    """Have the coordinators create the ledger, which they never do by themselves.
+
+    To a node, the loss of every disk looks the same as the first start.
+    """
+    config = run_directory.read_config()
+    if not run_directory.new_run_marker.exists():
+        raise DeploymentError(
+            f"{run_directory.path} is a bundle, or its run has already started. Nodes that restart "
+            "continue the run by themselves. After the loss of every disk, use `stagewise restore`."
+        )
+    request = StartRun(run_directory.load_credentials(OPERATOR_NAME).run_id)
+    deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
+    while True:
+        try:
+            call_leader(run_directory, request, Done, config=config)
+            break
+        except NoLeaderError as error:
+            if time.monotonic() >= deadline:
+                raise DeploymentError(f"{error}. Start one, and repeat the command.") from error
+            time.sleep(START_RETRY_SECONDS)
+    run_directory.mark_started()
+
+
 def detect_start(run_directory: RunDirectory) -> bool:
-    """Return whether the run has a ledger. Until that is known, ask the coordinators."""
-    bundle_marker = run_directory.get_bundle(FIRST_COORDINATOR_NAME).new_run_marker
-    if bundle_marker.exists():
+    """Return whether the run has a ledger, which a copy of `run_directory` may have created."""
+    if run_directory.new_run_marker.exists():
         with contextlib.suppress(NoLeaderError):
-            call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS)
-    is_new = bundle_marker.exists() or run_directory.new_run_marker.exists()
-    return bool(run_directory.list_credential_names()) and not is_new
+            if call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS).epoch:
+                run_directory.mark_started()
+    return not run_directory.new_run_marker.exists()
 
 
 def get_run_status(run_directory: RunDirectory) -> RunStatus:
@@ -95,7 +120,7 @@ async def _call_coordinators(
 
     async def call_coordinator(name: str) -> Reply | None:
         try:
-            reply = await peers.call(name, request, reply_type)
+            return await peers.call(name, request, reply_type)
         except ConnectionError as error:
             causes[name] = str(error)
             unreachable_names.add(name)
@@ -103,11 +128,6 @@ async def _call_coordinators(
             if error.code != "not_leader":
                 raise DeploymentError(f"{name}: {error.detail}") from error
             causes[name] = error.detail
-        else:
-            # The first coordinator creates the ledger before it listens.
-            if name == FIRST_COORDINATOR_NAME or not isinstance(reply, RunStatus) or reply.epoch:
-                run_directory.mark_started()
-            return reply
         return None
 
     calls = [asyncio.create_task(call_coordinator(name)) for name in names]

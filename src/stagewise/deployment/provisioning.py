@@ -10,7 +10,7 @@ from stagewise.transport.peers import get_coordinator_addresses, get_node_addres
 
 def provision_run(run_directory: RunDirectory, config: RunConfig) -> Credentials:
     """Prepare one directory for all trusted nodes. Return the operator's credentials."""
-    operator = _provision_operator(run_directory, config, run_directory)
+    operator = _provision_operator(run_directory, config)
     for name in get_node_addresses(config.cluster):
         operator.issue_credentials(name).save(run_directory.get_credentials_directory(name))
     return operator
@@ -18,8 +18,7 @@ def provision_run(run_directory: RunDirectory, config: RunConfig) -> Credentials
 
 def provision_bundles(run_directory: RunDirectory, config: RunConfig) -> Credentials:
     """Prepare one bundle for each trusted node. Return the operator's credentials."""
-    first_bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
-    operator = _provision_operator(run_directory, config, first_bundle)
+    operator = _provision_operator(run_directory, config)
     for name in get_node_addresses(config.cluster):
         bundle = run_directory.get_bundle(name)
         _write_run_file(bundle, config)
@@ -37,13 +36,11 @@ def update_run_files(run_directory: RunDirectory, config: RunConfig) -> None:
         _write_run_file(run_directory, config)
 
 
-def _provision_operator(
-    run_directory: RunDirectory, config: RunConfig, ledger_directory: RunDirectory
-) -> Credentials:
+def _provision_operator(run_directory: RunDirectory, config: RunConfig) -> Credentials:
     _write_run_file(run_directory, config)
-    if run_directory.list_credential_names() or run_directory.get_bundle("").path.exists():
+    if run_directory.list_credential_names() or run_directory.bundles_directory.exists():
         return run_directory.load_credentials(OPERATOR_NAME)
-    replace_file(ledger_directory.new_run_marker, b"")
+    replace_file(run_directory.new_run_marker, b"")
     operator = Credentials.generate(OPERATOR_NAME)
     operator.save(run_directory.get_credentials_directory(OPERATOR_NAME))
     return operator

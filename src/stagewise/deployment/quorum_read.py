@@ -169,8 +169,6 @@ def open_ledger(run_directory: RunDirectory) -> Iterator[LedgerView]:
                 elif ledger.is_tail_decided or not ledger.running_names:
                     break
                 runner.run(asyncio.sleep(RETRY_SECONDS))
-            if ledger.state.length:
-                run_directory.mark_started()
             yield ledger
         finally:
             runner.run(close_peers())

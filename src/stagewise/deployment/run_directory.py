@@ -4,7 +4,7 @@
     credentials/NAME/   keys and certificates of `operator`, `coordinator-I` and `verifier-I`
     nodes/NAME/         the data directory of one node: its ledger or mirror, and its blobs
     bundles/NAME/       `init` only: a run directory for the machine of one trusted node
-    new-run             present until the first coordinator has created the ledger
+    new-run             present until the run's ledger is created; never in a bundle
     invitations/        the IDs of the invitations that each `invite` created
     logs/NAME/          a coordinator's event log and other monitoring output
     logs/NAME.log       `local` only, as are `nodes.json`, `summary.json` and `launcher/`
@@ -12,7 +12,6 @@
 Credentials are outside `nodes/`, so a node whose data directory is lost can restart and catch up.
 """
 
-import contextlib
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -51,20 +50,20 @@ class RunDirectory:
 
     @property
     def new_run_marker(self) -> Path:
-        """Permits `coordinator-0` to create the ledger, once. Any other empty disk is a loss."""
+        """Permits the creation of the ledger, once. Any other empty disk is a loss."""
         return self.path / "new-run"
 
     @property
     def invitations_directory(self) -> Path:
         return self.path / "invitations"
 
+    @property
+    def bundles_directory(self) -> Path:
+        return self.path / "bundles"
+
     def mark_started(self) -> None:
-        """Delete the marker from the operator's bundle, so that a new copy creates no ledger."""
-        bundle = self.get_bundle(FIRST_COORDINATOR_NAME)
-        # The marker is usually gone already, and a reader may lack write access.
-        with contextlib.suppress(OSError):
-            bundle.new_run_marker.unlink()
-            sync_directory(bundle.path)
+        self.new_run_marker.unlink(missing_ok=True)
+        sync_directory(self.path)
 
     def get_credentials_directory(self, name: str) -> Path:
         return self.path / "credentials" / name
@@ -79,7 +78,7 @@ class RunDirectory:
         return self.path / "logs" / name
 
     def get_bundle(self, name: str) -> "RunDirectory":
-        return RunDirectory(self.path / "bundles" / name)
+        return RunDirectory(self.bundles_directory / name)
 
     def list_node_directories(self, role: str) -> list[Path]:
         """Return the existing data directories of `coordinator` or `verifier` nodes, by index."""

@@ -29,15 +29,9 @@ def prepare_update(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
     try:
         check_continuation(previous, config)
         _check_data_change(previous, config)
-    except (DeploymentError, DataError) as error:
+    except (DeploymentError, DataError):
         if detect_start(run_directory):
             raise
-        # A stopped run looks like a new one. Without an invitation, it has trained no step.
-        if run_directory.invitations_directory.exists():
-            raise DeploymentError(
-                f"{error}\nNo coordinator answers, but the run has invitations, so it may have "
-                f"started. If it has not, delete {run_directory.invitations_directory} and retry."
-            ) from error
     return assign_revision(config, get_shared_settings(previous))
 
 

@@ -15,10 +15,9 @@ from stagewise.dashboard.monitor import run_monitor
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.constraints import check_continuation, check_relations
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.provisioning import FIRST_COORDINATOR_NAME
-from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.deployment.run_update import check_verifier_addition
-from stagewise.files import sync_directory, write_json
+from stagewise.files import write_json
 from stagewise.protocol.records import Genesis
 from stagewise.protocol.settings import apply_stored_settings, flatten_sections
 from stagewise.protocol.trusted import Capacity
@@ -55,6 +54,17 @@ class _Origin(msgspec.Struct, frozen=True):
     format_version: int = 1
 
 
+def start_local_run(run_directory: RunDirectory) -> None:
+    """The `stagewise start` of a local run. Call it before its first coordinator serves."""
+    if not run_directory.new_run_marker.exists():
+        return
+    directory = run_directory.get_node_directory(FIRST_COORDINATOR_NAME)
+    if read_state(directory).length == 0:
+        run_id = run_directory.load_any_credentials().run_id
+        create_ledger(directory, Genesis(run_id, run_directory.read_config().model))
+    run_directory.mark_started()
+
+
 async def serve_coordinator(
     run_directory: RunDirectory,
     name: str,
@@ -66,11 +76,6 @@ async def serve_coordinator(
     directory = run_directory.get_node_directory(name)
     sampler = Sampler(config)
     _check_origin(run_directory, name, credentials.run_id, config)
-    if name == FIRST_COORDINATOR_NAME and run_directory.new_run_marker.exists():
-        if read_state(directory).length == 0:
-            create_ledger(directory, Genesis(credentials.run_id, config.model))
-        run_directory.new_run_marker.unlink()
-        sync_directory(run_directory.path)
     host = create_host(directory, credentials, link)
     async with contextlib.AsyncExitStack() as stack:
         local_log = open_local_log(directory)

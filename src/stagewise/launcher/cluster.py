@@ -54,7 +54,8 @@ def read_existing_config(run_directory: RunDirectory) -> RunConfig | None:
     """Return the configuration of the run to resume, or None if the run has not started."""
     if run_directory.has_ledger():
         return run_directory.read_config()
-    if run_directory.list_credential_names() and not run_directory.new_run_marker.exists():
+    is_started = run_directory.list_credential_names() and not run_directory.new_run_marker.exists()
+    if is_started or run_directory.bundles_directory.exists():
         raise DeploymentError(
             f"{run_directory.path} belongs to a run, but nodes/ has no copy of its ledger. "
             "Restore nodes/, or use another --run-dir for a new run."

@@ -12,8 +12,13 @@ import torch
 import stagewise.verifier.node  # noqa: F401  Loaded once, before the forks.
 from stagewise.deployment.errors import EXIT_EVICTED
 from stagewise.deployment.logs import configure_logging
-from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.trusted_nodes import run_until_signal, serve_coordinator, serve_verifier
+from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
+from stagewise.deployment.trusted_nodes import (
+    run_until_signal,
+    serve_coordinator,
+    serve_verifier,
+    start_local_run,
+)
 from stagewise.files import create_directory
 from stagewise.launcher.attackers import FirstAttack, record_first_attack
 from stagewise.launcher.messages import NodeSpec, WorkerSpec
@@ -39,6 +44,8 @@ def run_node_process(run_directory: RunDirectory, spec: NodeSpec) -> int:
     if spec.worker is not None:
         return _run_worker_process(run_directory, spec, spec.worker)
     set_task_thread_count(count_cores())
+    if spec.name == FIRST_COORDINATOR_NAME:
+        start_local_run(run_directory)
     serve_node = serve_coordinator if spec.role == "coordinator" else serve_verifier
     run_until_signal(serve_node(run_directory, spec.name, spec.link))
     return 0

@@ -102,6 +102,12 @@ class GetStatus(Message, frozen=True):
     """Operator to coordinator. A standby replies with the failure `not_leader`."""
 
 
+class StartRun(Message, frozen=True):
+    """Operator to coordinator: create the ledger, unless one exists. The reply is `Done`."""
+
+    run_id: str
+
+
 class SetPaused(Message, frozen=True):
     """Operator to coordinator: pause after the open attempts, or resume."""
 

@@ -230,7 +230,8 @@ class Election:
     async def _check_confirmed_heads(self, statuses: dict[str, MirrorStatus]) -> None:
         if self._chain.length == 0:
             raise ElectionBlockedError(
-                "no reachable node has a ledger; restore a node's directory, or create a new run"
+                "no reachable node has a ledger. A new run needs `stagewise start`, and one that "
+                "lost its disks needs `stagewise restore`"
             )
         missing = [self._name] if self._chain.length < self._chain.state.length else []
         for name, status in statuses.items():

@@ -16,9 +16,10 @@ from collections.abc import Callable, Sequence
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
 from stagewise.data.version import check_data_version
-from stagewise.protocol.records import AnyRecord, DataVersion, Epoch, Record
+from stagewise.protocol.records import AnyRecord, DataVersion, Epoch, Genesis, Record
 from stagewise.storage.chain import Chain
 from stagewise.storage.election import Election, ElectionBlockedError, ElectionResult
+from stagewise.storage.entry import create_entry
 from stagewise.storage.errors import LeadershipLostError, LogDamagedError, SettingsConflictError
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import LocalLog, Log
@@ -61,6 +62,7 @@ class Ledger:
         self._replicator: Replicator | None = None
         self._election_stall_cause: str | None = None
         self._next_members: tuple[str, ...] = ()
+        self._genesis: Genesis | None = None
         self._is_loaded = False
         self._damage: LogDamagedError | None = None
 
@@ -102,6 +104,15 @@ class Ledger:
             else:
                 logger.info("%s leads epoch %d", self._name, result.epoch)
                 return
+
+    async def store_genesis(self, genesis: Genesis) -> None:
+        """Make `genesis` the first record of an empty log, and return once a record is durable.
+
+        A concurrent `acquire_leadership` writes it, because writes to the log must be serial.
+        """
+        self._genesis = genesis
+        while not self.state.length:
+            await self._sleep_between_rounds()
 
     async def append(self, record: Record) -> None:
         """Return once `record` is confirmed and in `state`. Concurrent calls run in order.
@@ -196,6 +207,8 @@ class Ledger:
         if not self._is_loaded:
             await self._chain.load()
             self._is_loaded = True
+        if self._genesis is not None and not self.state.length:
+            await self._chain.extend([create_entry(0, 0, "", self._genesis)])
 
     async def _sleep_between_rounds(self) -> None:
         # The jitter separates candidates that split the promises.

@@ -1,0 +1,18 @@
+"""`stagewise start`."""
+
+import click
+
+from stagewise.cli.options import pass_run_directory
+from stagewise.deployment.control import start_run
+from stagewise.deployment.run_directory import RunDirectory
+
+
+@click.command("start")
+@pass_run_directory
+def command(run_directory: RunDirectory) -> None:
+    """Create the ledger of the new run in DIR. Waits up to a minute for a coordinator.
+
+    A run needs this once. Nodes that restart continue the run without it.
+    """
+    start_run(run_directory)
+    click.echo("Started. Training begins when all verifiers run and each stage has its workers.")
