@@ -18,7 +18,11 @@ from stagewise.protocol.records import (
     WorkerMove,
 )
 from stagewise.testing.attack import AttackSpec
-from stagewise.testing.history.checker import check_ownership, find_violations
+from stagewise.testing.history.checker import (
+    check_ownership,
+    count_attacked_attempts,
+    find_violations,
+)
 from stagewise.testing.history.events import (
     ChangeConfirmed,
     DetectorLoaded,
@@ -317,6 +321,15 @@ def test_repeated_upload_is_honest_for_a_share_that_was_taken_over_or_on_a_new_e
     attacks = {name: AttackSpec("stale", target="weight_gradient")}
     altered = dataclasses.replace(history, events=events, attacks=attacks)
     assert [result.attempt for result in altered.corrupt_microbatches] == [attempts[2]]
+
+
+@pytest.mark.parametrize(("peer_count", "expected_count"), [(1, 0), (2, 1)])
+def test_uncommitted_attempt_counts_if_two_honest_peers_answer(history, peer_count, expected_count):
+    (attacker,), attempt = history.attacks, replace(get_commit(history).attempt, epoch=1000)
+    peers = sorted({f"worker-1-{slot}" for slot in range(4)} - {attacker})[:peer_count]
+    events = [ResultSent("forward", attempt, (0,), ("a",), node=key) for key in (attacker, *peers)]
+    altered = dataclasses.replace(history, events=events)
+    assert count_attacked_attempts(altered)[attacker] == expected_count
 
 
 def test_noise_does_not_change_the_losses_of_one_repeated_token(history):

@@ -265,21 +265,22 @@ def check_detector_state(history: History) -> Iterator[str]:
 def count_attacked_attempts(history: History) -> Counter[str]:
     """Count each gross attacker's attempts with a corrupt result.
 
-    Nobody can refute an attacker while faults stop all its honest peers. An attempt without a
-    result of those is therefore exempt, unless it commits.
+    One honest peer alone cannot outvote an attacker. An attempt without the results of two is
+    therefore exempt, unless it commits.
     """
     find_stage = history.timeline.find_stage
     committed = {step.commit.attempt for step in history.timeline.all_steps}
-    observed = {
-        (find_stage(result.node, result.attempt), result.attempt)
-        for result in history.select_events(ResultSent)
-        if result.node not in history.attacks
-    }
+    senders = {(result.node, result.attempt) for result in history.select_events(ResultSent)}
+    honest_counts = Counter(
+        (find_stage(name, attempt), attempt)
+        for name, attempt in senders
+        if name not in history.attacks
+    )
     attacked = {
         (result.node, result.attempt.number)
         for result in history.corrupt_microbatches
         if history.get_recorded_id(result.attempt) in committed
-        or (find_stage(result.node, result.attempt), result.attempt) in observed
+        or honest_counts[find_stage(result.node, result.attempt), result.attempt] > 1
     }
     return Counter(name for name, _ in sorted(attacked))
 

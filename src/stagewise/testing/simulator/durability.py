@@ -53,8 +53,8 @@ class DurabilityChecker:
         # The second commit after a loss is the first that cannot have relied on the lost disk.
         if lost is not None and len(self._commits) >= self._loss_commit_count + 2:
             second_commit = msgspec.msgpack.encode(self._commits[self._loss_commit_count + 1])
-            records = self._encoded_records[: self._encoded_records.index(second_commit)]
-            if all(_has_record(lost, record) for record in records) and not self._find_shortage(2):
+            records = enumerate(self._encoded_records[: self._encoded_records.index(second_commit)])
+            if all(_has_record(lost, *item) for item in records) and not self._find_shortage(2):
                 self._lost_machine = None
         if shortage := self._find_shortage(2 if self._lost_machine is None else 1):
             raise ViolationError("P2", shortage)
@@ -88,8 +88,8 @@ class DurabilityChecker:
     def _find_shortage(self, required_count: int) -> str | None:
         machines = self._cluster.trusted_machines
         if len(self._encoded_records) > 1:  # `Genesis` starts on one machine.
-            record = self._encoded_records[-1]
-            holders = [machine.name for machine in machines if _has_record(machine, record)]
+            index, record = len(self._encoded_records) - 1, self._encoded_records[-1]
+            holders = [machine.name for machine in machines if _has_record(machine, index, record)]
             if len(holders) < required_count:
                 return f"the last reported record is durable only on {holders}"
         for stage_index, detector_id in enumerate(self.detector_ids):
@@ -106,9 +106,10 @@ class DurabilityChecker:
         return holders[0].disk.durable_files[get_blob_path(blob_id)]
 
 
-def _has_record(machine: Machine, encoded_record: bytes) -> bool:
+def _has_record(machine: Machine, index: int, encoded_record: bytes) -> bool:
+    """An equal record at another index does not count: placements recur."""
     log = machine.disk.log_versions[0]
-    entries = () if log.is_unreadable else reversed(log.entries)
+    entries = () if log.is_unreadable else log.entries[index : index + 1]
     return any(
         entry.endswith(encoded_record) and entry.startswith(blake3(entry[32:]).digest())
         for entry in entries
