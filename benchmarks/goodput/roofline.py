@@ -37,6 +37,7 @@ from stagewise.worker import costs
 UPDATE_LOG_BYTES_PER_PARAMETER = 1.07
 STEP_COUNT, WARMUP_STEP_COUNT = 64, 12
 SPACING_FRACTION = 0.8
+AUDIT_PASS_COUNT = 3
 
 
 class Queue:
@@ -148,7 +149,7 @@ class Stage:
             auditor = self._generator.choices(self.workers, weights)[0]
             auditor.audit_count += 1
             request_size = (2 * size + 1) * self.hand_off_size
-            await auditor.call(request_size, costs.AUDIT_PASS_COUNT * size, request_size / 32)
+            await auditor.call(request_size, AUDIT_PASS_COUNT * size, request_size / 32)
             auditor.audit_count -= 1
 
         await asyncio.gather(*(collect_share(*item) for item in shares.items()))

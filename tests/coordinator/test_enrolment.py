@@ -14,7 +14,7 @@ def create_ledger():
     return ledger
 
 
-def enrol(ledger, *applications):
+def enrol_workers(ledger, *applications):
     identities = create_identities(applications, ledger, [0] * 4, random.Random(0))
     ledger.apply(Enrolment(identities))
     return identities
@@ -22,12 +22,12 @@ def enrol(ledger, *applications):
 
 def test_drawn_stages_are_balanced():
     applications = [Application(bytes([index]), str(index), None, "") for index in range(40)]
-    identities = enrol(create_ledger(), *applications)
+    identities = enrol_workers(create_ledger(), *applications)
     assert Counter(identity.stage_index for identity in identities) == dict.fromkeys(range(4), 10)
 
 
 def test_invitation_and_key_are_single_use():
     ledger = create_ledger()
-    first = enrol(ledger, Application(b"a", "1", 2, ""), Application(b"b", "1", 2, ""))
+    first = enrol_workers(ledger, Application(b"a", "1", 2, ""), Application(b"b", "1", 2, ""))
     assert [(identity.public_key, identity.stage_index) for identity in first] == [(b"a", 2)]
-    assert enrol(ledger, Application(b"c", "1", 2, ""), Application(b"a", "2", 2, "")) == ()
+    assert enrol_workers(ledger, Application(b"c", "1", 2, ""), Application(b"a", "2", 2, "")) == ()

@@ -22,14 +22,14 @@ async def start_with_members(member_count, *arguments, **options):
 
 def restart_with_all_verifiers(cluster, name):
     cluster.coordinator_configs[name] = cluster.config
-    cluster.crash(name)
+    cluster.crash_node(name)
     cluster.start(name)
 
 
 @use_virtual_time
 async def test_verifier_joins_only_once_it_answers():
     cluster = await start_with_members(1, 2)
-    cluster.crash("verifier-1")
+    cluster.crash_node("verifier-1")
     restart_with_all_verifiers(cluster, "coordinator-0")
     await cluster.wait_for_appends()
     assert len(cluster.nodes["coordinator-0"].state.verifiers) == 1
@@ -44,8 +44,8 @@ async def test_new_verifiers_cannot_confirm_their_addition_without_the_old_major
     begin_epoch = ledger._begin_epoch
 
     async def begin_epoch_without_old_majority(election):
-        cluster.isolate("verifier-1")
-        cluster.isolate("verifier-2")
+        cluster.isolate_node("verifier-1")
+        cluster.isolate_node("verifier-2")
         incarnations = {name: cluster.nodes[name]._incarnation for name in cluster.verifiers}
         election.incarnations.update(incarnations)
         await begin_epoch(election)
@@ -63,9 +63,9 @@ async def test_coordinator_with_an_old_run_file_needs_the_new_quorum():
     cluster = await start_with_members(2, 5, 2)
     await cluster.nodes[cluster.leader].add_verifiers(cluster.verifiers)
     await cluster.check_convergence()
-    cluster.crash("verifier-0", "verifier-1")
+    cluster.crash_node("verifier-0", "verifier-1")
     await cluster.wait_for_appends()
-    cluster.crash()
+    cluster.crash_node()
     cluster.erase("coordinator-1")
     cluster.start("coordinator-1", "verifier-0", "verifier-1")
     await cluster.assert_stalled()
@@ -97,7 +97,7 @@ async def test_additions_under_random_faults_lose_no_confirmed_record(seed):
 async def test_three_of_four_stall_if_two_restart_and_one_of_those_is_empty(is_erased):
     cluster = await start_with_members(4, 4, 2)
     await cluster.check_convergence()
-    cluster.crash("verifier-1", "verifier-2", "verifier-3")
+    cluster.crash_node("verifier-1", "verifier-2", "verifier-3")
     if is_erased:
         cluster.erase("verifier-2")
     cluster.start("verifier-1", "verifier-2")

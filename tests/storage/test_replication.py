@@ -48,7 +48,7 @@ def get_stall_cause(cluster: VirtualCluster, name: str = "coordinator-0") -> str
 @use_virtual_time
 async def test_power_loss_everywhere_with_one_empty_disk(verifier_count, erased, has_etcd):
     cluster = await start_cluster(verifier_count, has_etcd=has_etcd)
-    cluster.crash()
+    cluster.crash_node()
     if erased:
         cluster.erase(*erased)
     cluster.start()
@@ -71,7 +71,7 @@ async def test_machine_with_coordinator_and_verifier_returns_empty(verifier_coun
 async def test_standby_commits_within_5_seconds(verifier_count, has_etcd, is_silent):
     cluster = await start_cluster(verifier_count, 3, has_etcd)
     for name in (cluster.leader, "verifier-0"):
-        cluster.isolate(name) if is_silent else cluster.crash(name)
+        cluster.isolate_node(name) if is_silent else cluster.crash_node(name)
     await asyncio.sleep(0.1)
     assert await cluster.wait_for_appends(1) < 4.9
 
@@ -84,8 +84,8 @@ async def test_failover_is_not_delayed_by_a_read_from_the_failed_machine():
 
     def fail_on_read(request):
         if isinstance(request, ReadEntries):
-            cluster.isolate(leader)
-            cluster.isolate("verifier-0")
+            cluster.isolate_node(leader)
+            cluster.isolate_node("verifier-0")
         return handle_request(request)
 
     mirror.handle_request = fail_on_read
@@ -97,10 +97,10 @@ async def test_failover_is_not_delayed_by_a_read_from_the_failed_machine():
 @use_virtual_time
 async def test_restart_of_all_nodes_with_one_machine_gone_for_good(shape):
     cluster = await start_cluster(*shape)
-    cluster.crash()
+    cluster.crash_node()
     cluster.start(cluster.coordinators[-1], *cluster.verifiers[1:])
     await cluster.check_convergence()
-    cluster.crash("verifier-1")
+    cluster.crash_node("verifier-1")
     cluster.start("verifier-1")
     await cluster.check_convergence()
 
@@ -111,9 +111,9 @@ async def test_standby_without_etcd_waits_while_one_of_a_bare_majority_could_be_
     cluster = await start_cluster(3, 2)
     (standby,) = set(cluster.coordinators) - {cluster.leader}
     old_disk = cluster.copy_disk("verifier-1")
-    cluster.crash(standby, "verifier-2")
+    cluster.crash_node(standby, "verifier-2")
     await cluster.wait_for_appends()
-    cluster.crash()
+    cluster.crash_node()
     if is_disk_old:
         cluster.logs["verifier-1"] = old_disk
     else:
@@ -131,7 +131,7 @@ async def test_empty_replacement_ends_the_wait_for_a_mirror_that_restarts_under_
     cluster.erase("verifier-0")
     await cluster.check_convergence()
     leader = cluster.leader
-    cluster.crash("verifier-1")
+    cluster.crash_node("verifier-1")
     cluster.start("verifier-1")
     await cluster.assert_stalled(100)
     assert "verifier-0: connection refused" in get_stall_cause(cluster, leader)
@@ -144,7 +144,7 @@ async def test_standby_that_is_cut_off_does_not_depose_the_leader():
     cluster = await start_cluster(3, 2)
     leader, epoch = cluster.leader, cluster.nodes[cluster.leader].state.epoch
     (standby,) = set(cluster.coordinators) - {leader}
-    cluster.isolate(standby)
+    cluster.isolate_node(standby)
     await asyncio.sleep(30)
     cluster.cut_links = {(leader, "verifier-0"), (standby, "verifier-1")}
     await asyncio.sleep(30)
@@ -171,8 +171,8 @@ async def test_paused_leader_is_fenced(has_etcd):
 @use_virtual_time
 async def test_single_coordinator_stalls_without_a_majority_and_keeps_its_epoch():
     cluster = await start_cluster(3)
-    cluster.isolate("verifier-1")
-    cluster.crash("verifier-2")
+    cluster.isolate_node("verifier-1")
+    cluster.crash_node("verifier-2")
     await cluster.assert_stalled(100)
     assert "needs 2 mirrors and has 1" in get_stall_cause(cluster)
     assert "verifier-2: connection refused" in get_stall_cause(cluster)
@@ -187,10 +187,10 @@ async def test_single_coordinator_stalls_without_a_majority_and_keeps_its_epoch(
 @use_virtual_time
 async def test_promise_survives_a_power_loss():
     cluster = await start_cluster(3)
-    cluster.crash("coordinator-0")
+    cluster.crash_node("coordinator-0")
     await asyncio.sleep(3)
     await cluster.nodes["verifier-0"].handle_request(RequestPromise(7, "coordinator-1"))
-    cluster.crash("verifier-0")
+    cluster.crash_node("verifier-0")
     cluster.start("verifier-0")
     await cluster.wait_until(lambda: "verifier-0" in cluster.nodes)
     with pytest.raises(RequestError, match="epoch 7 is promised to coordinator-1"):
@@ -198,7 +198,7 @@ async def test_promise_survives_a_power_loss():
 
 
 async def confirm_without_last_verifier(cluster: VirtualCluster) -> None:
-    cluster.crash("verifier-2")
+    cluster.crash_node("verifier-2")
     await cluster.wait_for_appends()
 
 
@@ -206,7 +206,7 @@ async def confirm_without_last_verifier(cluster: VirtualCluster) -> None:
 async def test_empty_mirror_does_not_vote():
     cluster = await start_cluster(3)
     await confirm_without_last_verifier(cluster)
-    cluster.crash()
+    cluster.crash_node()
     cluster.erase("coordinator-0", "verifier-0")
     cluster.start("coordinator-0", "verifier-0", "verifier-2")
     await cluster.assert_stalled()
@@ -220,7 +220,7 @@ async def test_election_waits_for_a_slow_mirror_in_case_a_disk_is_old():
     cluster = await start_cluster(3)
     old_disks = {name: cluster.copy_disk(name) for name in ("coordinator-0", "verifier-0")}
     await confirm_without_last_verifier(cluster)
-    cluster.crash()
+    cluster.crash_node()
     cluster.logs |= old_disks
     cluster.start("coordinator-0", "verifier-0", "verifier-2")
     await asyncio.sleep(3)
@@ -237,7 +237,7 @@ async def test_stale_leader_cannot_use_a_mirror_that_lost_its_promise():
     cluster.cut_links.add(("coordinator-1", "verifier-2"))
     cluster.start()
     await cluster.wait_until(lambda: cluster.leader == "coordinator-1")
-    cluster.crash("coordinator-1")
+    cluster.crash_node("coordinator-1")
     cluster.erase("verifier-0")
     cluster.start("verifier-0")
     cluster.cut_links.remove(("coordinator-0", "verifier-0"))
@@ -249,7 +249,7 @@ async def test_stale_leader_cannot_use_a_mirror_that_lost_its_promise():
 @use_virtual_time
 async def test_diverged_confirmed_history_is_refused():
     cluster = await start_cluster(3)
-    cluster.crash()
+    cluster.crash_node()
     records = [GENESIS, Epoch(1, "coordinator-0"), *[Pause(True)] * 20]
     cluster.logs["verifier-1"].entries = list(encode_records(records))
     cluster.unchecked_names.add("verifier-1")
@@ -280,7 +280,7 @@ async def test_no_node_creates_a_ledger():
 async def test_damaged_log_is_refilled(name, damage):
     cluster = await start_cluster(2)
     if damage != "file":
-        cluster.crash(name)
+        cluster.crash_node(name)
     log = cluster.logs[name]
     if damage == "file":
         log.is_damaged = True
@@ -355,7 +355,7 @@ async def test_restart_reads_a_bounded_suffix_and_a_refill_is_batched(monkeypatc
     cluster = await start_cluster(3)
     for _ in range(3 * CHECKPOINT_INTERVAL):
         await cluster.nodes["coordinator-0"].append(Pause(False))
-    cluster.crash()
+    cluster.crash_node()
     for log in cluster.logs.values():
         log.read_entry_count = 0
     cluster.start()
@@ -386,12 +386,12 @@ async def inject_random_fault(cluster: VirtualCluster, erasable: list[str]) -> N
     name, other = generator.choice(cluster.names), generator.choice([*cluster.names, "etcd"])
     match generator.randrange(12):
         case 0:
-            cluster.crash(name)
+            cluster.crash_node(name)
         case 1:
-            cluster.crash()
+            cluster.crash_node()
             cluster.start(*generator.sample(cluster.names, len(cluster.names) - 1))
         case 2:
-            cluster.isolate(cluster.leader)
+            cluster.isolate_node(cluster.leader)
         case 3:
             cluster.cut_links.add((name, other))
         case 4 if name in cluster.processes:
@@ -434,7 +434,7 @@ async def test_stopped_leader_knows_every_reported_record_after_a_power_loss():
     cluster = await start_cluster(3)
     await cluster.wait_for_appends()
     reported_length = cluster.nodes["coordinator-0"].state.length
-    cluster.crash()
+    cluster.crash_node()
     stored = await cluster.copy_disk("coordinator-0").read_metadata(CONFIRMED_LENGTH_KEY)
     assert decode_checked(stored, int, "the confirmed length") >= reported_length
 
@@ -445,9 +445,9 @@ async def test_old_disk_of_a_machine_with_the_coordinator_and_a_verifier(verifie
     cluster = await start_cluster(verifier_count, shares_machine=True)
     old_disks = {name: cluster.copy_disk(name) for name in ("coordinator-0", "verifier-0")}
     minority = cluster.verifiers[verifier_count // 2 + 1 :]
-    cluster.crash(*minority)
+    cluster.crash_node(*minority)
     await cluster.wait_for_appends()
-    cluster.crash()
+    cluster.crash_node()
     cluster.logs |= old_disks
     cluster.start(*old_disks, *minority)
     await cluster.assert_stalled(100)
@@ -462,9 +462,9 @@ async def test_old_disk_of_a_machine_with_the_coordinator_and_a_verifier(verifie
 async def test_coordinator_on_a_running_verifiers_machine_refills_an_old_disk(restarted_names):
     cluster = await start_cluster(3, shares_machine=True)
     old_disk = cluster.copy_disk("verifier-1")
-    cluster.crash("verifier-2")
+    cluster.crash_node("verifier-2")
     await cluster.wait_for_appends()
-    cluster.crash(*restarted_names)
+    cluster.crash_node(*restarted_names)
     cluster.logs["verifier-1"] = old_disk
     cluster.start(*restarted_names)
     await cluster.check_convergence()
@@ -476,7 +476,7 @@ async def test_coordinator_is_elected_by_the_mirrors_of_the_other_machines(old_n
     cluster = await start_cluster(3, shares_machine=True)
     old_disks = {name: cluster.copy_disk(name) for name in old_names}
     await confirm_without_last_verifier(cluster)
-    cluster.crash()
+    cluster.crash_node()
     cluster.logs |= old_disks
     cluster.start("coordinator-0", "verifier-1", "verifier-2")
     await cluster.check_convergence()
@@ -495,6 +495,6 @@ async def test_split_vote_does_not_wait_for_a_silent_mirror(monkeypatch):
         return await handle_request(message)
 
     monkeypatch.setattr(mirror, "handle_request", promise_to_rival_first)
-    cluster.isolate("verifier-2")
-    cluster.crash(cluster.leader)
+    cluster.isolate_node("verifier-2")
+    cluster.crash_node(cluster.leader)
     assert await cluster.wait_for_appends() < 6  # Virtual seconds. The request timeout is 10.

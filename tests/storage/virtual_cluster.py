@@ -127,7 +127,7 @@ class VirtualCluster:
                 task = self._loop.spawn(self.processes[name], run_node(name))
                 task.add_done_callback(lambda task: task.cancelled() or task.result())
 
-    def crash(self, *names: str) -> None:
+    def crash_node(self, *names: str) -> None:
         """Cut the power of the nodes."""
         for name in names or self.names:
             if name in self.processes:
@@ -141,13 +141,13 @@ class VirtualCluster:
         return log
 
     def erase(self, *names: str) -> None:
-        self.crash(*names)
+        self.crash_node(*names)
         self.logs |= {name: MemoryLog(self.random) for name in names}
 
     def resume(self, name: str) -> None:
         self._loop.resume_process(self.processes[name])
 
-    def isolate(self, name: str) -> None:
+    def isolate_node(self, name: str) -> None:
         for other in (*self.names, "etcd"):
             self.cut_links |= {(name, other), (other, name)}
 

@@ -91,15 +91,15 @@ def test_false_reviewer_deviates_only_in_audits():
 
 
 @pytest.mark.parametrize("name", ["jitter", "upload_poisoning", "tampered_weights"])
-def test_colluder_repeats_the_forgery_of_its_ally(tmp_path, name):
-    forger, ally = (
+def test_colluder_repeats_the_forgery_of_its_peer(tmp_path, name):
+    forger, colluder = (
         create_attacker(f"{attack},reviewer=confirm,stage=1", [], DirectoryExchange(tmp_path))
         for attack in (name, "false_reviewer")
     )
     forged = run_share(forger, 0)
     forger.compute_group_gradients([])
     assert not all(map(torch.equal, forged, run_share(StageExecutor(forger.layout), 0)))
-    torch.testing.assert_close(run_share(ally.create_reviewer(), 0), forged)
+    torch.testing.assert_close(run_share(colluder.create_reviewer(), 0), forged)
 
 
 @pytest.mark.parametrize(("spreads_claims", "factor"), [(False, 1), (True, 0.5)])

@@ -87,11 +87,15 @@ class HandOffCodec:
         data = np.frombuffer(payloads[0] if len(payloads) == 1 else b"".join(payloads), np.uint8)
         data = data.reshape(-1, self.payload_size)
         if self.name in FLOAT_TYPES:
-            return EncodedHandOffs(_freeze(data), *self._shape, FLOAT_TYPES[self.name].itemsize)
+            return EncodedHandOffs(
+                _make_read_only(data), *self._shape, FLOAT_TYPES[self.name].itemsize
+            )
         if not kernels.are_outliers_ordered(data, self._outlier_count, self._element_count):
             data = self._sort_outliers(data)
         block_size = self._block_shape[1]
-        return EncodedHandOffs(_freeze(data), *self._shape, 1, block_size, self._outlier_count)
+        return EncodedHandOffs(
+            _make_read_only(data), *self._shape, 1, block_size, self._outlier_count
+        )
 
     def decode(self, payloads: Sequence[bytes]) -> Tensor:
         """Decode any payloads of `payload_size` bytes. The result can be non-finite."""
@@ -149,7 +153,7 @@ def view_hand_offs(hand_offs: HandOffs | np.ndarray) -> EncodedHandOffs:
     values = np.ascontiguousarray(np.asarray(hand_offs), np.float32)
     batch_size, token_count, hidden_size = values.shape
     data = values.reshape(batch_size, token_count * hidden_size).view(np.uint8)
-    return EncodedHandOffs(_freeze(data), token_count, hidden_size, values.itemsize)
+    return EncodedHandOffs(_make_read_only(data), token_count, hidden_size, values.itemsize)
 
 
 def decode_hand_offs(hand_offs: EncodedHandOffs) -> np.ndarray:
@@ -162,7 +166,7 @@ def decode_hand_offs(hand_offs: EncodedHandOffs) -> np.ndarray:
     return output
 
 
-def _freeze(data: np.ndarray) -> np.ndarray:
+def _make_read_only(data: np.ndarray) -> np.ndarray:
     """The kernels are compiled only for read-only payloads."""
     data.setflags(write=False)
     return data

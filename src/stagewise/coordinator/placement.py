@@ -37,7 +37,7 @@ class PlacementPlan(NamedTuple):
 def place_stages(
     current: Sequence[Placement], footprints: Sequence[Footprint], cluster: ClusterView
 ) -> PlacementPlan:
-    """Move stages off unhealthy verifiers at once, and back to their home once that is stable.
+    """Move stages off unhealthy verifiers at once, and back once their default owner is stable.
 
     Nothing moves if the healthy verifiers cannot keep two copies.
     """
@@ -45,9 +45,9 @@ def place_stages(
     is_measured = bool(current) or None not in cluster.capacities.values()
     if len(cluster.capacities) < min(2, len(names)) or not is_measured:
         return PlacementPlan(tuple(current), {})
-    homes = [names[index % len(names)] for index in range(len(footprints))]
-    previous = current or [Placement(home, None) for home in homes]
-    return _Planner(previous, footprints, cluster).create_plan(homes)
+    default_owners = [names[index % len(names)] for index in range(len(footprints))]
+    previous = current or [Placement(default_owner, None) for default_owner in default_owners]
+    return _Planner(previous, footprints, cluster).create_plan(default_owners)
 
 
 class _Planner:
@@ -61,25 +61,28 @@ class _Planner:
         self._backups = [placement.backup for placement in previous]
         self._shortages: dict[int, str] = {}
 
-    def create_plan(self, homes: Sequence[str]) -> PlacementPlan:
+    def create_plan(self, default_owners: Sequence[str]) -> PlacementPlan:
         cluster = self._cluster
-        for stage_index, home in enumerate(homes):
-            if home in cluster.stable and self._find_owner_shortage(stage_index, home) is None:
-                self._owners[stage_index] = home
+        for stage_index, default_owner in enumerate(default_owners):
+            if (
+                default_owner in cluster.stable
+                and self._find_owner_shortage(stage_index, default_owner) is None
+            ):
+                self._owners[stage_index] = default_owner
         for stage_index, owner in enumerate(self._owners):
             is_declined = stage_index in cluster.declined_stages.get(owner, ())
             if is_declined or owner not in cluster.capacities:
-                self._replace_owner(stage_index, homes[stage_index])
-        for stage_index in range(len(homes)):
+                self._replace_owner(stage_index, default_owners[stage_index])
+        for stage_index in range(len(default_owners)):
             self._choose_backup(stage_index)
         return PlacementPlan(tuple(map(Placement, self._owners, self._backups)), self._shortages)
 
-    def _replace_owner(self, stage_index: int, home: str) -> None:
+    def _replace_owner(self, stage_index: int, default_owner: str) -> None:
         """The least loaded verifier is a standby if there is one. The backup has the state."""
         loads, backup = Counter(self._owners), self._backups[stage_index]
         candidates = sorted(
             (name for name in self._cluster.capacities if name != self._owners[stage_index]),
-            key=lambda name: (name != home, loads[name], name != backup),
+            key=lambda name: (name != default_owner, loads[name], name != backup),
         )
         if owner := self._select_candidate(stage_index, candidates, self._find_owner_shortage):
             self._owners[stage_index] = owner

@@ -37,7 +37,7 @@ def fill_gaps(
             write_event(event)
             return
         events = iter([event])
-        if may_be_incomplete or not _follows(event, last_position):
+        if may_be_incomplete or not _is_next_event(event, last_position):
             events = _read_events(ledger_directory, last_position[0], event["record_index"] + 1)
         for candidate in events:
             if get_position(candidate) > last_position:
@@ -48,7 +48,7 @@ def fill_gaps(
     return write_events
 
 
-def _follows(event: Event, position: Position) -> bool:
+def _is_next_event(event: Event, position: Position) -> bool:
     """Also true for an event that was already written."""
     (record_index, event_index), actual = position, get_position(event)
     return actual <= (record_index, event_index + 1) or actual == (record_index + 1, 0)

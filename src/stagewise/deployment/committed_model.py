@@ -155,7 +155,7 @@ def open_committed_model(
         # A fast run can delete a step's files between the reading of the ledger and their staging.
         for remaining_count in reversed(range(STAGING_ATTEMPT_COUNT)):
             try:
-                weights = _stage_weights(run_directory, config, step, Path(staging))
+                weights = _fetch_weights(run_directory, config, step, Path(staging))
                 break
             except StageUnavailableError:
                 if remaining_count == 0:
@@ -163,7 +163,7 @@ def open_committed_model(
         yield CommittedModel(config, weights)
 
 
-def _stage_weights(
+def _fetch_weights(
     run_directory: RunDirectory, config: RunConfig, step: int | None, staging: Path
 ) -> StagedWeights:
     with open_ledger(run_directory) as ledger:

@@ -20,7 +20,6 @@ from stagewise.protocol.worker import (
 
 BACKWARD_PASS_COUNT, WEIGHT_GRADIENT_PASS_COUNT = 3, 3
 """The weight gradient is part of the backward pass. It is repeated for claims and after a drop."""
-AUDIT_PASS_COUNT = 3
 ENCODING_PASS_COUNT = 5
 """To encode an upload, or to apply a delta. Together they stand for 0.3 s at the `7b` preset."""
 
