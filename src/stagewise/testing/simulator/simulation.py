@@ -16,6 +16,7 @@ from stagewise.protocol.base import Message
 from stagewise.protocol.framing import FrameKind, encode_frame
 from stagewise.protocol.records import Commit, Record
 from stagewise.protocol.storage import AppendResult
+from stagewise.protocol.worker import Tensors
 from stagewise.testing.history.checker import MAX_ATTEMPTS_TO_EVICT
 from stagewise.testing.history.history import is_gross_attack
 from stagewise.testing.simulator.checker import RunChecker
@@ -76,6 +77,7 @@ class Simulation:
         self.timeline, self.durability = self.checker.timeline, self.checker.durability
         self.injector = FaultInjector(self.cluster, self.durability)
         self._accepted_mirrors: set[Process | None] = set()
+        self._result_senders: set[Process | None] = set()
         self._trace = blake3()
         self._counts: Counter[str] = Counter()
 
@@ -142,6 +144,10 @@ class Simulation:
             f"all machines have rejoined, and {start_step} steps are committed",
         )
         await self._wait_for_progress(
+            lambda: attacks.keys() <= self._get_evicted_names() | self._get_working_names(),
+            f"{sorted(attacks)} have sent a result since their start",
+        )
+        await self._wait_for_progress(
             lambda: attacks.keys() <= self._get_evicted_names(),
             f"{sorted(attacks)} are evicted",
             MAX_ATTEMPTS_TO_EVICT,
@@ -150,6 +156,9 @@ class Simulation:
     def _get_evicted_names(self) -> set[str]:
         timeline = self.timeline
         return {item.name for item in timeline.identities if item.worker_id in timeline.evictions}
+
+    def _get_working_names(self) -> set[str]:
+        return {item.name for item in self.cluster.workers if item.process in self._result_senders}
 
     def _get_depth(self) -> int:
         return self.timeline.depths[-1][-1] if self.timeline.depths else 0
@@ -341,6 +350,8 @@ class Simulation:
         self._trace.update(encode_frame(FrameKind.NOTIFICATION, 0, message))
         if isinstance(message, AppendResult) and message.is_current:
             self._accepted_mirrors.add(get_current_process())
+        elif isinstance(message, Tensors):
+            self._result_senders.add(get_current_process())
         logger.debug("to %s: %.200s", destination, message)
         try:
             self.checker.add_message(source, message)
