@@ -103,10 +103,3 @@ uplink exposes the next, or the uploads of the first two stages, which compete w
 Only the last was built. Priorities at the verifier idle one resource while it waits for another.
 Replies out of order would need new deadlines, which now time only the oldest request, and are the next
 thing to try. Fewer bits in a hand-off [break the checksum](hand-off-codec.md).
-
-## Weighted uploads
-
-A third of the microbatches travel as `int0.5`, and cause 70% of the noise. Weighting each upload by
-`1 / (1 + noise variance)` lowered the small model's loss from 1.296 to 1.289, and from 1.297 to 1.286 with
-half-bit deltas, at no cost in time. It was not built: it gives the fastest links 1.5 times the influence,
-an attacker may hold them, and every backdoor result was measured without it.

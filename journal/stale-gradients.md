@@ -93,7 +93,39 @@ comes from the weak directions of the gradient, which that noise covers.
   directions raised the loss at step 400 from 1.412 to 1.451. Higher ranks were also worse at step 200,
   and whitening both sides gave 2.41. Half the exponent gained about 0.5% (1.252 against 1.258), which
   is too little for a change of the protocol and of the upload checks.
-- **Weighting uploads by their precision** was not tried. It would give the fastest links more influence.
+- **Error feedback** was not tried. An upload would then hold the residuals of all earlier ones, and no peer
+  could repeat it.
+
+## Weighting uploads by their precision
+
+A third of the microbatches travel as `int0.5`, and cause 70% of the noise. The verifier weights each upload
+by `1 / (c + noise variance)`, with `c = 1` for the variance of the samples themselves. These runs use float32
+products, 4 stages, half-bit deltas and the mix 34/41/25. Dense Muon ends at 1.222 with seed 0.
+
+| Seed | 0 | 1 | 2 | 3 |
+|---|--:|--:|--:|--:|
+| Equal weights | 1.297 | 1.314 | 1.310 | 1.314 |
+| `c = 1` | 1.286 | 1.295 | 1.302 | 1.300 |
+
+That gains 1.0% at no cost in time. It was first left out, because it gives the fastest links 1.5 times the
+influence, and was adopted when the backdoor measurements were repeated with it.
+
+Nothing else closed the remaining 5%. One change each, with seed 0:
+
+| Change | Compressed, depth 4 | Dense |
+|---|--:|--:|
+| None | 1.286 | 1.222 |
+| `c` of 0.4; 2 | 1.301; 1.296 | |
+| Depth 3 | 1.282 | |
+| Each momentum divided by the root of its second moment, before Muon | 1.295 | 1.216 |
+| Rate 0.009; 0.012 with weight decay 0.1 | 1.285; 1.288 | |
+| Rate 0.003; 0.008 | | 1.225; 1.224 |
+| Nesterov momentum 0.95, `beta1` 0.9 | | 1.233 |
+| Exact hand-offs and replicas | 1.293 | |
+
+The last row cannot be a real loss, so single runs differ by about 0.5%. Two guesses were wrong. A small `c`
+should have suited Muon, whose weak directions hold mostly codec noise. Dividing by the second moment should
+have made that noise equal across rows.
 
 ## On `home`
 

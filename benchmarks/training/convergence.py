@@ -26,7 +26,11 @@ from stagewise.model.layout import create_layout
 from stagewise.model.reference import compute_validation_loss
 from stagewise.training.schedule import compute_depth
 from stagewise.training.state import StageState, apply_gradient, create_initial_state
-from stagewise.verifier.attempt.gradient_sum import compute_squared_norm, sum_uploads
+from stagewise.verifier.attempt.gradient_sum import (
+    compute_squared_norm,
+    compute_upload_factors,
+    sum_uploads,
+)
 
 HOME_UPLOADS = [
     *(f"int2:{share}" for share in (32, 26, 22)),
@@ -122,14 +126,16 @@ class Simulation:
         size, sums, squared_norm = self._config.training.microbatch_count, {}, 0.0
         for stage_index in states:
             codecs = self._codecs[stage_index]
+            upload_codecs = list(map(codecs.get_gradient_codec, self._codec_names))
             decoders = [
-                codecs.get_gradient_codec(name).create_decoder(
+                codec.create_decoder(
                     memoryview(self._payloads[stage_index, index]),
                     compute_seed(step, stage_index, index),
                 )
-                for index, name in enumerate(self._codec_names)
+                for index, codec in enumerate(upload_codecs)
             ]
-            sums[stage_index] = sum_uploads(codecs.layout, decoders)
+            factors = compute_upload_factors(upload_codecs, np.diff([0, *self._share_ends, size]))
+            sums[stage_index] = sum_uploads(codecs.layout, decoders, factors)
             squared_norm += compute_squared_norm(codecs.layout, sums[stage_index])
         norm = self._sum_over_processes(rank, squared_norm) ** 0.5 / size
         for index, gradient_sum in sums.items():

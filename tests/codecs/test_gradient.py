@@ -4,7 +4,6 @@ import torch
 
 from stagewise.codecs.errors import CodecError
 from stagewise.codecs.gradient import INTEGER_CODECS, GradientCodec
-from stagewise.codecs.gradient_decoder import decode_values
 from stagewise.config import ModelConfig
 from stagewise.model.layout import EMBEDDING_NAME, create_layout
 
@@ -106,20 +105,17 @@ def test_arbitrary_bytes_decode_and_a_wrong_size_is_refused(name):
 
 @pytest.mark.parametrize("name", ALL_CODECS)
 @pytest.mark.parametrize("hidden_size", [8, 72, 136, 200])
-def test_ranges_decode_and_sum_to_the_values_of_the_whole_payload(name, hidden_size):
+def test_ranges_decode_to_the_values_of_the_whole_payload(name, hidden_size):
     layout = create_layout(ModelConfig(hidden_size=hidden_size), 1)
     codec, gradient = GradientCodec(layout, name), create_gradient(layout)
     payload = codec.encode(gradient, 3)
     expected = codec.decode(payload, 3)
     assert compute_relative_error(expected, gradient) <= 1.2 * codec.relative_error
     decoder = codec.create_decoder(payload, 3)
-    actual, total = torch.empty_like(gradient), gradient.clone()
+    actual = torch.empty_like(gradient)
     for start in range(0, len(gradient), 37 * hidden_size):
-        output, sums = (flat[start : start + 37 * hidden_size].numpy() for flat in (actual, total))
-        decoder.decode_range(start, output)
-        decode_values(decoder.operands, start, np.empty_like(sums), sums)
+        decoder.decode_range(start, actual[start : start + 37 * hidden_size].numpy())
     assert torch.equal(actual, expected)
-    assert torch.equal(total, gradient + expected)
 
 
 @pytest.mark.parametrize(

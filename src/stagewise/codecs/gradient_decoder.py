@@ -90,11 +90,9 @@ def _dequantize_blocks(operands: DecoderOperands, first_value: int, output: np.n
             _scale_products(operands, first, products, values)
 
 
-@compile_kernel(types.void(OPERANDS_TYPE, types.int64, _FLOATS, _FLOATS))
-def decode_values(
-    operands: DecoderOperands, start: int, output: np.ndarray, sums: np.ndarray
-) -> None:
-    """Write the values from index `start` to `output`. Add them to `sums` unless it is empty."""
+@compile_kernel(types.void(OPERANDS_TYPE, types.int64, _FLOATS))
+def decode_values(operands: DecoderOperands, start: int, output: np.ndarray) -> None:
+    """Write the values from index `start` to `output`."""
     payload, bit_count, patterns = operands[0], operands[1], output.view(np.uint32)
     if bit_count == 32:
         words = payload[4 * start : 4 * (start + len(output))].view(np.uint32)
@@ -102,14 +100,12 @@ def decode_values(
             patterns[index] = words[index]
     else:
         _dequantize_blocks(operands, start, output)
-    for index in range(len(sums)):
-        sums[index] += output[index]
 
 
 @compile_kernel(types.void(OPERANDS_TYPE, types.int64, types.int64, types.float32[:, ::1]))
 def _decode_strided(operands: DecoderOperands, start: int, stride: int, output: np.ndarray) -> None:
     for row in range(len(output)):
-        decode_values(operands, start + row * stride, output[row], output[row][:0])
+        decode_values(operands, start + row * stride, output[row])
 
 
 class GradientDecoder:
@@ -125,7 +121,7 @@ class GradientDecoder:
         size, stop = self._block_size, start + len(output)
         if start % size or stop % size or not 0 <= start <= stop <= self.value_count:
             raise ValueError(f"[{start}, {stop}) is not a range of blocks of {size} values")
-        decode_values(self.operands, start, output, output[:0])
+        decode_values(self.operands, start, output)
 
     def decode_columns(self, start: int, shape: tuple[int, ...], columns: slice) -> np.ndarray:
         """Return `columns` of the matrix at index `start`, whose rows consist of whole blocks."""

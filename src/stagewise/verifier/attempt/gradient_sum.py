@@ -6,6 +6,7 @@ import numpy as np
 from numba import typed, types
 from torch import Tensor
 
+from stagewise.codecs.gradient import GradientCodec
 from stagewise.codecs.gradient_decoder import (
     OPERANDS_TYPE,
     DecoderOperands,
@@ -33,23 +34,43 @@ def _append_upload(uploads: list[DecoderOperands], operands: DecoderOperands) ->
     uploads.append(operands)
 
 
-@compile_kernel(types.void(_UPLOADS_TYPE, types.int64, types.float32[::1]))
-def _sum_tile(uploads: list[DecoderOperands], start: int, sums: np.ndarray) -> None:
+@compile_kernel(types.void(_UPLOADS_TYPE, types.float32[::1], types.int64, types.float32[::1]))
+def _sum_tile(
+    uploads: list[DecoderOperands], factors: np.ndarray, start: int, sums: np.ndarray
+) -> None:
     """A call for each upload would spend most of its time waiting for the interpreter lock."""
     sums[:] = 0
     decoded = np.empty_like(sums)
-    for operands in uploads:
-        decode_values(operands, start, decoded, sums)
+    for upload_index, operands in enumerate(uploads):
+        decode_values(operands, start, decoded)
+        factor = factors[upload_index]
+        for index in range(len(sums)):
+            sums[index] += factor * decoded[index]
 
 
-def sum_uploads(layout: StageLayout, decoders: Sequence[GradientDecoder]) -> Tensor:
+def compute_upload_factors(
+    codecs: Sequence[GradientCodec], microbatch_counts: Sequence[int]
+) -> np.ndarray:
+    """Weight each upload by the inverse of its variance: the samples' own plus the codec's.
+
+    The mean over the microbatches is 1. Routes do not depend on the data, so the sum stays
+    unbiased. See journal/stale-gradients.md.
+    """
+    precisions = np.array([1 / (1 + codec.relative_error**2) for codec in codecs])
+    factors = precisions * sum(microbatch_counts) / np.dot(precisions, microbatch_counts)
+    return factors.astype(np.float32)
+
+
+def sum_uploads(
+    layout: StageLayout, decoders: Sequence[GradientDecoder], factors: np.ndarray
+) -> Tensor:
     total = allocate_floats(layout.parameter_count)
     values, stride = total.numpy(), TILE_SIZE + -TILE_SIZE % layout.model.hidden_size
     uploads = _create_upload_list()
     for decoder in decoders:
         _append_upload(uploads, decoder.operands)
     starts = range(0, len(values), stride)
-    tiles = [(uploads, start, values[start : start + stride]) for start in starts]
+    tiles = [(uploads, factors, start, values[start : start + stride]) for start in starts]
     map_tasks(_sum_tile, tiles, get_task_thread_count(len(decoders) * layout.parameter_count))
     return total
 

@@ -14,7 +14,11 @@ from torch import Tensor
 from stagewise.numerics.parallel import get_task_thread_count, map_tasks
 from stagewise.protocol.trusted import ReduceReport
 from stagewise.verifier.attempt.auditors import Auditors
-from stagewise.verifier.attempt.gradient_sum import compute_squared_norm, sum_uploads
+from stagewise.verifier.attempt.gradient_sum import (
+    compute_squared_norm,
+    compute_upload_factors,
+    sum_uploads,
+)
 from stagewise.verifier.attempt.held_out import HeldOutAudit
 from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict, audit_unused_results
 from stagewise.verifier.attempt.shares import Shares
@@ -146,7 +150,11 @@ class Reduction:
         uploads = [(audit.encoded,) for audit in self.accepted]
         thread_count = get_task_thread_count(codecs.layout.parameter_count)
         decoders = map_tasks(self._tasks.create_decoder, uploads, thread_count)
-        total, loss_sum = sum_uploads(codecs.layout, decoders), 0.0
+        factors = compute_upload_factors(
+            [codecs.get_gradient_codec(audit.encoded.codec) for audit in self.accepted],
+            [len(audit.share) for audit in self.accepted],
+        )
+        total, loss_sum = sum_uploads(codecs.layout, decoders, factors), 0.0
         if codecs.layout.is_last:
             outputs = [self._shares.work_items[index].output for index in self.admitted]
             loss_sum = float(codecs.decode_outputs(outputs).mean(dim=1).sum())
