@@ -61,7 +61,7 @@ of at least 1,024 weights.
 | Optimizer | Depth | Whole delta | Half | A quarter |
 |---|--:|--:|--:|--:|
 | Muon | 4 | 1.296 | 1.297 | 1.322 |
-| Muon, with [weighted uploads](overlapped-steps.md#weighted-uploads) | 4 | 1.289 | 1.286 | |
+| Muon, with [weighted uploads](stale-gradients.md#weighting-uploads-by-their-precision) | 4 | 1.289 | 1.286 | |
 | Muon | 5 | | 1.322 | |
 | AdamW | 2 | 1.364 | 1.363 | |
 
