@@ -1,10 +1,22 @@
-"""Which results of a run enter the baselines."""
+"""Which results of a run enter the baselines, and how a run replaces an outdated one."""
 
+from unittest.mock import Mock
+
+import msgspec
 import pytest
 
+from stagewise.detection.hand_offs.baseline import Statistics, widen_spreads
+from stagewise.detection.hand_offs.features import Feature
 from stagewise.detection.hand_offs.inspector import Inspector
 from stagewise.detection.hand_offs.observation import Flag
+from stagewise.model.executor import StageExecutor
+from stagewise.verifier.attempt import baseline_probe
 from tests.testing.harness_runs import create_harness
+
+SMALL_STAGES = ("local.workers_per_stage=3", "training.microbatch_count=6")
+HAND_OFF_CASES = pytest.mark.parametrize(
+    ("stage_index", "is_forward"), [(0, True), (1, True), (1, False), (2, False)]
+)
 
 
 @pytest.mark.parametrize("is_violation", [False, True])
@@ -17,6 +29,67 @@ def test_reproduced_outlier_enters_the_baselines_but_no_violation(monkeypatch, i
 
     monkeypatch.setattr(Inspector, "find_flags", lambda *_: {0: Flag(is_violation, "unusual")})
     monkeypatch.setattr(Inspector, "update_baseline", record_update)
-    with create_harness("local.workers_per_stage=3", "training.microbatch_count=6") as harness:
+    with create_harness(*SMALL_STAGES) as harness:
         harness.run_steps(2)
     assert microbatches == set(range(int(is_violation), 6))
+
+
+def run_until_baseline_is_outdated(harness, monkeypatch, stage_index, is_forward):
+    """Commit a step whose baseline makes every slope of one kind of hand-off a violation."""
+    update_baseline = Inspector.update_baseline
+
+    def shift_slope(inspector, baseline, clean, direction):
+        baseline = update_baseline(inspector, baseline, clean, direction)
+        if (inspector._layout.stage_index, direction) != (stage_index, is_forward):
+            return baseline
+        centers = baseline.statistics.centers.copy()
+        centers[Feature.SLOPE] += 3
+        return msgspec.structs.replace(baseline, statistics=Statistics(centers, 0 * centers))
+
+    harness.run_steps(4)
+    with monkeypatch.context() as patch:
+        patch.setattr(Inspector, "update_baseline", shift_slope)
+        harness.run_steps(5)
+
+
+@HAND_OFF_CASES
+def test_honest_run_recovers_from_an_outdated_baseline(monkeypatch, stage_index, is_forward):
+    with create_harness(*SMALL_STAGES) as harness:
+        run_until_baseline_is_outdated(harness, monkeypatch, stage_index, is_forward)
+        assert not harness.run_attempt()
+        assert harness.get_status().state != "diverged"
+        harness.run_steps(8, max_refusal_count=2)
+        assert harness.totals.step_count == 8
+        assert not any(record.false_strike for record in harness.get_worker_records())
+
+
+@HAND_OFF_CASES
+@pytest.mark.parametrize("attack", ["noise", "scale,factor=2", "scale,factor=1.3"])
+def test_hostile_stage_cannot_widen_its_baseline(monkeypatch, stage_index, is_forward, attack):
+    target = "activation" if is_forward else "input_gradient"
+    keys = f"target={target},stage={stage_index},count=3,reviewer=confirm,start_step=5"
+    with create_harness(*SMALL_STAGES) as harness:
+        harness.run_steps(1)
+        harness.add_attacks([f"{attack},{keys}"])
+        run_until_baseline_is_outdated(harness, monkeypatch, stage_index, is_forward)
+        monkeypatch.setattr(baseline_probe, "widen_spreads", widen := Mock(wraps=widen_spreads))
+        harness.run_steps(6, max_refusal_count=5)
+        assert (harness.totals.step_count, widen.call_count) == (5, 0)
+
+
+@pytest.mark.parametrize("factor", [2, -1])
+def test_last_stage_cannot_scale_both_sides_of_the_checksum(monkeypatch, factor):
+    def scale_result(method):
+        def run_scaled(executor, *arguments):
+            result = method(executor, *arguments)
+            return factor * result if executor.layout.is_last else result
+
+        return run_scaled
+
+    with create_harness(*SMALL_STAGES) as harness:
+        run_until_baseline_is_outdated(harness, monkeypatch, 2, is_forward=False)
+        monkeypatch.setattr(baseline_probe, "widen_spreads", widen := Mock(wraps=widen_spreads))
+        for name in ("run_backward", "_sum_weight_gradients"):
+            monkeypatch.setattr(StageExecutor, name, scale_result(getattr(StageExecutor, name)))
+        harness.run_steps(6, max_refusal_count=5)
+        assert (harness.totals.step_count, widen.call_count) == (5, 0)

@@ -11,7 +11,7 @@ from stagewise.config import ModelConfig, OptimizerConfig, RunConfig
 from stagewise.data.sampler import Sampler
 from stagewise.detection.detector import StageDetector
 from stagewise.detection.hand_offs.cohort import compute_statistics
-from stagewise.detection.hand_offs.losses import LossFeature
+from stagewise.detection.hand_offs.losses import LossFeature, compute_loss_widenings
 from stagewise.detection.hand_offs.rules import LOSS_THRESHOLDS, find_cohort_outliers
 from stagewise.testing.shares import CORRUPTIONS, Pipeline
 
@@ -130,6 +130,32 @@ def test_one_of_two_workers_cannot_raise_the_spread():
     features = np.zeros((8, len(LossFeature)), np.float32)
     features[:, LossFeature.CORRELATION] = [0.93, -0.14, 0.36, 0.95, 0.93, 0.88, 0.96, 0.94]
     assert find_cohort_outliers(features, [4] * 3 + [9] * 5, LOSS_THRESHOLDS).keys() >= {1, 2}
+
+
+def test_gradient_of_one_token_does_not_determine_the_slope():
+    batch, inspector = get_steps()[12][1]
+    forward, _ = batch.observe_results(inspector, WORKER_IDS)
+    references, results = map(
+        batch.codecs.hand_off.decode, (batch.output_gradients, batch.input_gradients)
+    )
+
+    def find_violations():
+        cohort = inspector.observe_backward(WORKER_IDS, forward, references, 2.5 * results)
+        return select_violations(inspector.find_flags(cohort, False))
+
+    assert find_violations() == COHORT
+    references[:, 7] *= 1000
+    results[:, 7] *= 1000
+    assert find_violations() == set()
+
+
+def test_saturated_losses_are_not_compared_with_the_baseline():
+    # The features of an honest run on memorized data, at the end of a loss spike.
+    centers = np.array([0.55, 15.45, 15.39, 0.91, 61, 3.39], np.float32)
+    features = np.array([[0.16, 15.11, 15.11, 0.91, 61, 3.4]], np.float32)
+    assert np.isinf(compute_loss_widenings(features, centers)).all()
+    centers[LossFeature.NORMALIZER] += 1
+    assert np.isfinite(compute_loss_widenings(features, centers)).all()
 
 
 def test_few_honest_results_are_outliers():

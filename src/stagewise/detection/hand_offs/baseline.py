@@ -85,6 +85,14 @@ def update_statistics(statistics: Statistics | None, current: Statistics) -> Sta
     )
 
 
+def widen_spreads(baseline: Baseline, features: np.ndarray) -> Baseline:
+    """Return `baseline` with spreads that reach `features`. The centers stay."""
+    assert baseline.statistics is not None
+    centers, spreads = baseline.statistics.centers, baseline.statistics.spreads
+    statistics = Statistics(centers, np.maximum(spreads, np.abs(features - centers)))
+    return msgspec.structs.replace(baseline, statistics=statistics)
+
+
 def update_moments(moments: Moments | None, rows: np.ndarray) -> Moments:
     """Return the running moments after `rows` [tokens, 2 * sketch] of `[reference, output]`."""
     size = rows.shape[1] // 2

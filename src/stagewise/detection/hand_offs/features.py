@@ -27,6 +27,7 @@ RETAINED_TOKEN_COUNT = 64
 ENERGY_EPSILON = np.float32(1e-36)
 SLOPE_PRIOR_FRACTION = 0.1
 """A reference that varies less than this fraction of the rounding noise has a slope near 1."""
+SINGLE_TOKEN_SLOPE_ERROR = 2.0
 MAX_BASELINE_GAIN = 2.0
 """At a larger log gain, the update hides the reference, and the slope varies with the data."""
 
@@ -84,6 +85,23 @@ def measure_hand_offs(
     )
     stride = math.ceil(token_count / RETAINED_TOKEN_COUNT)
     return Measurements(features, np.ascontiguousarray(rows[:, ::stride]))
+
+
+def compute_min_slope_errors(gradient_references: np.ndarray) -> np.ndarray:
+    """Return a lower bound of `SLOPE_ERROR`, from the effective number of tokens with a gradient.
+
+    On memorized data, one or two tokens have nearly all of it, and attention copies it to the
+    others. The slope is then the Jacobian's gain in one direction, instead of its mean gain.
+    """
+    energies = np.vecdot(gradient_references, gradient_references) + ENERGY_EPSILON
+    fractions = energies / energies.sum(1, keepdims=True)
+    return SINGLE_TOKEN_SLOPE_ERROR * np.vecdot(fractions, fractions) ** 2
+
+
+def is_rescaled(features: np.ndarray, centers: np.ndarray) -> bool:
+    """Return whether the median result is negated, or nearer to 2 or 1/2 times the usual gain."""
+    slope, gain = np.median(features, 0)[[Feature.SLOPE, Feature.GAIN]]
+    return bool(slope < 0 or abs(gain - centers[Feature.GAIN]) > math.log(2) / 2)
 
 
 def compute_widenings(features: np.ndarray, centers: np.ndarray) -> np.ndarray:

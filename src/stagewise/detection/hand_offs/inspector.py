@@ -20,7 +20,9 @@ from stagewise.detection.hand_offs.cohort import compute_statistics, group_rows
 from stagewise.detection.hand_offs.features import (
     Feature,
     Measurements,
+    compute_min_slope_errors,
     compute_widenings,
+    is_rescaled,
     measure_hand_offs,
     predict_untrained_centers,
 )
@@ -130,6 +132,8 @@ class Inspector:
         measurements = measure_hand_offs(references, results, self._backward_predictor)
         column = LossFeature.INPUT_SIZE if self._layout.is_last else Feature.INPUT_SIZE
         measurements.features[:, Feature.INPUT_SIZE] = _stack_features(forward)[:, column]
+        slope_errors = measurements.features[:, Feature.SLOPE_ERROR]
+        np.maximum(slope_errors, compute_min_slope_errors(references), out=slope_errors)
         _attach_hand_offs(observations, measurements, references, results)
         return observations
 
@@ -168,6 +172,20 @@ class Inspector:
             update_statistics(baseline.statistics, Statistics((lower + upper) / 2, spreads)),
             update_average(baseline.weight_sample, self._weight_sample),
         )
+
+    def can_checksum_confirm(self, violations: list[Observation], is_forward: bool) -> bool:
+        """Return whether a confirmed upload would show the baseline of `violations` to be wrong.
+
+        The checksum does not involve the losses. It also still holds if all its terms are scaled,
+        which an activation that passed rules out for the input gradient of a middle stage.
+        """
+        statistics = self._baselines[0 if is_forward else 1].statistics
+        if statistics is None or self._is_untrained or (self._layout.is_last and is_forward):
+            return False
+        if _select_measured(violations) != violations:
+            return False
+        is_scale_known = not is_forward and not self._layout.is_last
+        return is_scale_known or not is_rescaled(_stack_features(violations), statistics.centers)
 
     def _select_statistics(
         self, features: np.ndarray, worker_ids: list[int], is_forward: bool

@@ -20,6 +20,8 @@ MIN_LABEL_COUNT = 7
 """The losses of a sample with fewer distinct labels can all be equal."""
 MIN_BASELINE_CORRELATION = 0.3
 """Below this, the alignments say too little about the losses for the baseline rule."""
+MIN_BASELINE_LOSS = math.log(2)
+"""Below this, the softmax saturates, and a loss is no longer linear in the label's logit."""
 
 
 class LossFeature(IntEnum):
@@ -73,7 +75,8 @@ def find_impossible_losses(
 
 def compute_loss_widenings(features: np.ndarray, centers: np.ndarray) -> np.ndarray:
     """Return how repetitive or unlike the baseline's `centers` each input and its labels are."""
-    if centers[LossFeature.CORRELATION] < MIN_BASELINE_CORRELATION:
+    mean_loss = centers[LossFeature.NORMALIZER] - centers[LossFeature.MEAN_ALIGNMENT]
+    if centers[LossFeature.CORRELATION] < MIN_BASELINE_CORRELATION or mean_loss < MIN_BASELINE_LOSS:
         return np.full(len(features), np.inf)
     shifts = np.abs(features - centers)
     distances = (

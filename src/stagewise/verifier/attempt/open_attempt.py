@@ -6,6 +6,7 @@ from collections import Counter
 
 from stagewise.protocol.trusted import Direction, FlowReport, Plan, ReduceReport
 from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.attempt.baseline_probe import widen_outdated_baselines
 from stagewise.verifier.attempt.flow import Flow, Inbox, Sender
 from stagewise.verifier.attempt.reduction import Reduction
 from stagewise.verifier.attempt.shadow_shares import MAX_SOURCE_COUNT, ShadowSources
@@ -58,10 +59,12 @@ class OpenAttempt:
         self.tasks.pool.upload_budget.release_attempt(self._plan.attempt)
 
     async def find_problem(self, timeout_seconds: float) -> str | None:
-        """End the attempt. Return what its workers did wrong, or None if only the model can be."""
+        """End the attempt. Return why results failed, or None if only the model can be at fault."""
         is_complete = await self.reduction.finish_audits(timeout_seconds)
         self.reduction.cancel()
         problem = self.auditors.problem or self.flow.problem
+        if not problem and is_complete and await widen_outdated_baselines(self.shares):
+            return "the baseline of the statistics was outdated, and its thresholds are now wider"
         return problem or (None if is_complete else "their audits did not finish")
 
     def update_baselines(self, clean: list[int]) -> ShadowSources | None:

@@ -1,0 +1,71 @@
+"""Ends a stall in which an outdated baseline makes violations of honest results.
+
+A refused attempt changes neither the weights nor the baseline, so its repetition has the same
+violations. Agreeing peers do not refute the baseline, because all of them may be hostile. The
+upload checksum does: it holds for any honest result, and needs no baseline.
+"""
+
+import torch
+
+from stagewise.detection.hand_offs.baseline import widen_spreads
+from stagewise.detection.hand_offs.observation import Observation
+from stagewise.protocol.trusted import Direction
+from stagewise.verifier.attempt.shares import Shares
+from stagewise.verifier.attempt.tasks import StageTasks
+from stagewise.verifier.attempt.work_items import WorkItem, list_observations
+
+
+async def widen_outdated_baselines(shares: Shares) -> bool:
+    """Test one violation of each direction. Return whether a baseline was widened to pass it."""
+    tasks, is_widened = shares.tasks, False
+    for direction in Direction:
+        is_forward, work_items = direction is Direction.FORWARD, _list_violations(shares, direction)
+        violations = list_observations(work_items, direction)
+        if not (violations and tasks.inspector.can_checksum_confirm(violations, is_forward)):
+            continue
+        probe = await _repeat_with_upload(tasks, tasks.host.random.choice(work_items), direction)
+        if (
+            probe is not None
+            and probe.features is not None
+            and tasks.inspector.can_checksum_confirm([probe], is_forward)
+            and tasks.inspector.find_flags([probe], is_forward)
+        ):
+            forward, backward = tasks.pool.detector.state.baselines
+            widened = widen_spreads(forward if is_forward else backward, probe.features)
+            baselines = (widened, backward) if is_forward else (forward, widened)
+            tasks.pool.detector.state.baselines, is_widened = baselines, True
+    return is_widened
+
+
+def _list_violations(shares: Shares, direction: Direction) -> list[WorkItem]:
+    return [
+        work
+        for work in shares.work_items.values()
+        if (result := work.results.get(direction)) and result.flag and result.flag.is_violation
+    ]
+
+
+async def _repeat_with_upload(
+    tasks: StageTasks, source: WorkItem, direction: Direction
+) -> Observation | None:
+    """Repeat `source` on its worker. Return the new observation, if the checksum confirms it."""
+    link, layout = source.link, tasks.codecs.layout
+    if link not in tasks.pool.list_live_links(tasks.replica_hash):
+        return None
+    work = WorkItem(source.microbatch, source.input, source.labels, link, source.output_gradient)
+    if direction is Direction.FORWARD:
+        # A dropped activation gets no output gradient. A random one covers every token.
+        generator = torch.Generator().manual_seed(tasks.host.random.getrandbits(63))
+        shape = 1, layout.model.sequence_length, layout.model.hidden_size
+        [work.output_gradient] = tasks.codecs.hand_off.encode(
+            torch.randn(shape, generator=generator)
+        )
+    if not (await tasks.request_forward([work]) and await tasks.request_backward([work])):
+        return None
+    codec = tasks.pool.capacity.choose_gradient_codec(link, is_early=False)
+    encoded = await tasks.request_upload([work], codec)
+    if encoded is None or await tasks.inspect_upload([work], encoded, relies_on_audits=False):
+        return None
+    await tasks.inspect_results(Direction.FORWARD, [work])
+    await tasks.inspect_results(Direction.BACKWARD, [work])
+    return work.results[direction].observation
