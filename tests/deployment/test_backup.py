@@ -66,6 +66,7 @@ def test_deployment_continues_from_a_slow_backup_of_a_live_run(tmp_path, monkeyp
         machines.copy_bundles()
         output = invoke_command("restore", backup, bundle, "--paused")
         assert f"first {saved.length:,} records" in output and "evicted later" in output
+        assert "stagewise local" not in output
         machines.start_nodes()
         machines.wait_for_status(lambda status: status["state"] == "paused")
         restored = read_current_state(RunDirectory(machines.operator))
@@ -97,7 +98,7 @@ def local_backup(tmp_path_factory):
 
 def test_local_run_resumes_in_a_new_directory(local_backup, tmp_path):
     step_count = json.loads((local_backup / "backup.json").read_text())["committed_step_count"]
-    invoke_command("restore", local_backup, tmp_path)
+    assert "stagewise local" in invoke_command("restore", local_backup, tmp_path)
     assert f"{step_count} committed steps" in invoke_command("audit", tmp_path)
     run_command("local", "--run-dir", tmp_path, "--steps", step_count + 2)
     assert f"{step_count + 2} committed steps" in invoke_command("audit", tmp_path)

@@ -121,7 +121,7 @@ def test_directories_that_were_archived_before_the_start_train_nothing(tmp_path)
             machines.replace_disk(name, archive / "bundles" / name)
         machines.start_nodes()
         status = machines.wait_for_status(lambda s: "stagewise restore" in str(s["stalls"]))
-        assert status["epoch"] == 0
+        assert status["epoch"] == 0 and status["run_id"]
         assert "already started" in invoke_command("start", machines.operator, expected_status=1)
         assert not any(read_state(path).length for path in tmp_path.glob("*/nodes/*"))
 

@@ -6,7 +6,7 @@ import click
 
 from stagewise.cli.options import EXISTING_DIRECTORY
 from stagewise.deployment.backup import restore_backup
-from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.protocol.eviction_text import format_time
 
 REPORT = """\
@@ -15,9 +15,7 @@ The backup has the first {manifest.record_count:,} records, and knows nothing af
 - Steps from {manifest.committed_step_count:,} on are trained again.
 - Workers that were evicted later are admitted again. Repeat `stagewise evict`.
 - Invitations that were used or revoked later admit a worker again. Repeat `stagewise revoke`.
-- Later pauses are undone. Later settings apply only if a coordinator's run file has them.
-Start this node and all others from new copies of their bundles, or resume a local run with
-`stagewise local --run-dir {directory}`."""
+- Later pauses are undone. Later settings apply only if a coordinator's run file has them."""
 
 
 @click.command("restore")
@@ -37,3 +35,7 @@ def command(backup_directory: Path, directory: Path, is_paused: bool) -> None:
     manifest = restore_backup(backup_directory, RunDirectory(directory), is_paused)
     time = format_time(manifest.unix_time)
     click.echo(REPORT.format(manifest=manifest, directory=directory, time=time))
+    if FIRST_COORDINATOR_NAME in RunDirectory(directory).list_credential_names():
+        click.echo(f"Resume the run with `stagewise local --run-dir {directory}`.")
+    else:
+        click.echo("Start this verifier, and all other nodes from new copies of their bundles.")

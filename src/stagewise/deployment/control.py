@@ -98,13 +98,16 @@ def detect_start(run_directory: RunDirectory) -> bool:
 def get_run_status(run_directory: RunDirectory) -> RunStatus:
     """Return the leader's status or, without a leader, the status that the stored ledger gives."""
     try:
-        return call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS)
+        status = call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS)
     except NoLeaderError as error:
         status = read_stored_status(run_directory)
         if error.is_stopped and run_directory.has_ledger():
             return status
         state = "stopped" if error.is_stopped else "stalled"
         return msgspec.structs.replace(status, state=state, stalls=(Stall(None, str(error)),))
+    # A coordinator without a ledger reports no run ID.
+    run_id = status.run_id or run_directory.load_any_credentials().run_id
+    return msgspec.structs.replace(status, run_id=run_id)
 
 
 async def _call_coordinators(
