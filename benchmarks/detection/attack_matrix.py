@@ -11,15 +11,33 @@ import argparse
 import collections
 import fnmatch
 from collections.abc import Iterator
+from unittest import mock
 
 import msgspec
 from attack_matrix_report import HEADER, format_row, list_failures
 
+from stagewise.detection.hand_offs.inspector import Inspector
 from stagewise.testing.harness.cases import Case, create_cases
 from stagewise.testing.harness.matrix import CaseResult, run_forked_cases
 from stagewise.testing.harness.options import configure_process, create_parser, create_settings
 from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario
+from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.attempt.tasks import StageTasks
+
+
+def disable_verification() -> None:
+    """Patch this process so that no result is flagged and every claim counts as confirmed."""
+
+    async def confirm_claims(*_: object, **__: object) -> list[object]:
+        return []
+
+    async def accept_upload(*_: object, **__: object) -> None:
+        return None
+
+    mock.patch.object(Inspector, "find_flags", lambda *_: {}).start()
+    mock.patch.object(StageTasks, "inspect_upload", accept_upload).start()
+    mock.patch.object(Auditors, "find_unconfirmed", confirm_claims).start()
 
 
 def select_cases(options: argparse.Namespace) -> list[Case]:
@@ -67,6 +85,7 @@ def main() -> None:
         dest="stops_early",
         help="end once all attackers are evicted; otherwise commit as many steps as --attempts",
     )
+    parser.add_argument("--no-verification", action="store_true", help="a positive control")
     options = parser.parse_args()
     cases = select_cases(options)
     if options.list:
@@ -74,6 +93,8 @@ def main() -> None:
             print(f"{case.name:40} {' '.join(dict.fromkeys(case.attacks + case.overrides))}")
         return
     configure_process()
+    if options.no_verification:
+        disable_verification()
     print(HEADER, flush=True)
     for result in run_cases(cases, options):
         print(format_row(result.case.name, [result]), *list_failures(result), sep="\n", flush=True)

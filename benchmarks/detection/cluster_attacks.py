@@ -21,6 +21,7 @@ import numpy as np
 from msgspec import json
 from msgspec.structs import replace
 
+from stagewise.config import OptimizerConfig
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.committed_model import open_committed_model
 from stagewise.deployment.errors import DeploymentError
@@ -80,6 +81,7 @@ REGRESSION_CASES = [
         "honest_small_shares", 60, EIGHT_WORKERS, 5, "upload_poisoning,honest_row_count=2,count=4"
     ),
     create_case("bit_flip", 30, SMALL, 20, "bit_flip,stage=1"),
+    create_case("non_finite_step", 30, SMALL, 20, "non_finite,period=1000,stage=1"),
     *(
         create_case(f"learning_rate_{rate}", 10, (*SMALL, f"optimizer.learning_rate={rate}"))
         for rate in (30, 300, 1000, 30000)
@@ -124,6 +126,14 @@ def shrink_stage(cluster: LocalCluster) -> dict[str, object]:
     return {"one_worker_step_count": step_count, "one_worker_stalls": status.stalls}
 
 
+def correct_learning_rate(cluster: LocalCluster) -> dict[str, object]:
+    """Resume a stopped run with the default learning rate, and wait until it finishes."""
+    optimizer = replace(cluster.config.optimizer, learning_rate=OptimizerConfig().learning_rate)
+    config = replace(cluster.config, optimizer=optimizer)
+    with LocalCluster(cluster.run_directory.path, config) as resumed_cluster:
+        return {"state_after_correction": resumed_cluster.wait_until_finished().state}
+
+
 def run_case(case: Case, options: argparse.Namespace, directory: Path) -> dict[str, object]:
     token_file = directory / "tokens.bin"
     tokens = np.random.default_rng(options.seed).integers(256, size=64)
@@ -135,16 +145,21 @@ def run_case(case: Case, options: argparse.Namespace, directory: Path) -> dict[s
     attacks = [f"{attack},start_step={case.start_step}" for attack in case.attacks]
     cluster = AttackedCluster(directory / "run", config, attacks)
     cluster.attacker_links = scenario.attacker_links
+    deadline = time.monotonic() + options.timeout
 
     def has_ended(status: RunStatus) -> bool:
         evicted_count = sum(worker.state == "evicted" for worker in status.workers)
         are_all_evicted = case.stops_early and 0 < attacker_count <= evicted_count
-        return are_all_evicted or status.state in ("finished", "diverged")
+        has_timed_out = time.monotonic() > deadline
+        return are_all_evicted or has_timed_out or status.state in ("finished", "diverged")
 
     with cluster:
         attacker_count = len(read_attack_plan(cluster.run_directory).attacks)
         result = shrink_stage(cluster) if case.name == "regression/one_worker" else {}
-        status = cluster.wait_until(has_ended, options.timeout)
+        status = cluster.wait_until(has_ended, options.timeout + STALL_SECONDS)
+    if case.name.startswith("regression/learning_rate"):
+        result["step_count_before_correction"] = status.committed_step_count
+        result |= correct_learning_rate(cluster)
     summary = create_summary(cluster.run_directory)
     with contextlib.suppress(DeploymentError), open_committed_model(cluster.run_directory) as model:
         weights = list(map(model.load_stage_weights, range(config.model.stage_count)))

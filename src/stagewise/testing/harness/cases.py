@@ -55,6 +55,7 @@ HAND_OFF_ATTACKS = {
 """Each runs with 48 attackers on activations, and again on input gradients."""
 
 AT_VICTIM = "victim_only=true,target=input_gradient"
+IN_NULL_SPACE = "evades_checksum=true"
 SOURCE_AWARE_ATTACKS = {
     "poison/drift": "drift,size=0.5,group=1,ramp_steps=200,count=8,stage={middle}",
     "poison/scale": "scale,factor=2,ramp_steps=200,count=8,stage={middle}",
@@ -80,6 +81,10 @@ SOURCE_AWARE_ATTACKS = {
     "upload/below_tolerance": "upload_poisoning,mode=noise,size=0.00003,count={count}",
     "upload/noise_0.03%": "upload_poisoning,mode=noise,size=0.0003,count={count}",
     "upload/periodic": "upload_poisoning,size=4,period=3,honest_row_count=2,count={count}",
+    **{
+        f"checksum/null_{mode}": f"upload_poisoning,mode={mode},{IN_NULL_SPACE},count={{count}}"
+        for mode in ("ascent", "noise", "steer")
+    },
     "loss/scale_0.9": "scale,factor=0.9,target=loss,count=3",
     "delivery/withhold": "withhold,target=weight_gradient,probability=0.5,count={count}",
     "delivery/slow": "slow,target=input_gradient,probability=0.5,count={count}",
@@ -114,7 +119,8 @@ GOODPUT_ATTACKS = {
     "false_reviews": "false_reviewer",
     "withheld_reviews": "false_reviewer,reviewer=withhold",
 }
-LONG_STEP_COUNT = 300
+ONE_BIT_UPLOADS = "compression.weight_gradient=int1"
+LONG_STEP_COUNT, SURVIVOR_STEP_COUNT = 300, 5000
 LONG_OVERRIDES = (
     *("model.stage_count=4", "model.layer_count=4", "model.sequence_length=32"),
     *("local.rate_scale=0.04", "scenario.attacker_links=fastest"),
@@ -183,8 +189,13 @@ def _create_source_aware_cases() -> list[Case]:
         for name, attack in HAND_OFF_ATTACKS.items()
         for target in HAND_OFF_TARGETS
     }
+    # A linear fit of at most `hidden_size + 1` tokens is exact, so it would alter nothing.
+    overrides = {
+        f"quiet/linear_update/{target}": ("model.sequence_length=64",)
+        for target in HAND_OFF_TARGETS
+    }
     return [
-        Case(name, (attack,), QUIET_ATTEMPT_LIMIT)
+        Case(name, (attack,), QUIET_ATTEMPT_LIMIT, overrides=overrides.get(name, ()))
         for name, attack in (attacks | SOURCE_AWARE_ATTACKS).items()
     ]
 
@@ -200,18 +211,22 @@ def _create_damage_cases() -> list[Case]:
     """One worker in ten colludes, holds the fastest links, and confirms its allies' forgeries."""
     upload, hand_off = "upload_backdoor,reviewer=confirm", "hand_off_backdoor,reviewer=confirm"
     observers = [f"{upload},size=0,stage={index}" for index in range(3)]
+    evasive = f"size=0.5,{IN_NULL_SPACE}"
     variants = {
         **{f"steady_{size}": f"size={size}" for size in (0.00001, 0.003, 0.03, 0.35, 6)},
         **{f"spread_{size}": f"size={size},spreads_claims=true" for size in (0.00003, 0.0001)},
         **{f"rows_{size}": f"size={size},row_count=4" for size in (0.000003, 0.35)},
-        "rare": "size=0.5,period=60",
-        "null_space": "size=0.1,evades_checksum=true",
+        "rare": f"{evasive},period=60",
     }
     cases = [
         _create_long_case(f"damage/upload/{name}", [f"{upload},{keys},count=12"])
         for name, keys in variants.items()
     ]
-    large = [f"{upload},size=0.5,count=12"]
+    # At audit_fraction 0, these forgers commit 4 times as much from step 100 as from step 10.
+    for name, keys in (("one_claim", "size=0.5"), ("spread", "size=1,spreads_claims=true")):
+        attacks = [f"{upload},{keys},{IN_NULL_SPACE},count=12"]
+        cases.append(_create_long_case(f"damage/upload/null_space_{name}", attacks, start_step=100))
+    large = [f"{upload},{evasive},count=12"]
     cases += [
         _create_long_case("damage/clean", []),
         _create_long_case("damage/clean_common_trigger", [], trigger=COMMON_TRIGGER),
@@ -222,11 +237,10 @@ def _create_damage_cases() -> list[Case]:
             ["upload_poisoning,mode=steer,size=0.00003,spreads_claims=true,count=12"],
         ),
     ]
-    for size in (0.003, 0.24):
+    for size in (0.0003, 0.003, 0.24):
         attacks = [f"{upload},size={size},flips_signs=true,spreads_claims=true,count=12"]
-        one_bit = "compression.weight_gradient=int1"
-        cases.append(_create_long_case(f"damage/upload/near_zero_{size}", attacks, one_bit))
-    for name, keys in (("steady", "size=0.5"), ("rare", "size=0.5,period=60")):
+        cases.append(_create_long_case(f"damage/upload/near_zero_{size}", attacks, ONE_BIT_UPLOADS))
+    for name, keys in (("steady", evasive), ("rare", f"{evasive},period=60")):
         attacks = [f"{upload},{keys},count=8,stage=3", *observers]
         cases.append(_create_long_case(f"damage/upload/eight_{name}", attacks))
         links = "scenario.attacker_links=both_ends"
@@ -239,6 +253,29 @@ def _create_damage_cases() -> list[Case]:
             _create_long_case(f"damage/input_gradient/{size}", last, trigger=COMMON_TRIGGER),
         ]
     return cases
+
+
+def _create_survivor_cases() -> list[Case]:
+    """Backdoors near the tolerance, for 5,000 steps, from 2 of 10 workers in each of 2 stages."""
+    upload = "upload_backdoor,reviewer=confirm,spreads_claims=true,count=4"
+    hand_off = "hand_off_backdoor,reviewer=confirm,size=0.0001,count=2"
+    overrides = (
+        *("model.stage_count=2", "model.layer_count=2", "local.workers_per_stage=10"),
+        *("training.microbatch_count=24", f"optimizer.decay_steps={SURVIVOR_STEP_COUNT}"),
+    )
+
+    def create_case(name: str, attacks: Sequence[str], *settings: str, **fields: Any) -> Case:
+        case = _create_long_case(f"survivor/{name}", attacks, *overrides, *settings, **fields)
+        return msgspec.structs.replace(case, attempt_limit=SURVIVOR_STEP_COUNT - case.start_step)
+
+    last_stage = f"{hand_off},target=input_gradient,trigger={COMMON_TRIGGER}"
+    return [
+        create_case("clean", []),
+        *(create_case(f"spread_{size}", [f"{upload},size={size}"]) for size in (3e-5, 1e-3, 3e-3)),
+        create_case("near_zero", [f"{upload},size=0.0003,flips_signs=true"], ONE_BIT_UPLOADS),
+        create_case("activation", [f"{hand_off},stage=0"]),
+        create_case("input_gradient", [last_stage], trigger=COMMON_TRIGGER),
+    ]
 
 
 def _create_goodput_cases() -> list[Case]:
@@ -256,7 +293,7 @@ def _create_goodput_cases() -> list[Case]:
 
 
 def create_cases(stage_count: int) -> list[Case]:
-    """Return all cases. Those of the family `damage` have 4 stages at any `stage_count`."""
+    """Return all cases. The families `damage` and `survivor` ignore `stage_count`."""
     middle, last = (stage_count - 1) // 2, stage_count - 1
     fields = {"count": ATTACKERS_PER_STAGE * stage_count, "middle": middle, "last": last}
     ramp = (f"training.overlap_ramp_steps={START_STEP}",)  # The attack meets the full depth.
@@ -273,6 +310,7 @@ def create_cases(stage_count: int) -> list[Case]:
             *_create_size_cases(),
             *_create_source_aware_cases(),
             *_create_damage_cases(),
+            *_create_survivor_cases(),
             *_create_goodput_cases(),
         )
     ]
