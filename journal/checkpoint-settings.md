@@ -39,3 +39,10 @@ example, one run of 40 steps each, from 3.49:
 
 We chose 2e-4, which has nine tenths of the gain. So short a run favours high rates, and we measured neither
 a long run nor the loss on the checkpoint's original data.
+
+## A run with attackers
+
+SmolLM2-135M in 4 stages of 4 workers, 40 steps of 16 microbatches of 64 tokens, on Debian's `python3.11-doc`
+(2.9 million tokens), with a `noise` and a `scale` attacker. One run on 4 shared AMD EPYC cores took 19 minutes and
+17 GB of disk, and lowered the validation loss from 3.49 to 2.89. It evicted both attackers within 5 attempts, and
+none of the 14 honest workers.

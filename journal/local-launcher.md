@@ -72,3 +72,8 @@ exceeds 60% of the machine's memory. Full clusters, with `benchmarks/operations/
 A `home` worker's live data at the end of a step is about 25 MiB: the float32 replica (6.3), its
 bfloat16 copy (3.2), saved activations (9 on average) and the gradient (6.3). Encoding the gradient
 matrix by matrix would remove most of the last item.
+
+## Memory with several steps in flight
+
+With 480 workers and 4 steps in flight, `home` needed at least 54 GiB, or 109 MiB a worker, even when
+`local.memory_limit_gib` made nodes return freed memory at once. `tiny` peaked at 14 GiB.

@@ -1,3 +1,14 @@
-"""Pipeline-parallel training on untrusted machines, with every hand-off verified."""
+"""Pipeline-parallel training on untrusted machines, with every hand-off verified.
+
+Decisions are pure modules. Coroutines sequence them, and reach the network, the disk, threads and
+randomness only through a `transport.host.Host`, which the simulator replaces.
+
+    Part of a step        Sequenced by                 Decided by
+    Open attempts         coordinator.window           coordinator.seal
+    Shares and deadlines  verifier.attempt.shares      verifier.scheduling
+    Flow and seal         verifier.attempt.flow        detection.hand_offs
+    Reduce                verifier.attempt.reduction   detection.audits, detection.uploads
+    Prepare and commit    verifier.durability          training, storage.record_rules
+"""
 
 __version__ = "0.4.0"

@@ -1,4 +1,8 @@
-"""The open attempts of a leader. Their flows overlap, and they end in order."""
+"""The open attempts of a leader. Their flows overlap, and they end in order.
+
+An attempt gets its step number when it commits, so a refusal cancels no later attempt. After a
+refusal, one attempt may be open, and one more for each commit.
+"""
 
 import asyncio
 import math

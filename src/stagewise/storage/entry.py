@@ -1,8 +1,8 @@
 """The stored form of a ledger record, and of the metadata beside the ledger.
 
 Both are a BLAKE3 hash, a format version byte and a MessagePack body. The hash covers the other
-two. The body of an entry includes the hash of the previous entry, so equal hashes at one index
-imply equal prefixes.
+two. The body of an entry is `[index, epoch, previous_hash, record]`, so equal hashes at one index
+imply equal prefixes. `protocol.records` defines the records.
 """
 
 from collections.abc import Iterable

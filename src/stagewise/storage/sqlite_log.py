@@ -1,4 +1,8 @@
-"""The local log: one SQLite file in WAL mode, synced on every durable write."""
+"""The local log: one SQLite file in WAL mode, synced on every durable write.
+
+The table `entries` has one row for each record. The table `metadata` holds the confirmed length,
+the epoch promise and a recent `LedgerState`. `storage.entry` defines the encoding of both.
+"""
 
 import asyncio
 import os
