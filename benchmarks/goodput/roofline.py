@@ -61,7 +61,7 @@ class Worker:
             link.round_trip_seconds + stage.hand_off_size / self.downlink + stage.pass_seconds
         )
         self.gradient_seconds = costs.WEIGHT_GRADIENT_PASS_COUNT * stage.pass_seconds
-        self.overheads = {}
+        self.hand_off_seconds = 0.0
         self.last_admitted_attempt = -1
         self.audit_count = 0
         self.delta_download = None

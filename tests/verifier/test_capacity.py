@@ -15,10 +15,14 @@ CONFIG = load_config(preset="home", overrides=["compression.weights=int1"])
 CODECS = StageCodecs(create_layout(CONFIG.model, 1), CONFIG.compression)
 
 
-def create_link(uplink=4e5, delta_seconds=0.1):
+def create_link(uplink=4e5, delta_seconds=0.1, hand_off_seconds=0.0):
     downlink = CODECS.replica.delta_size / delta_seconds
     return SimpleNamespace(
-        uplink=uplink, downlink=downlink, latency_seconds=0.02, overheads={}, gradient_seconds=0
+        uplink=uplink,
+        downlink=downlink,
+        latency_seconds=0.02,
+        hand_off_seconds=hand_off_seconds,
+        gradient_seconds=0,
     )
 
 
@@ -91,3 +95,11 @@ def test_all_stages_get_the_same_upload_time(uplink, codec):
 def test_overestimated_uplink_gets_at_most_two_bits():
     links = create_links(uplink=125e6)
     assert create_model(links).choose_gradient_codec(links[15], is_early=False) == "int2"
+
+
+def test_slow_replies_shrink_a_share_unless_most_workers_are_as_slow():
+    seconds = 2 * CODECS.hand_off_size / create_link().uplink
+    links = create_links(hand_off_seconds=seconds)
+    assert compute_relative_share(create_model(links), links) < 0.5
+    links |= dict.fromkeys(range(1, 10), links[15])
+    assert compute_relative_share(create_model(links), links) == pytest.approx(1)

@@ -8,6 +8,7 @@ import pytest
 from stagewise.protocol.base import Done
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import DeltaPart, FetchUpload, Forward, Ready, WeightsDelta
+from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.verifier.scheduling.link import (
     BULK_WINDOW,
     RequestCost,
@@ -44,10 +45,13 @@ class RecordedLink(WorkerLink):
         self.send_request(task := Forward(ATTEMPT, replica_hash, [0], [b""], [b""]), Done, COST)
         return task
 
+    async def answer_oldest_request(self):
+        self._replies.pop(0).set_result(Done())
+        await asyncio.sleep(0)
+
     async def answer_requests(self):
         while self._replies:
-            self._replies.pop(0).set_result(Done())
-            await asyncio.sleep(0)
+            await self.answer_oldest_request()
 
 
 def test_hand_off_overtakes_bulk_requests_but_not_its_own_weights():
@@ -103,3 +107,47 @@ def test_late_worker_loses_its_queued_tasks_and_still_gets_its_delta():
         assert await parts[-1] == Done() and not link.is_overdue
 
     asyncio.run(abandon_link())
+
+
+async def answer_after(link, cost, seconds):
+    link.send_request(Done(), Done, cost)
+    await asyncio.sleep(seconds)
+    await link.answer_requests()
+
+
+def test_transfer_of_a_challenge_does_not_count_as_computation():
+    link = RecordedLink()
+    link.connection.receive_bytes_per_second, link.downlink = 1e5, 1e6
+    challenge = RequestCost(RequestKind.GRADIENT, request_size=10_000, reply_size=50_000)
+    run_in_virtual_time(answer_after(link, challenge, 0.01 + 0.5 + link.latency_seconds + 0.02))
+    assert link.gradient_seconds == pytest.approx(0.02, rel=0.01)
+    # A reply that is faster than the estimated uplink says nothing about the device.
+    run_in_virtual_time(answer_after(link, challenge, 0.4))
+    assert link.gradient_seconds == pytest.approx(0.02, rel=0.01)
+
+
+def test_requests_of_a_busy_link_add_no_delay():
+    link = RecordedLink()
+    link.allowed_overheads = {COST.kind: 0.0}
+    run_in_virtual_time(answer_after(link, COST, 1.0))
+    with link.mark_busy():
+        assert link.is_busy
+        run_in_virtual_time(answer_after(link, COST, 5.0))
+    assert not link.is_busy and link.delay_seconds == pytest.approx(1.0, rel=0.01)
+
+
+def test_hand_off_time_covers_both_passes_but_no_round_trip():
+    link, cost = RecordedLink(), RequestCost(RequestKind.HAND_OFF)
+
+    async def answer_queue(intervals):
+        for _ in intervals:
+            link.send_request(Done(), Done, cost)
+        await asyncio.sleep(link.latency_seconds)
+        for seconds in intervals:
+            await asyncio.sleep(seconds)
+            await link.answer_oldest_request()
+
+    run_in_virtual_time(answer_after(link, cost, 0.1))
+    assert link.hand_off_seconds == 0
+    run_in_virtual_time(answer_queue([0.02] * 50 + [0.0] * 49))
+    assert link.hand_off_seconds == pytest.approx(0.01, rel=0.02)

@@ -11,7 +11,7 @@ from collections.abc import Collection, Mapping
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
-from stagewise.verifier.scheduling.link import RequestKind, WorkerLink
+from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.routing import (
     SELECTION_SLACK,
     choose_gradient_codec,
@@ -27,7 +27,6 @@ BUDGET_CODEC = "int1"
 MAX_UPLINK_RATIO = 3
 # Overheads below this multiple of the stage's median are scheduling noise.
 OVERHEAD_TOLERANCE = 3.0
-MIN_OVERHEAD_SECONDS = 0.002
 # Shorter transfers count as equal: the worker's computation takes as long.
 MIN_BUSY_SECONDS = 0.003
 # A microbatch takes 7 forward passes with its claim, a weight gradient 3, and it has two hand-offs.
@@ -99,16 +98,14 @@ class CapacityModel:
 
     def compute_capacities(self, links: Mapping[int, WorkerLink]) -> dict[int, float]:
         """Return the relative share of each worker."""
-        overheads = {
-            key: link.overheads.get(RequestKind.HAND_OFF, 0.0) for key, link in links.items()
-        }
-        overhead = statistics.median_low(overheads.values())
-        max_overhead = OVERHEAD_TOLERANCE * max(overhead, MIN_OVERHEAD_SECONDS)
+        overhead = statistics.median_low(
+            link.hand_off_seconds - self._compute_transfer_seconds(link) for link in links.values()
+        )
+        max_overhead = OVERHEAD_TOLERANCE * max(overhead, 0.0)
         delta_size = self._codecs.replica.delta_size
         min_delta_seconds = delta_size / max(link.downlink for link in links.values())
         busy_times = {
-            worker_id: self._compute_busy_seconds(link)
-            + max(0.0, overheads[worker_id] - max_overhead)
+            worker_id: self._compute_busy_seconds(link, max_overhead)
             for worker_id, link in links.items()
         }
         capacities = {
@@ -134,15 +131,18 @@ class CapacityModel:
         seconds = statistics.median(shares[key] * busy_times[key] for key in shares)
         return self._microbatch_count * seconds / sum(shares.values())
 
-    def _compute_busy_seconds(self, link: WorkerLink) -> float:
-        """Return how long one hand-off occupies the worker's uplink, downlink or device."""
-        size = self._codecs.hand_off_size
+    def _compute_busy_seconds(self, link: WorkerLink, max_overhead: float) -> float:
+        """Return how long one hand-off occupies the worker's link, its device or its queue."""
         return max(
-            self.compression_ratio * size / link.uplink,
-            size / link.downlink,
+            self._compute_transfer_seconds(link),
             GRADIENTS_PER_HAND_OFF * link.gradient_seconds,
+            link.hand_off_seconds - max_overhead,
             MIN_BUSY_SECONDS,
         )
+
+    def _compute_transfer_seconds(self, link: WorkerLink) -> float:
+        size = self._codecs.hand_off_size
+        return max(self.compression_ratio * size / link.uplink, size / link.downlink)
 
     def _get_upload_target(self, is_early: bool) -> float:
         budget_seconds = self.upload_budget_seconds

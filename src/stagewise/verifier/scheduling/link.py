@@ -1,10 +1,12 @@
 """The verifier's end of one worker's connection: requests in flight, and how long they take."""
 
 import asyncio
+import contextlib
 import enum
 import logging
 import math
 from collections import deque
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -124,6 +126,8 @@ class WorkerLink:
             resource: deque() for resource in Resource
         }
         self._sampled_kinds: set[RequestKind] = set()
+        self._hand_off_seconds_sum = self._hand_off_count = 0.0
+        """Both decay with each attempt, not each reply, so that they cover both passes."""
         self._head_start_time = 0.0
         self._head_start_byte_count = 0
         self._latencies = {kind: deque[float](maxlen=LATENCY_SAMPLE_COUNT) for kind in RequestKind}
@@ -160,6 +164,11 @@ class WorkerLink:
         return max(self._estimate_unqueued_latency(RequestKind.HAND_OFF), MIN_LATENCY_SECONDS)
 
     @property
+    def hand_off_seconds(self) -> float:
+        """The mean time by which one hand-off has recently delayed the next, or 0 if unknown."""
+        return self._hand_off_seconds_sum / max(self._hand_off_count, 1)
+
+    @property
     def gradient_seconds(self) -> float:
         """The computation of one microbatch's weight gradient, or 0 if it is unknown."""
         return self._estimate_unqueued_latency(RequestKind.GRADIENT)
@@ -190,6 +199,19 @@ class WorkerLink:
 
     def compute_transfer_seconds(self, cost: RequestCost) -> float:
         return cost.request_size / self.downlink + cost.reply_size / self.uplink
+
+    def compute_backlog_seconds(self) -> float:
+        """Return the transfer time of the pending requests and of their replies."""
+        return sum(self.compute_transfer_seconds(request.cost) for request in self.pending)
+
+    @contextlib.contextmanager
+    def mark_busy(self) -> Iterator[None]:
+        """No step waits for the requests of this context, so they add to no delay."""
+        self.is_busy, delay_seconds = True, self.delay_seconds
+        try:
+            yield
+        finally:
+            self.is_busy, self.delay_seconds = False, min(self.delay_seconds, delay_seconds)
 
     def record_download(self, size: int, start_time: float) -> None:
         """Record weights that were sent without a pause. Other traffic can only slow them."""
@@ -251,6 +273,8 @@ class WorkerLink:
             seconds, microbatch_count = self.compute_peaks[kind]
             self.compute_peaks[kind] = ComputePeak(PEAK_DECAY * seconds, microbatch_count)
         self._sampled_kinds.clear()
+        self._hand_off_seconds_sum *= PEAK_DECAY
+        self._hand_off_count *= PEAK_DECAY
 
     def abandon_requests(self) -> None:
         """Resolve every pending task to None. Their replies are ignored when they arrive."""
@@ -301,13 +325,16 @@ class WorkerLink:
         if pending.resource is not None:
             self._send_deferred(pending.resource)
 
-    def _record_duration(self, pending: PendingRequest, seconds: float, reply_size: int) -> None:
+    def _record_duration(self, pending: PendingRequest, seconds: float, payload_size: int) -> None:
         cost = pending.cost
+        # Only hand-offs are compressed, and other replies need not report their size.
+        reply_size = payload_size if cost.kind is RequestKind.HAND_OFF else cost.reply_size
         latency = self._head_start_time - pending.send_time - reply_size / self.uplink
         if cost.kind is RequestKind.GRADIENT:
-            # With the round trip included, a small share would make the device look slow.
-            latency -= min(latency / 2, self.latency_seconds)
-        self._latencies[cost.kind].append(max(0.0, latency) / cost.microbatch_count)
+            # With these fixed costs included, a small share would make the device look slow.
+            latency -= min(latency / 2, self.latency_seconds + cost.request_size / self.downlink)
+        if latency > 0:  # Otherwise the uplink's estimate is too low.
+            self._latencies[cost.kind].append(latency / cost.microbatch_count)
         overhead = max(0.0, seconds - self.compute_transfer_seconds(cost))
         peak = ComputePeak(overhead, cost.microbatch_count)
         self.compute_peaks[cost.kind] = max(self.compute_peaks.get(cost.kind, peak), peak)
@@ -317,6 +344,11 @@ class WorkerLink:
             sample = overhead / cost.microbatch_count
             average = self.overheads.get(cost.kind, sample)
             self.overheads[cost.kind] = average + OVERHEAD_SMOOTHING * (sample - average)
+            if cost.kind is RequestKind.HAND_OFF:
+                # The round trip of a request that found no queue delays no other request.
+                max_seconds = self._head_start_time - pending.send_time - self.latency_seconds
+                self._hand_off_seconds_sum += max(0.0, min(seconds, max_seconds))
+                self._hand_off_count += cost.microbatch_count
             # No step waits for the download of a newcomer, whose downlink is still unknown.
             if pending.is_task or self.planned_uplink:
                 self.delay_seconds += self.compute_delay(cost, seconds)
