@@ -17,3 +17,5 @@ stays only while a published figure, a test or CONTRIBUTING.md needs it. Other j
 
 The last result of `worker_caps.py`: on loopback, caps of 4 Mbit/s up and 6 down were exceeded by at most 7%
 over 2 s and 1% over 10 s.
+
+`goodput/baseline_multi_machine.py` (last in `f168274`) no longer ran. The scripts of `1b2c2ed` time both that release and the baseline commit.

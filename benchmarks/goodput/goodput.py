@@ -37,9 +37,8 @@ def compute_join_seconds(directory: Path, records: list[AnyRecord]) -> float:
 
 def count_distinct_workers(commits: list[Commit], roles: list[str]) -> float:
     """Return the mean number of workers that have one of `roles` within `ROTATION_STEP_COUNT`."""
-    # The records of the baseline commit have no auditors.
     by_step = [
-        {key for stage in commit.stages for role in roles for key in getattr(stage, role, ())}
+        {key for stage in commit.stages for role in roles for key in getattr(stage, role)}
         for commit in commits
     ]
     starts = range(max(1, len(commits) - ROTATION_STEP_COUNT + 1))
@@ -53,7 +52,7 @@ def summarize_run(directory: Path, warmup_step_count: int) -> dict:
     records = list(read_records(directory / "nodes" / "coordinator-0", 0))
     commits = [record for record in records if isinstance(record, Commit)][warmup_step_count:]
     # The last steps are faster, because no new attempt competes with them.
-    commits = commits[: len(commits) - getattr(commits[-1], "staleness", 0)]
+    commits = commits[: len(commits) - commits[-1].staleness]
     step_seconds = [end.unix_time - start.unix_time for start, end in itertools.pairwise(commits)]
     workers = summary["workers"]
     attackers = [worker for worker in workers if worker["attack"]]

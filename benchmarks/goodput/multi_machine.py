@@ -56,9 +56,7 @@ def select_node_specs(
             return machine_count - spread + kernel_links.get_delay_class(config, spec.name, spread)
         return get_machine_index(spec, config, machine_count, spread)
 
-    # The baseline commit's `NodeSpec` has no `hook`.
-    changes = {"hook": options.hook} if options.hook else {}
-    return [replace(spec, **changes) for spec in specs if get_index(spec) == options.index]
+    return [replace(spec, hook=options.hook) for spec in specs if get_index(spec) == options.index]
 
 
 def create_kernel_links(
