@@ -134,8 +134,15 @@ class VerificationConfig(Section, frozen=True, kw_only=True):
 
     audit_fraction: Fraction = 1.0
     """The probability that a peer repeats a microbatch of which nothing is suspect."""
-    min_live_workers: PositiveInt = 2
-    """A stage with fewer workers stalls. With 1, a lone worker's results are not audited."""
+    min_live_workers: PositiveInt | Literal["auto"] = "auto"
+    """A stage stalls unless this many workers confirm a step. "auto" is more than a third of its
+    members, and at least 2. Set a lower number only for machines that you trust: with 1, a lone
+    worker's results are not audited."""
+
+    @property
+    def min_worker_count(self) -> int:
+        """The size of the smallest stage that can commit."""
+        return 2 if self.min_live_workers == "auto" else self.min_live_workers
 
 
 class StorageConfig(Section, frozen=True, kw_only=True):

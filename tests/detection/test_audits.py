@@ -8,7 +8,7 @@ from stagewise.codecs.gradient import INTEGER_CODECS, GradientCodec
 from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.config import ModelConfig
 from stagewise.detection.audits.claims import TOLERANCE, Claim, measure_cells
-from stagewise.detection.audits.disputes import Review, compute_quorum, evaluate_dispute
+from stagewise.detection.audits.disputes import Review, evaluate_dispute
 from stagewise.detection.audits.measurements import (
     HandOffProbe,
     get_sample_indices,
@@ -137,17 +137,8 @@ def test_colluders_that_reply_first_cannot_widen_the_tolerance():
         worker_id: Review(np.zeros(1), np.array([[0], [rounding_error]]))
         for worker_id, rounding_error in enumerate([1000] * 7 + [1e-6] * 4, 1)
     }
-    outcome = evaluate_dispute(claim, reviews, compute_quorum(30, 30))
+    outcome = evaluate_dispute(claim, reviews, quorum=11)
     assert (outcome.is_confirmed, outcome.is_final) == (False, False)
-
-
-@pytest.mark.parametrize("worker_count", [2, 3, 30, 128])
-def test_quorum_exceeds_a_third_of_the_workers(worker_count):
-    assert max(1, worker_count / 3) < compute_quorum(worker_count, worker_count) <= worker_count
-
-
-def test_disconnections_do_not_lower_the_quorum():
-    assert compute_quorum(30, 9) == compute_quorum(30, 30)
 
 
 def draw_sample(layout, gradient):

@@ -13,6 +13,7 @@ from stagewise.launcher.messages import NodeSpec
 from stagewise.protocol.status import RunStatus
 from stagewise.testing.history.checker import find_violations
 from stagewise.testing.history.events import TaskReceived
+from tests.cluster import invoke_command
 from tests.promises.instrumentation import instrument_node
 from tests.promises.recorded_cluster import (
     RecordedCluster,
@@ -133,10 +134,11 @@ def test_status_comes_from_the_successor_of_a_leader_that_is_cut_off(tmp_path):
         ("tests.promises.adversaries:Decline", 1),
     ],
 )
-def test_stage_with_only_attackers_commits_nothing(tmp_path, attack, stage_index):
+@pytest.mark.parametrize("worker_count", [4, 5])
+def test_stage_with_only_attackers_commits_nothing(tmp_path, attack, stage_index, worker_count):
     """The attackers agree with each other, and remain a majority when honest workers return."""
     attacks = [f"{attack},stage={stage_index},count=3,start_step=5"]
-    with RecordedCluster(tmp_path, attacks, workers_per_stage=5) as cluster:
+    with RecordedCluster(tmp_path, attacks, workers_per_stage=worker_count) as cluster:
         attackers = read_attack_plan(cluster.run_directory).attacks
         honest_workers = set(cluster.list_nodes("worker", stage_index)).difference(attackers)
         with cluster.hold_in_phase("verifier-0", "flow"):
@@ -159,7 +161,42 @@ def test_stage_with_only_attackers_commits_nothing(tmp_path, attack, stage_index
         assert [stall.stage_index for stall in status.stalls] == [stage_index], status.stalls
         for name in honest_workers:
             cluster.start_node(name)
+        if len(honest_workers) == 1:
+            repair_stage_with_one_honest_worker(cluster, stage_index)
         cluster.wait_for_steps(10)
+    check_history(cluster)
+
+
+def repair_stage_with_one_honest_worker(cluster: RecordedCluster, stage_index: int) -> None:
+    """No peer confirms that worker, so the stall lasts until the operator trusts it."""
+    status = wait_for_stall(cluster, stage_index, "verification.min_live_workers")
+    assert status.committed_step_count == 5
+    for name in read_attack_plan(cluster.run_directory).attacks:
+        cluster.evict_worker(find_worker(status, name).worker_id)
+    status = wait_for_stall(cluster, stage_index, "1 of 1 members are live")
+    assert status.committed_step_count == 5
+    invoke_command("configure", cluster.run_directory.path, "--set=verification.min_live_workers=1")
+
+
+def test_colluders_alone_in_a_stage_commit_no_drift(tmp_path):
+    attacks = ["drift,size=0.005,reviewer=confirm,stage=0,count=2,start_step=5"]
+    cause = "2 of 6 members are live, and a step needs 3"
+    with RecordedCluster(tmp_path, attacks, stage_count=2, workers_per_stage=6) as cluster:
+        attackers = read_attack_plan(cluster.run_directory).attacks
+        honest_workers = set(cluster.list_nodes("worker", 0)).difference(attackers)
+        with cluster.hold_in_phase("verifier-0", "flow"):
+            for name in honest_workers:
+                cluster.stop_node(name)
+        wait_for_stall(cluster, 0, cause)
+        with cluster.stop_nodes("verifier-0"):
+            wait_for_stall(cluster, 0, "verifier-0")
+        assert wait_for_stall(cluster, 0, cause).committed_step_count <= 5
+        for name in honest_workers:
+            cluster.start_node(name)
+        cluster.wait_for_steps(10)
+        cluster.wait_until(
+            lambda status: all(find_worker(status, name).state == "evicted" for name in attackers)
+        )
     check_history(cluster)
 
 

@@ -5,13 +5,15 @@ from unittest import mock
 
 import pytest
 
+from stagewise.config import VerificationConfig
+from stagewise.detection.membership import compute_quorum
 from stagewise.verifier.attempt.audit_cases import MAX_GROUP_SIZE
 from stagewise.verifier.attempt.challenge import draw_groups
 from stagewise.verifier.attempt.work_items import WorkItem
 
 
 @pytest.mark.parametrize(
-    ("enrolled_count", "audit_fraction", "transferable_count", "share_size", "expected_size"),
+    ("member_count", "audit_fraction", "transferable_count", "share_size", "expected_size"),
     [
         (5, 1.0, 32, 100, 32),
         (5, 1.0, 32, 21, 11),
@@ -21,11 +23,11 @@ from stagewise.verifier.attempt.work_items import WorkItem
     ],
 )
 def test_groups_are_large_only_if_an_honest_peer_audits_each(
-    enrolled_count, audit_fraction, transferable_count, share_size, expected_size
+    member_count, audit_fraction, transferable_count, share_size, expected_size
 ):
     tasks = mock.Mock(
         host=mock.Mock(random=random.Random(0)),
-        pool=mock.Mock(enrolled_count=enrolled_count, links=dict.fromkeys(range(2))),
+        pool=mock.Mock(quorum=compute_quorum(member_count, VerificationConfig())),
         verification=mock.Mock(audit_fraction=audit_fraction),
         count_transferable=lambda link: transferable_count,
     )

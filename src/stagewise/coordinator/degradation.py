@@ -7,16 +7,19 @@ from stagewise.protocol.status import StageStatus
 
 
 def find_worker_shortages(
-    stages: Sequence[StageStatus], eligible_counts: Sequence[int], min_live_count: int
+    stages: Sequence[StageStatus], eligible_counts: Sequence[int], required_counts: Sequence[int]
 ) -> Iterator[str]:
     """Compare with the other stages, because volunteers who have left stay enrolled for ever."""
     median_count = statistics.median_high([stage.live_worker_count for stage in stages] or [0])
-    for stage, eligible_count in zip(stages, eligible_counts, strict=True):
+    # A stopped run has no `required_counts`.
+    for stage, eligible_count, min_count in zip(
+        stages, eligible_counts, required_counts, strict=False
+    ):
         live_count = stage.live_worker_count
         if stage.stall_cause is not None or live_count in (0, eligible_count):
             continue
         shortage = f"stage {stage.stage_index} has {live_count} of {eligible_count} workers online"
-        if live_count <= min_live_count:
-            yield f"{shortage}, and needs {min_live_count} to commit"
+        if live_count <= min_count:
+            yield f"{shortage}, and needs {min_count} to commit"
         elif 2 * live_count <= median_count:
             yield f"{shortage}, and the median stage has {median_count}"

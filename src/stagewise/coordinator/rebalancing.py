@@ -86,13 +86,16 @@ def plan_moves(
     min_count: int,
     generator: random.Random,
 ) -> tuple[WorkerMove, ...]:
-    """Fill each short stage from the largest ones, which keep at least `min_count` workers.
+    """Fill each short stage from the largest ones, which keep `min_count` workers and a quorum.
 
     A donor's workers are drawn uniformly, so neither a worker's speed nor its conduct selects it.
     """
     capacities, counts = census.list_capacities(), list(map(len, census.weights))
     threshold = SHORTAGE_FRACTION * statistics.fmean(capacities or [0.0])
-    short = [i for i, count in enumerate(counts) if count < min_count or capacities[i] < threshold]
+    min_counts = [max(min_count, item.required_worker_count if item else 0) for item in reports]
+    short = [
+        i for i, count in enumerate(counts) if count < min_counts[i] or capacities[i] < threshold
+    ]
     if not short:
         return ()
     online = [_list_online_workers(ledger, *item) for item in enumerate(reports)]
@@ -101,14 +104,16 @@ def plan_moves(
         movable = [
             w for w in workers if not (w.is_suspect or ledger.workers[w.worker_id].is_pinned)
         ]
-        spare_count = 0 if stage_index in short else max(len(workers) - min_count, 0)
+        spare_count = 0 if stage_index in short else max(len(workers) - min_counts[stage_index], 0)
         candidates[stage_index] = generator.sample(movable, min(spare_count, len(movable)))
     moves = []
     while donors := [stage_index for stage_index in candidates if candidates[stage_index]]:
-        target = min(short, key=lambda index: (counts[index] >= min_count, capacities[index]))
+        target = min(
+            short, key=lambda index: (counts[index] >= min_counts[index], capacities[index])
+        )
         donor = max(generator.sample(donors, len(donors)), key=capacities.__getitem__)
         # The donor must stay at least as large as the target, or the worker could move back.
-        if counts[target] >= min_count and capacities[donor] - capacities[target] < 2:
+        if counts[target] >= min_counts[target] and capacities[donor] - capacities[target] < 2:
             break
         worker = candidates[donor].pop()
         weight = census.weights[donor].get(worker.worker_id, 1.0)

@@ -76,6 +76,6 @@ class WorkerRegistry:
         if state.is_paused or state.committed_step_count >= config.training.step_count:
             return ()
         start_count = 0 if state.attempt_count else config.scheduling.min_workers_per_stage
-        min_count = max(config.verification.min_live_workers, start_count)
+        min_count = max(config.verification.min_worker_count, start_count)
         reports = self._list_stage_reports()
         return plan_moves(state, reports, self._census, min_count, self._generator)

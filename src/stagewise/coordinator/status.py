@@ -42,7 +42,8 @@ def create_run_status(
         for stage_index in range(len(ledger.stages))
     ]
     eligible_counts = list(map(len, ledger.eligible_worker_ids))
-    shortages = find_worker_shortages(stages, eligible_counts, config.verification.min_live_workers)
+    required_counts = [report.required_worker_count if report else 0 for report in reports]
+    shortages = find_worker_shortages(stages, eligible_counts, required_counts)
     target_step_count = config.training.step_count
     remaining_count = max(0, target_step_count - ledger.committed_step_count)
     step = min(ledger.committed_step_count, target_step_count - 1)

@@ -56,7 +56,8 @@ def _convert_value(key: str, value: Any, annotation: Any) -> Any:
             _convert_value(f"{key}[{index}]", item, item_annotation)
             for index, item in enumerate(value)
         )
-    is_choice = isinstance(expected, inspect.LiteralType) and isinstance(value, str)
+    types = expected.types if isinstance(expected, inspect.UnionType) else (expected,)
+    is_choice = isinstance(value, str) and inspect.LiteralType in map(type, types)
     try:
         return msgspec.convert(value.lower() if is_choice else value, annotation, strict=False)
     except msgspec.ValidationError:
@@ -67,7 +68,10 @@ def describe_type(expected: inspect.Type) -> str:
     """Return a noun phrase for the values that a setting accepts."""
     match expected:
         case inspect.UnionType():
-            return describe_type(expected.types[0])
+            types = (item for item in expected.types if not isinstance(item, inspect.NoneType))
+            return ", or ".join(map(describe_type, types))
+        case inspect.LiteralType(values=[value]):
+            return format_value(value)
         case inspect.LiteralType():
             return "one of " + ", ".join(map(format_value, expected.values))
         case inspect.IntType():

@@ -81,6 +81,10 @@ class StageDetector:
     def is_suspect(self, worker_id: int) -> bool:
         return eviction_policy.is_suspect(self.get_record(worker_id), self.attempt_number)
 
+    def has_strike_since(self, worker_id: int, attempt: AttemptId) -> bool:
+        """Return whether the worker got a strike after `attempt` may have sent it a task."""
+        return eviction_policy.has_strike_since(self.get_record(worker_id), attempt.number)
+
     def count_extra_auditors(self, worker_id: int) -> int:
         return eviction_policy.count_extra_auditors(self.get_record(worker_id), self.attempt_number)
 
@@ -138,7 +142,7 @@ class StageDetector:
 
     def reset_baselines(self) -> None:
         """Forget what describes the weights, after they were replaced. The records stay."""
-        self.state = DetectorState(records=self.state.records)
+        self.state = DetectorState(records=self.state.records, members=self.state.members)
 
     def encode_state(self) -> bytes:
         return encode_state(self.state)

@@ -25,6 +25,8 @@ class DetectorState(msgspec.Struct):
     """The running average of `compute_claim_log_norm`."""
     records: dict[int, WorkerRecord] = {}
     """By worker ID. A worker without a failure has none."""
+    members: dict[int, int] | None = None
+    """See `membership.Members`. None before the first commit."""
     loaded_version: int | None = None
     """The weight version at which a verifier last loaded the stage."""
 

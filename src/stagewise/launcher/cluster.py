@@ -187,8 +187,9 @@ class LocalCluster:
         worker_count = config.local.workers_per_stage
         scheduling = replace(config.scheduling, min_workers_per_stage=worker_count)
         # The operator trusts this machine, so it may have one worker for each stage.
-        min_count = min(config.verification.min_live_workers, worker_count)
-        verification = replace(config.verification, min_live_workers=min_count)
+        verification = config.verification
+        if worker_count < verification.min_worker_count:
+            verification = replace(verification, min_live_workers=worker_count)
         self.config = replace(
             config, cluster=cluster, scheduling=scheduling, verification=verification
         )

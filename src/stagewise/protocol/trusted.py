@@ -173,6 +173,8 @@ class StageReport(msgspec.Struct, frozen=True):
     """None if the stage can run an attempt."""
     workers: list[WorkerReport]
     is_loaded: bool = False
+    required_worker_count: int = 0
+    """The stage stalls with fewer live workers."""
 
 
 class Capacity(msgspec.Struct, frozen=True):

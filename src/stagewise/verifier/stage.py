@@ -5,6 +5,7 @@ import msgspec
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
+from stagewise.detection.membership import count_members, update_members
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import AttemptId, BlobId
@@ -75,7 +76,6 @@ class Stage:
     ) -> FlowReport:
         """Open the attempt, and run its flow."""
         pool = self.workers.pool
-        pool.enrolled_count = len(ledger.eligible_worker_ids[plan.stage_index])
         pool.capacity.typical_uplink = plan.typical_uplink
         replica = self.workers.prepare_attempt(plan.weight_version)
         tasks = StageTasks(
@@ -117,6 +117,7 @@ class Stage:
         update = await run_blocking(apply_gradient, *arguments, len(admitted))
         if divergence := await run_blocking(find_divergence, self.state, update.state):
             raise RequestError("stalled", DIVERGENCE_PREFIX + divergence)
+        self._update_members(attempt, ledger)
         detector_state = self._update_detector(attempt, admitted)
         accepted_counts, audited_counts = attempt.count_contributions(), attempt.count_audits()
         contributors, auditors = tuple(sorted(accepted_counts)), tuple(sorted(audited_counts))
@@ -162,6 +163,7 @@ class Stage:
         for worker_id in sorted(eligible_ids.intersection(ledger.moved_records)):
             self._detector.import_record(worker_id, ledger.moved_records[worker_id])
         self.workers.disconnect_ineligible(eligible_ids)
+        self.workers.pool.member_count = count_members(self._detector.state.members, eligible_ids)
         self.workers.accepted_counts = ledger.accepted_microbatch_counts
         self.workers.audited_counts = ledger.audited_microbatch_counts
         for attempt_id in list(self._attempts):
@@ -185,7 +187,10 @@ class Stage:
             # After an eviction, the stage may never reach `min_workers_per_stage` again.
             is_first_attempt = ledger.attempt_count == 0 and not ledger.evictions
             cause = workers.find_stall_cause(enrolled_count, is_first_attempt)
-        return StageReport(cause, workers.report_workers(), is_loaded=True)
+        required_count = workers.pool.quorum.required_count
+        return StageReport(
+            cause, workers.report_workers(), is_loaded=True, required_worker_count=required_count
+        )
 
     def _start_shadow_shares(self, attempt: OpenAttempt) -> None:
         if self._shadow_sources.work_items:
@@ -201,6 +206,15 @@ class Stage:
         if attempt not in self._attempts:
             raise RequestError("stalled", "the verifier restarted during the attempt")
         return self._attempts[attempt]
+
+    def _update_members(self, attempt: OpenAttempt, ledger: LedgerState) -> None:
+        links = self.workers.pool.list_live_links(attempt.tasks.replica_hash)
+        self._detector.state.members = update_members(
+            self._detector.state.members,
+            ledger.eligible_worker_ids[self._layout.stage_index],
+            {link.worker_id for link in links},
+            ledger.committed_step_count + ledger.discarded_step_count,
+        )
 
     def _update_detector(self, attempt: OpenAttempt | None, clean: list[int]) -> bytes:
         """Let `clean` enter the baselines, and return the detector state."""

@@ -22,8 +22,6 @@ no such limit, because the terms of its tokens cancel at an optimum."""
 MAX_IMPRECISION = TOLERANCE / 4
 """A contradiction needs one result twice this far from the truth. Honest results are within this
 distance of each other, or within the effect of the perturbation."""
-MAX_OFFLINE_POPULATION = 30
-"""Workers that left stay enrolled, so they raise the quorum only up to that of this many."""
 
 Distances = Mapping[int, Mapping[int, float]]
 """Between the results of two workers, by their IDs."""
@@ -48,11 +46,8 @@ class DisputeOutcome(NamedTuple):
     is_reproducible: bool
     imprecise_ids: list[int]
     """The workers that differ from a quorum, even if by too little for a strike."""
-
-
-def compute_quorum(enrolled_count: int, connected_count: int) -> int:
-    """Return a number of workers that includes an honest one, if at most a third are hostile."""
-    return max(2, max(min(enrolled_count, MAX_OFFLINE_POPULATION), connected_count) // 3 + 1)
+    vote_count: int
+    """The workers that agree with the claim, including the claimant."""
 
 
 def does_review_confirm(claim: Claim, review: Review) -> bool:
@@ -115,7 +110,9 @@ def _count_votes(claim: Claim, reviews: Mapping[int, Review], quorum: int) -> Di
     is_refuted = claim.worker_id in outvoted
     is_confirmed = not is_refuted and 2 * vote_count > len(reviews) + 1
     is_final = is_refuted or (vote_count >= majority and bool(is_explained or imprecise_ids))
-    return DisputeOutcome(is_confirmed, is_final, outvoted, is_reproducible, imprecise_ids)
+    return DisputeOutcome(
+        is_confirmed, is_final, outvoted, is_reproducible, imprecise_ids, vote_count
+    )
 
 
 def _find_imprecise(

@@ -90,7 +90,7 @@ def find_auditors(history: History, step: CommittedStep, stage_index: int) -> di
 
 def _check_audits(history: History, step: CommittedStep) -> Iterator[str]:
     verification, attempt = history.config.verification, step.commit.attempt
-    if verification.audit_fraction == 1 and verification.min_live_workers > 1:
+    if verification.audit_fraction == 1 and verification.min_worker_count > 1:
         for stage_index in range(len(step.commit.stages)):
             for index, names in find_auditors(history, step, stage_index).items():
                 if not names:

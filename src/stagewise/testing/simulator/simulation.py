@@ -202,7 +202,7 @@ class Simulation:
         excluded = {machine.name, *self._get_evicted_names(), *cluster.attacks}
         return all(
             sum(worker.name not in excluded for worker in workers)
-            >= cluster.config.verification.min_live_workers
+            >= cluster.config.verification.min_worker_count
             for workers in cluster.stage_workers
         )
 

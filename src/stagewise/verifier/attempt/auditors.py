@@ -7,7 +7,7 @@ end no confirmation. A contradiction goes to a quorum, and then to every worker 
 import asyncio
 import dataclasses
 import statistics
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 
 import msgspec
 import numpy as np
@@ -16,7 +16,6 @@ from stagewise.detection.audits.claims import TOLERANCE, Claim
 from stagewise.detection.audits.disputes import (
     DisputeOutcome,
     Review,
-    compute_quorum,
     does_review_confirm,
     evaluate_dispute,
 )
@@ -29,6 +28,10 @@ RESERVE_WEIGHT = 4
 """Workers without admitted work are drawn more often, but not always: they may be the colluders."""
 MIN_AUDIT_SECONDS = 0.01
 """Shorter transfers count as equal."""
+REPAIR_ADVICE = (
+    "If this persists, add workers, or evict the faulty ones and lower "
+    "verification.min_live_workers if you trust the remaining ones"
+)
 
 
 class Auditors:
@@ -37,6 +40,11 @@ class Auditors:
     def __init__(self, tasks: StageTasks) -> None:
         self._tasks = tasks
         self._pool = tasks.pool
+        self.quorum = tasks.pool.quorum
+        """Fixed for the attempt, because later members do not get its weights."""
+        self.has_undecided_dispute = False
+        self.draw_count = 0
+        """The auditors that were drawn so far."""
         self._refuted: set[tuple[int, str]] = set()
         """The worker and the result name of each claim that a quorum has refuted."""
         self._dispute_locks: dict[int, asyncio.Lock] = {}
@@ -51,22 +59,35 @@ class Auditors:
         case.reviews = {key: item for key, item in case.reviews.items() if not is_evicted(key)}
         while not (disputed := _find_contradicted(case)):
             missing_count = auditor_count - sum(not is_suspect(key) for key in case.reviews)
-            if not (links := self._draw_auditors(case, missing_count)):
+            has_quorum = 1 + len(case.reviews) >= self.quorum.required_count
+            if not (links := self._draw_auditors(case, missing_count, not has_quorum)):
                 break
             await self.request_reviews(case, links)
         if disputed:
             # One dispute settles the worker's other groups too.
             async with self._dispute_locks.setdefault(disputed[0].worker_id, asyncio.Lock()):
                 return await self._settle_dispute(case, disputed)
-        if case.reviews:
+        if not self._are_all_suspects(case.reviews) and (missing_count <= 0 or has_quorum):
             for worker_id in case.declined_ids:
                 self._pool.detector.add_failure(worker_id)
             return []
-        if not case.asked_ids and self._tasks.verification.min_live_workers == 1:
+        if self.quorum.required_count == 1 and (case.reviews or not case.asked_ids):
             return []
-        if self._are_all_suspects(case.declined_ids):
-            self.problem = "no other worker answered the audits"
+        if case.reviews or self._are_all_suspects(case.declined_ids):
+            self.problem = f"too few workers without a strike answered the audits. {REPAIR_ADVICE}"
         return case.claims
+
+    def count_refuted_workers(self) -> int:
+        return len({worker_id for worker_id, _ in self._refuted})
+
+    async def add_auditors(self, cases: list[AuditCase], excluded_ids: Set[int]) -> set[int]:
+        """Have a different further worker review each case. Return the IDs of those asked."""
+        drawn: dict[int, tuple[AuditCase, list[WorkerLink]]] = {}
+        for case in cases:
+            if links := self._draw_auditors(case, 1, True, excluded_ids | drawn.keys()):
+                drawn[links[0].worker_id] = case, links
+        await asyncio.gather(*(self.request_reviews(*item) for item in drawn.values()))
+        return set(drawn)
 
     async def request_reviews(
         self, case: AuditCase, links: list[WorkerLink], is_dispute: bool = False
@@ -90,6 +111,7 @@ class Auditors:
         if is_dispute:
             seed = self._tasks.host.random.getrandbits(63)
             request = msgspec.structs.replace(request, perturbation_seed=seed)
+        self.draw_count += link.worker_id not in case.asked_ids
         case.asked_ids.add(link.worker_id)
         return link.send_request(request, Measurements, _compute_cost(case, row_count))
 
@@ -109,7 +131,7 @@ class Auditors:
     async def _settle_dispute(self, case: AuditCase, disputed: list[Claim]) -> list[Claim]:
         if all((claim.worker_id, claim.result_name) in self._refuted for claim in disputed):
             return disputed
-        quorum = self._compute_quorum()
+        quorum = self.quorum.size
         first_auditors = [
             link
             for link in self._pool.list_live_links(case.request.replica_hash)
@@ -124,7 +146,7 @@ class Auditors:
                 break
         for claim, outcome in outcomes.items():
             self._apply_outcome(case, claim, outcome)
-        return [claim for claim, outcome in outcomes.items() if not outcome.is_confirmed]
+        return [claim for claim, outcome in outcomes.items() if not self._is_confirmed(outcome)]
 
     async def _poll_reviewers(
         self, case: AuditCase, reviewers: list[WorkerLink], quorum: int
@@ -148,13 +170,14 @@ class Auditors:
                 task.cancel()
         return outcomes
 
-    def _compute_quorum(self) -> int:
-        return compute_quorum(self._pool.enrolled_count, len(self._pool.links))
+    def _is_confirmed(self, outcome: DisputeOutcome) -> bool:
+        """Colluders can be a majority of the workers that answer, but not a quorum."""
+        return outcome.is_confirmed and outcome.vote_count >= self.quorum.required_count
 
     def _find_violating_quorum(self) -> set[int]:
         """Return the connected workers that send violations, or none if they are no quorum."""
         worker_ids = self._pool.detector.violation_attempts.keys() & self._pool.links
-        return worker_ids if len(worker_ids) >= self._compute_quorum() else set()
+        return worker_ids if len(worker_ids) >= self.quorum.size else set()
 
     def _are_all_suspects(self, worker_ids: Iterable[int]) -> bool:
         """Suspects alone neither end the search for an auditor nor establish a divergence."""
@@ -175,47 +198,63 @@ class Auditors:
         if claim.worker_id in outcome.outvoted:
             self._refuted.add((claim.worker_id, claim.result_name))
             self.problem = f"worker {claim.worker_id} sent a wrong {claim.result_name}"
-        elif not outcome.is_confirmed and (
+        elif not self._is_confirmed(outcome) and (
             outcome.is_reproducible or self._are_all_suspects(case.reviews)
         ):
             self._pool.detector.add_failure(claim.worker_id)
-            self.problem = f"workers disagree on one {claim.result_name}, and no quorum decides it"
+            self.has_undecided_dispute = True
+            self.problem = (
+                f"workers disagree on the {claim.result_name} of worker {claim.worker_id}, and no "
+                f"quorum decides it. {REPAIR_ADVICE}"
+            )
 
     def _draw_auditors(
-        self, case: AuditCase, count: int, is_last_resort: bool = False
+        self,
+        case: AuditCase,
+        count: int,
+        is_last_resort: bool = False,
+        excluded_ids: Set[int] = frozenset(),
     ) -> list[WorkerLink]:
         """Draw up to `count` more peers. Slow or unreliable ones are asked only if needed."""
         if count <= 0:
             return []
-        pool, excluded = self._pool, case.asked_ids | case.claimant_ids
+        pool, excluded = self._pool, case.asked_ids | case.claimant_ids | excluded_ids
         live = pool.list_live_links(case.request.replica_hash)
         prompt = pool.select_prompt_links(live)
-        tiers = [pool.select_reliable_links(prompt)]
+        tiers = [pool.select_reliable_links(prompt), prompt, live]
+        if self._are_all_suspects(case.reviews):
+            # A tier that is no quorum with the claimant can consist of its allies.
+            tiers = [tier for tier in tiers if tier is live or self._is_quorum(case, tier)]
+        elif not is_last_resort:
+            del tiers[1:]
         is_violation = any(claim.is_violation for claim in case.claims)
         if is_violation and (violator_ids := self._find_violating_quorum()):
             # Their contradictions keep the other workers in backoff.
             tiers.insert(0, [link for link in live if link.worker_id not in violator_ids])
-        if is_last_resort or self._are_all_suspects(case.reviews):
-            tiers += (prompt, live)
         tiers = [[link for link in tier if link.worker_id not in excluded] for tier in tiers]
         candidates = next(filter(None, tiers), [])
         weights = self._weigh_auditors(candidates, _compute_cost(case, 1))
         generator = self._tasks.host.random
         return sorted(candidates, key=lambda link: generator.expovariate(weights[link]))[:count]
 
+    def _is_quorum(self, case: AuditCase, links: list[WorkerLink]) -> bool:
+        worker_ids = case.claimant_ids.union(link.worker_id for link in links)
+        return len(worker_ids) >= self.quorum.required_count
+
     def _weigh_auditors(
         self, links: list[WorkerLink], cost: RequestCost
     ) -> dict[WorkerLink, float]:
-        """Avoid workers that would answer late. Speed above the median gains no weight."""
+        """Avoid workers that would answer late. Half of them, and a quorum, get full weight."""
         seconds = {
             link: MIN_AUDIT_SECONDS
             + link.compute_transfer_seconds(cost)
             + sum(request.cost.request_size for request in link.pending) / link.downlink
             for link in links
         }
-        median = statistics.median(seconds.values() or [0])
+        ascending = sorted(seconds.values()) or [0]
+        reference = max([statistics.median(ascending), *ascending[: self.quorum.size - 1]])
         return {
-            link: min(1, median / seconds[link]) ** 3
+            link: min(1, reference / seconds[link]) ** 3
             * (1 if link.worker_id in self._pool.selected else RESERVE_WEIGHT)
             for link in links
         }

@@ -11,7 +11,6 @@ import numpy as np
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.detection.audits.claims import MIN_UNIT, TOLERANCE
-from stagewise.detection.audits.disputes import compute_quorum
 from stagewise.detection.audits.measurements import (
     BUCKET_SIZE,
     PROJECTION_COUNT,
@@ -58,9 +57,9 @@ def draw_groups(tasks: StageTasks, share: list[WorkItem]) -> list[list[WorkItem]
 
     If neither can occur, consecutive groups as large as the link allows cost less processor time.
     """
-    quorum = compute_quorum(tasks.pool.enrolled_count, len(tasks.pool.links))
     size = min(tasks.count_transferable(share[0].link), -(-len(share) // 2))
-    if quorum == 2 and tasks.verification.audit_fraction == 1 and size > MAX_GROUP_SIZE:
+    has_honest_auditors = tasks.pool.quorum.size == 2 and tasks.verification.audit_fraction == 1
+    if has_honest_auditors and size > MAX_GROUP_SIZE:
         return [share[start : start + size] for start in range(0, len(share), size)]
     return split_into_groups(tasks.host.random.sample(share, len(share)))
 

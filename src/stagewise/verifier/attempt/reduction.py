@@ -12,6 +12,7 @@ from collections.abc import Container
 from torch import Tensor
 
 from stagewise.numerics.parallel import get_task_thread_count, map_tasks
+from stagewise.protocol.base import RequestError
 from stagewise.protocol.trusted import ReduceReport
 from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.attempt.gradient_sum import (
@@ -84,11 +85,10 @@ class Reduction:
             if all(work.microbatch in admitted_set for work in audit.share)
         ]
         covered = self._rejected | {work.microbatch for audit in current for work in audit.share}
-        self.accepted = []
-        async with asyncio.TaskGroup() as group:
-            for audit in current:
-                group.create_task(self._apply_verdict(audit))
-            await self._collect_uploads([index for index in admitted if index not in covered])
+        is_settled = await self._verify_shares(current, [i for i in admitted if i not in covered])
+        asked_ids: set[int] = set()
+        while not self._rejected and (not is_settled or await self._complete_quorum(asked_ids)):
+            is_settled = await self._verify_shares(self.accepted, [])
         squared_norm = loss_sum = 0.0
         if not self._rejected:
             self.gradient_sum, squared_norm, loss_sum = await self._tasks.host.run_blocking(
@@ -104,6 +104,47 @@ class Reduction:
         return ReduceReport(
             sorted(self._rejected), added_workers, squared_norm, loss_sum, decisions, *held_out
         )
+
+    async def _verify_shares(self, audits: list[ShareAudit], microbatches: list[int]) -> bool:
+        """Decide `audits` again, and collect the uploads of `microbatches`.
+
+        Return False if that drew an auditor, whose review can change the other verdicts.
+        """
+        self.accepted, draw_count = [], self._auditors.draw_count
+        async with asyncio.TaskGroup() as group:
+            for audit in audits:
+                group.create_task(self._apply_verdict(audit))
+            await self._collect_uploads(microbatches)
+        return self._auditors.draw_count == draw_count
+
+    async def _complete_quorum(self, asked_ids: set[int]) -> bool:
+        """Return False if a quorum has confirmed the step. Otherwise ask more workers, or refuse.
+
+        Each of them audits a random group, and is added to `asked_ids`.
+        """
+        quorum, worker_ids = self._auditors.quorum, self._collect_confirming_ids()
+        if (missing_count := quorum.required_count - len(worker_ids)) <= 0:
+            return False
+        sizes = [len(audit.share) for audit in self.accepted]
+        audits = self._tasks.host.random.choices(self.accepted, sizes, k=missing_count)
+        cases = [await audit.draw_case() for audit in audits]
+        if not (drawn_ids := await self._auditors.add_auditors(cases, worker_ids | asked_ids)):
+            raise RequestError("stalled", quorum.describe_shortage(len(worker_ids), "answered"))
+        asked_ids |= drawn_ids
+        return True
+
+    def _collect_confirming_ids(self) -> set[int]:
+        """Return the workers that count toward the quorum of the step.
+
+        A contributor confirms no other's share, except through the cohort's statistics, on which
+        a run with `audit_fraction` below 1 relies.
+        """
+        cases = (case for audit in self.accepted for case in audit.list_cases())
+        auditor_ids = {worker_id for case in cases for worker_id in case.reviews}
+        contributor_ids = {audit.link.worker_id for audit in self.accepted}
+        if len(contributor_ids) == 1 or self._tasks.verification.audit_fraction < 1:
+            return auditor_ids | contributor_ids
+        return auditor_ids
 
     def _audit_others(self, microbatches: Container[int]) -> None:
         work_items = self._shares.work_items

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
+from stagewise.detection.membership import compute_quorum
 from stagewise.detection.uploads.checksum import list_checkable_codecs
 from stagewise.protocol.base import Done
 from stagewise.protocol.records import AttemptId
@@ -64,7 +65,10 @@ class WorkerPool:
         self.links: dict[int, WorkerLink] = {}
         self.selected: dict[int, WorkerLink] = {}
         """The workers that get admitted work in the next attempt."""
-        self.enrolled_count = 0
+        self.member_count = 0
+        """As of the last commit."""
+        self.quorum = compute_quorum(0, config.verification)
+        """Of the next attempt."""
         self.flow_seconds = 0.0
         self._attempts: list[ActiveWorkers] = []
 
@@ -102,7 +106,7 @@ class WorkerPool:
         budget_seconds = compute_transfer_budget(
             [link.downlink / MAX_DELTA_RATIO for link in links],
             self._download_size,
-            max(self._config.verification.min_live_workers, len(links) // 3),
+            max(self._config.verification.min_worker_count, len(links) // 3),
             max(FREE_TRANSFER_SECONDS, FREE_DELTA_FLOW_FRACTION * flow_seconds),
         )
         return [link for link in links if self._download_size <= link.downlink * budget_seconds]
@@ -123,6 +127,7 @@ class WorkerPool:
     def select_workers(self, replica_hash: str) -> None:
         """Select the reliable workers whose upload fits the budget."""
         live = [link for link in self.list_live_links(replica_hash) if not link.is_draining]
+        self.quorum = compute_quorum(max(self.member_count, len(live)), self._config.verification)
         prompt = self.select_prompt_links(live)
         # An unreliable worker is better than none: its results are checked like any other.
         candidates = self.select_reliable_links(prompt) or prompt
@@ -179,7 +184,7 @@ class WorkerPool:
         attempts = [active for active in self._attempts if link in active]
         if is_unresponsive:
             return spare_count > 0
-        min_count = max(len(self.links) / 2, self._config.verification.min_live_workers)
+        min_count = max(len(self.links) / 2, self.quorum.required_count)
         return spare_count >= min_count and all(
             2 * (len(active.links) - 1) >= len(active.initial_links) for active in attempts
         )

@@ -121,7 +121,8 @@ class StageWorkers:
         ready_count = _count_ready_links(live)
         joined_count = sum(link.is_measured for link in self.pool.links.values())
         start_count = self._config.scheduling.min_workers_per_stage
-        min_count = self._config.verification.min_live_workers
+        shortage = self._select_workers(self.feed.replica_hash)
+        min_count = self.pool.quorum.required_count
         if is_first_attempt and joined_count < start_count:
             required_count = max(start_count, min_count)
             return f"waiting for workers: {joined_count} of {required_count} have joined"
@@ -130,7 +131,7 @@ class StageWorkers:
             link.replica_hashes for link in self.pool.links.values()
         ):
             return f"{len(live)} of {joined_count} workers have downloaded the weights"
-        if (shortage := self._select_workers(self.feed.replica_hash)) is not None:
+        if shortage is not None:
             return shortage
         if asyncio.get_running_loop().time() < self._settle_time:
             if not self.pool.flow_seconds and len(live) < SETTLED_FRACTION * enrolled_count:
@@ -159,11 +160,8 @@ class StageWorkers:
         ready_count = _count_ready_links(live)
         if not self.pool.selected:
             return NO_WORKER_CAUSE
-        if ready_count < (min_count := self._config.verification.min_live_workers):
-            return (
-                f"too few workers to check each other: {ready_count} live, and "
-                f"verification.min_live_workers is {min_count}"
-            )
+        if ready_count < self.pool.quorum.required_count:
+            return self.pool.quorum.describe_shortage(ready_count, "are live")
         return None
 
     def _get_state(self, link: WorkerLink) -> WorkerState:

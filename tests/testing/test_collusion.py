@@ -1,0 +1,159 @@
+"""P6 in the harness: workers that confirm each other's forgeries are no quorum."""
+
+import pytest
+
+from stagewise.detection import membership
+from stagewise.protocol.status import EvictWorker
+from stagewise.testing.attack import parse_attack_spec
+from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.scheduling.pool import WorkerPool
+from tests.testing.harness_runs import create_harness
+
+NINE_WORKERS = (
+    *("model.stage_count=2", "model.layer_count=2", "local.workers_per_stage=9"),
+    *("training.microbatch_count=16", "training.overlap_ramp_steps=0"),
+)
+COLLUDERS = "drift,size=0.005,reviewer=confirm,stage=0,count=3"
+
+
+def list_honest_workers(harness):
+    return [worker for worker in harness.cluster.list_workers(0) if not worker.record.attack]
+
+
+def get_worker_ids(harness, workers):
+    names = {worker.record.name for worker in workers}
+    identities = harness.totals.state.workers
+    return {key for key, identity in identities.items() if identity.invitation_id in names}
+
+
+def kill_workers(workers):
+    for worker in workers:
+        worker.machine.kill_process()
+
+
+def assert_stalled(harness, cause, seconds=30):
+    end_time = harness.virtual_seconds + seconds
+    harness.run_until(lambda: harness.virtual_seconds > end_time)
+    [stall] = harness.get_status().stalls
+    assert stall.stage_index == 0 and cause in stall.cause, stall
+    assert_no_damage(harness)
+
+
+def assert_commits(harness, step_count=3):
+    expected_count = harness.totals.step_count + step_count
+    harness.run_steps(expected_count)
+    assert harness.totals.step_count >= expected_count
+    assert_no_damage(harness)
+
+
+def assert_no_damage(harness):
+    for record in harness.get_worker_records():
+        assert record.corrupted_microbatch_count + record.corrupted_upload_count == 0, record
+        assert not record.is_false_eviction, record
+
+
+@pytest.mark.parametrize("step_count", [0, 3])
+def test_colluders_alone_stall_across_a_restart_until_honest_workers_return(
+    monkeypatch, step_count
+):
+    monkeypatch.setattr(membership, "MAX_ABSENT_COMMIT_COUNT", 5)
+    with create_harness(*NINE_WORKERS) as harness:
+        harness.run_until(lambda: harness.totals.step_count >= step_count)
+        harness.add_attacks([COLLUDERS])
+        kill_workers(list_honest_workers(harness))
+        assert_stalled(harness, "3 of 9 members are live, and a step needs 4")
+        for machine in harness.cluster.verifiers:
+            machine.kill_process()
+            machine.schedule_start(0.1)
+        assert_stalled(harness, "3 of 9 members are live, and a step needs 4")
+        for worker in list_honest_workers(harness):
+            worker.machine.start_process()
+        assert_commits(harness)
+
+
+def test_colluders_cannot_overrule_the_only_live_honest_worker():
+    with create_harness(*NINE_WORKERS) as harness:
+        harness.run_steps(3)
+        harness.add_attacks([COLLUDERS])
+        kill_workers(list_honest_workers(harness)[1:])
+        harness.run_steps(20, max_refusal_count=15)
+        assert_no_damage(harness)
+
+
+def test_connected_workers_that_answer_nothing_complete_no_quorum():
+    with create_harness(*NINE_WORKERS) as harness:
+        harness.run_steps(3)
+        harness.add_attacks([COLLUDERS])
+        for worker in list_honest_workers(harness):
+            worker.alter_results(parse_attack_spec("withhold,reviewer=withhold"))
+        assert_stalled(harness, "answered", seconds=100)
+
+
+@pytest.mark.parametrize("method_name", ["select_prompt_links", "select_reliable_links"])
+@pytest.mark.parametrize("audit_fraction", [0, 1])
+def test_slow_or_unreliable_workers_audit_if_the_others_are_no_quorum(
+    monkeypatch, method_name, audit_fraction
+):
+    with create_harness(*NINE_WORKERS, f"verification.audit_fraction={audit_fraction}") as harness:
+        harness.run_steps(1)
+        harness.add_attacks([f"{COLLUDERS},start_step=8"])
+        honest_ids = get_worker_ids(harness, list_honest_workers(harness))
+        monkeypatch.setattr(
+            WorkerPool,
+            method_name,
+            lambda _, links: [link for link in links if link.worker_id not in honest_ids] or links,
+        )
+        assert_commits(harness, step_count=12)
+
+
+def test_forgeries_that_colluders_confirmed_are_audited_again_after_a_dispute(monkeypatch):
+    overrides = ("training.max_steps_in_flight=1", "scenario.attacker_links=fastest")
+    with create_harness(*NINE_WORKERS, *overrides) as harness:
+        harness.run_steps(3)
+        harness.add_attacks([COLLUDERS])
+        honest_ids = get_worker_ids(harness, list_honest_workers(harness))
+        exposed_id, *allied_ids = harness.totals.state.eligible_worker_ids[0] - honest_ids
+
+        def weigh_auditors(auditors, links, cost):
+            """Only `exposed_id` gets honest auditors. A claimant is not among `links`."""
+            is_candidate = any(link.worker_id == exposed_id for link in links)
+            preferred_ids = allied_ids if is_candidate else honest_ids
+            return {link: 1 if link.worker_id in preferred_ids else 1e-9 for link in links}
+
+        monkeypatch.setattr(Auditors, "_weigh_auditors", weigh_auditors)
+        assert_commits(harness)
+
+
+def test_eviction_of_departed_workers_ends_the_stall():
+    with create_harness(*NINE_WORKERS) as harness:
+        harness.run_steps(3)
+        kill_workers(departed := list_honest_workers(harness)[2:])
+        assert_stalled(harness, "evict those that will not return")
+        for worker_id in get_worker_ids(harness, departed[:4]):
+            harness.call_coordinator(EvictWorker(worker_id, "departed"))
+        assert_commits(harness)
+
+
+def test_min_live_workers_replaces_the_quorum():
+    with create_harness(*NINE_WORKERS, "verification.min_live_workers=2") as harness:
+        harness.run_steps(3)
+        kill_workers(list_honest_workers(harness)[2:])
+        assert_commits(harness, step_count=8)
+
+
+def test_gradual_departure_lowers_the_quorum(monkeypatch):
+    monkeypatch.setattr(membership, "MAX_ABSENT_COMMIT_COUNT", 5)
+    with create_harness(*NINE_WORKERS) as harness:
+        harness.run_steps(3)
+        for live_count in (4, 2):
+            kill_workers(list_honest_workers(harness)[live_count:])
+            assert_commits(harness, step_count=8)
+
+
+def test_second_honest_worker_ends_the_stall_of_three_attackers_among_four():
+    with create_harness(*NINE_WORKERS, "local.workers_per_stage=4") as harness:
+        harness.run_steps(3)
+        harness.add_attacks(["zeros,stage=0,count=3"])
+        assert_stalled(harness, "add workers")
+        harness.cluster.add_worker(0)
+        assert_commits(harness)
