@@ -25,7 +25,7 @@ class Run:
         genesis = Genesis("run", ModelConfig(stage_count=stage_count))
         self.state = create_state([genesis, Enrolment(workers)])
         self.online = {key: WorkerReport(key, "active", 1e6) for key in self.state.workers}
-        self.loading_stages = set()
+        self.loading_stages, self.required_worker_count = set(), 0
         self.census, self.now = WorkerCensus(), 0
         self.advance_time(0)
 
@@ -40,6 +40,7 @@ class Run:
                 None,
                 [self.online[key] for key in sorted(keys & self.online.keys())],
                 index not in self.loading_stages,
+                self.required_worker_count,
             )
             for index, keys in enumerate(self.state.eligible_worker_ids)
         ]
@@ -69,6 +70,14 @@ def test_only_a_large_loss_is_spread_over_all_stages(lost_count, min_count):
     run.remove_workers(range(lost_count))
     run.advance_time(TIMEOUT_SECONDS + 1)
     assert min(run.count_workers()) == min_count and not run.advance_time(1000)
+
+
+def test_donor_keeps_its_quorum():
+    run = Run(2, 30)
+    run.required_worker_count = 11
+    run.remove_workers(range(12, 60))
+    run.advance_time(TIMEOUT_SECONDS + 1)
+    assert run.count_workers() == [11, 1]
 
 
 def test_workers_of_a_loading_stage_are_not_replaced():

@@ -27,7 +27,7 @@ def test_groups_are_large_only_if_an_honest_peer_audits_each(
 ):
     tasks = mock.Mock(
         host=mock.Mock(random=random.Random(0)),
-        pool=mock.Mock(quorum=compute_quorum(member_count, VerificationConfig())),
+        pool=mock.Mock(quorum=compute_quorum(member_count, 2, VerificationConfig())),
         verification=mock.Mock(audit_fraction=audit_fraction),
         count_transferable=lambda link: transferable_count,
     )

@@ -21,14 +21,14 @@ class Quorum(NamedTuple):
 
     member_count: int
     size: int
-    """Outvotes a worker."""
+    """Outvotes a worker. It is also more than a third of the connected workers."""
     required_count: int
-    """Confirms a step. It is `size`, unless `verification.min_live_workers` is a number."""
+    """Confirms a step."""
 
     def describe_shortage(self, worker_count: int, state: str) -> str:
         """Return the cause of a stall in which only `worker_count` workers are in `state`."""
         repairs = ["Restart or add workers"]
-        if self.required_count == self.size and worker_count > 1:
+        if worker_count > 1 and self.required_count == _compute_size(self.member_count):
             repairs.append("evict those that will not return")
         repairs.append("lower verification.min_live_workers if you trust the remaining ones")
         return (
@@ -37,9 +37,14 @@ class Quorum(NamedTuple):
         )
 
 
-def compute_quorum(member_count: int, verification: VerificationConfig) -> Quorum:
-    size, configured_count = max(2, member_count // 3 + 1), verification.min_live_workers
-    return Quorum(member_count, size, size if configured_count == "auto" else configured_count)
+def compute_quorum(member_count: int, connected_count: int, config: VerificationConfig) -> Quorum:
+    min_count = config.min_live_workers
+    required_count = _compute_size(member_count) if min_count == "auto" else min_count
+    return Quorum(member_count, _compute_size(max(member_count, connected_count)), required_count)
+
+
+def _compute_size(worker_count: int) -> int:
+    return max(2, worker_count // 3 + 1)
 
 
 def count_members(members: Members | None, eligible_ids: Set[int]) -> int:
@@ -48,22 +53,29 @@ def count_members(members: Members | None, eligible_ids: Set[int]) -> int:
 
 
 def update_members(
-    members: Members | None, eligible_ids: Set[int], live_ids: Set[int], commit_count: int
+    members: Members | None,
+    eligible_ids: Set[int],
+    live_ids: Set[int],
+    prompt_ids: Set[int],
+    commit_count: int,
 ) -> dict[int, int]:
     """Return the members after a commit.
 
-    Each new member replaces the longest absent one, so turnover does not raise the quorum.
+    A worker joins once it is in `prompt_ids`, so that slow newcomers delay no step, and stays
+    while it is in `live_ids`. It replaces the longest absent member, so that turnover does not
+    raise the quorum.
     """
     if members is None:
         members = dict.fromkeys(eligible_ids, commit_count)
+    present_ids = prompt_ids | (live_ids & members.keys())
     absent = sorted(
         (last_count, worker_id)
         for worker_id, last_count in members.items()
-        if worker_id in eligible_ids and worker_id not in live_ids
+        if worker_id in eligible_ids and worker_id not in present_ids
     )
     retained = {
         worker_id: last_count
-        for last_count, worker_id in absent[len(live_ids - members.keys()) :]
+        for last_count, worker_id in absent[len(present_ids - members.keys()) :]
         if commit_count - last_count < MAX_ABSENT_COMMIT_COUNT
     }
-    return retained | dict.fromkeys(sorted(live_ids), commit_count)
+    return retained | dict.fromkeys(sorted(present_ids), commit_count)

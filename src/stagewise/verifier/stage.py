@@ -213,6 +213,7 @@ class Stage:
             self._detector.state.members,
             ledger.eligible_worker_ids[self._layout.stage_index],
             {link.worker_id for link in links},
+            {link.worker_id for link in self.workers.pool.select_prompt_links(links)},
             ledger.committed_step_count + ledger.discarded_step_count,
         )
 

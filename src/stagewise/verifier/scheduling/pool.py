@@ -67,7 +67,7 @@ class WorkerPool:
         """The workers that get admitted work in the next attempt."""
         self.member_count = 0
         """As of the last commit."""
-        self.quorum = compute_quorum(0, config.verification)
+        self.quorum = compute_quorum(0, 0, config.verification)
         """Of the next attempt."""
         self.flow_seconds = 0.0
         self._attempts: list[ActiveWorkers] = []
@@ -127,8 +127,9 @@ class WorkerPool:
     def select_workers(self, replica_hash: str) -> None:
         """Select the reliable workers whose upload fits the budget."""
         live = [link for link in self.list_live_links(replica_hash) if not link.is_draining]
-        self.quorum = compute_quorum(max(self.member_count, len(live)), self._config.verification)
         prompt = self.select_prompt_links(live)
+        member_count = max(self.member_count, len(prompt))
+        self.quorum = compute_quorum(member_count, len(self.links), self._config.verification)
         # An unreliable worker is better than none: its results are checked like any other.
         candidates = self.select_reliable_links(prompt) or prompt
         self.selected, self.capacity.depth = {}, len(self._attempts) + 1
