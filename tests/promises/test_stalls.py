@@ -161,15 +161,23 @@ def test_stage_with_only_attackers_commits_nothing(tmp_path, attack, stage_index
         assert [stall.stage_index for stall in status.stalls] == [stage_index], status.stalls
         for name in honest_workers:
             cluster.start_node(name)
-        if len(honest_workers) == 1:
-            repair_stage_with_one_honest_worker(cluster, stage_index)
+        # Noisy repetitions pass for rounding errors, so they confirm the honest weight gradient.
+        if len(honest_workers) == 1 and "weight_gradient" not in attack:
+            repair_stage_with_one_honest_worker(cluster, stage_index, *honest_workers)
         cluster.wait_for_steps(10)
     check_history(cluster)
 
 
-def repair_stage_with_one_honest_worker(cluster: RecordedCluster, stage_index: int) -> None:
+def repair_stage_with_one_honest_worker(
+    cluster: RecordedCluster, stage_index: int, honest_name: str
+) -> None:
     """No peer confirms that worker, so the stall lasts until the operator trusts it."""
-    status = wait_for_stall(cluster, stage_index, "verification.min_live_workers")
+    cluster.wait_until(
+        lambda status: find_worker(status, honest_name).state in ("active", "shadow")
+    )
+    status = cluster.wait_until(
+        lambda status: "min_live_workers" in (status.stages[stage_index].stall_cause or "")
+    )
     assert status.committed_step_count == 5
     for name in read_attack_plan(cluster.run_directory).attacks:
         cluster.evict_worker(find_worker(status, name).worker_id)

@@ -1,5 +1,7 @@
 """P6 in the harness: workers that confirm each other's forgeries are no quorum."""
 
+import asyncio
+
 import pytest
 
 from stagewise.detection import membership
@@ -7,6 +9,7 @@ from stagewise.protocol.status import EvictWorker
 from stagewise.testing.attack import parse_attack_spec
 from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.scheduling.pool import WorkerPool
+from stagewise.verifier.stage import Stage
 from tests.testing.harness_runs import create_harness
 
 NINE_WORKERS = (
@@ -49,7 +52,7 @@ def assert_commits(harness, step_count=3):
 def assert_no_damage(harness):
     for record in harness.get_worker_records():
         assert record.corrupted_microbatch_count + record.corrupted_upload_count == 0, record
-        assert not record.is_false_eviction, record
+        assert not record.is_false_eviction or record.evidence.check == "operator", record
 
 
 @pytest.mark.parametrize("step_count", [0, 3])
@@ -132,6 +135,26 @@ def test_eviction_of_departed_workers_ends_the_stall():
         for worker_id in get_worker_ids(harness, departed[:4]):
             harness.call_coordinator(EvictWorker(worker_id, "departed"))
         assert_commits(harness)
+
+
+def test_auditor_that_is_evicted_after_the_last_round_confirms_nothing(monkeypatch):
+    reduce_gradients = Stage.reduce_gradients
+
+    async def reduce_and_evict(stage, request):
+        report = await reduce_gradients(stage, request)
+        if request.stage_index == 0 and not auditor_ids:
+            attempt = stage._get_open_attempt(request.attempt)
+            auditor_ids.update(attempt.count_audits().keys() - attempt.count_contributions().keys())
+            await asyncio.sleep(1)
+        return report
+
+    auditor_ids = set()
+    with create_harness(*NINE_WORKERS, "training.max_steps_in_flight=1") as harness:
+        harness.run_steps(3)
+        monkeypatch.setattr(Stage, "reduce_gradients", reduce_and_evict)
+        harness.run_until(lambda: auditor_ids)
+        harness.call_coordinator(EvictWorker(min(auditor_ids), "a test"))
+        assert [harness.run_attempt(), harness.run_attempt()] == [False, True]
 
 
 def test_min_live_workers_replaces_the_quorum():

@@ -27,7 +27,7 @@ from stagewise.protocol.records import (
     encode_ranges,
 )
 from stagewise.protocol.settings import hash_config
-from stagewise.protocol.status import DIVERGENCE_PREFIX, Stall
+from stagewise.protocol.status import DIVERGENCE_PREFIX, REPAIR_ADVICE, Stall
 from stagewise.protocol.trusted import (
     Abort,
     Aborted,
@@ -242,7 +242,7 @@ class Attempt:
             problems.append("a worker was evicted")
         if (problem := next(filter(None, problems), None)) is not None:
             return Stall(stall.stage_index, f"{stall.cause}: {problem}")
-        cause = f"{stall.cause}, and all its workers share the anomaly (or all are hostile)"
+        cause = f"{stall.cause}, and its workers share the anomaly. {REPAIR_ADVICE}"
         return Stall(stall.stage_index, DIVERGENCE_PREFIX + cause)
 
     def find_stall(self) -> Stall | None:

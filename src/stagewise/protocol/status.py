@@ -12,6 +12,11 @@ WorkerState = Literal["active", "shadow", "downloading", "offline", "evicted"]
 RunState = Literal["starting", "training", "stalled", "diverged", "paused", "finished", "stopped"]
 DIVERGENCE_PREFIX = "the model has diverged: "
 """Starts the cause of a stall for which no worker and no machine is to blame."""
+REPAIR_ADVICE = (
+    "If faulty workers cause this, add workers, or evict the faulty ones and lower "
+    "verification.min_live_workers if you trust the remaining ones"
+)
+"""Ends the cause of a stall in which a stage has too few honest workers to evict the others."""
 
 
 class Stall(msgspec.Struct, frozen=True):

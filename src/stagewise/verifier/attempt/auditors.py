@@ -19,6 +19,7 @@ from stagewise.detection.audits.disputes import (
     does_review_confirm,
     evaluate_dispute,
 )
+from stagewise.protocol.status import REPAIR_ADVICE
 from stagewise.protocol.worker import PERTURBATION_SIGNS, Measurements
 from stagewise.verifier.attempt.audit_cases import AuditCase
 from stagewise.verifier.attempt.tasks import StageTasks
@@ -28,10 +29,6 @@ RESERVE_WEIGHT = 4
 """Workers without admitted work are drawn more often, but not always: they may be the colluders."""
 MIN_AUDIT_SECONDS = 0.01
 """Shorter transfers count as equal."""
-REPAIR_ADVICE = (
-    "If this persists, add workers, or evict the faulty ones and lower "
-    "verification.min_live_workers if you trust the remaining ones"
-)
 
 
 class Auditors:

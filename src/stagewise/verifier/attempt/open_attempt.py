@@ -104,9 +104,13 @@ class OpenAttempt:
         return Counter(worker_id for work in work_items for worker_id in work.worker_ids)
 
     def count_audits(self) -> dict[int, int]:
-        """Return, by worker ID, the microbatches that it repeated and the step relies on."""
+        """Return, by worker ID, the microbatches that it repeated and the step relies on.
+
+        An auditor that was evicted after the last round stays, so the ledger refuses the commit.
+        """
         is_evicted, counts = self.tasks.pool.detector.is_evicted, self.auditors.credited_counts
-        return {key: count for key, count in counts.items() if not is_evicted(key)}
+        auditor_ids = self.reduction.auditor_ids
+        return {key: counts[key] for key in counts if key in auditor_ids or not is_evicted(key)}
 
     def close(self) -> None:
         self.reduction.cancel()

@@ -45,6 +45,8 @@ class Reduction:
         self._background_tasks: list[asyncio.Task] = []
         self._redo_worker_count = REDO_WORKER_COUNT
         self.admitted: list[int] = []
+        self.auditor_ids: set[int] = set()
+        """The workers on whose confirmations the verdicts of the last round rely."""
         self.gradient_sum: Tensor | None = None
         """The sum over `admitted`, if the last round rejected nothing."""
 
@@ -89,6 +91,8 @@ class Reduction:
         asked_ids: set[int] = set()
         while not self._rejected and (not is_settled or await self._complete_quorum(asked_ids)):
             is_settled = await self._verify_shares(self.accepted, [])
+        is_suspect = self._tasks.pool.detector.is_suspect
+        self.auditor_ids = {key for key in self._collect_reviewer_ids() if not is_suspect(key)}
         squared_norm = loss_sum = 0.0
         if not self._rejected:
             self.gradient_sum, squared_norm, loss_sum = await self._tasks.host.run_blocking(
@@ -133,14 +137,17 @@ class Reduction:
         asked_ids |= drawn_ids
         return True
 
+    def _collect_reviewer_ids(self) -> set[int]:
+        cases = (case for audit in self.accepted for case in audit.list_cases())
+        return {worker_id for case in cases for worker_id in case.reviews}
+
     def _collect_confirming_ids(self) -> set[int]:
         """Return the workers that count toward the quorum of the step.
 
         A contributor confirms no other's share, except through the cohort's statistics, on which
         a run with `audit_fraction` below 1 relies.
         """
-        cases = (case for audit in self.accepted for case in audit.list_cases())
-        auditor_ids = {worker_id for case in cases for worker_id in case.reviews}
+        auditor_ids = self._collect_reviewer_ids()
         contributor_ids = {audit.link.worker_id for audit in self.accepted}
         if len(contributor_ids) == 1 or self._tasks.verification.audit_fraction < 1:
             return auditor_ids | contributor_ids
