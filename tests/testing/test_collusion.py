@@ -7,7 +7,6 @@ import pytest
 from stagewise.detection import membership
 from stagewise.protocol.status import EvictWorker
 from stagewise.testing.attack import parse_attack_spec
-from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.stage import Stage
 from tests.testing.harness_runs import create_harness
@@ -107,24 +106,6 @@ def test_slow_or_unreliable_workers_audit_if_the_others_are_no_quorum(
             lambda _, links: [link for link in links if link.worker_id not in honest_ids] or links,
         )
         assert_commits(harness, step_count=12)
-
-
-def test_forgeries_that_colluders_confirmed_are_audited_again_after_a_dispute(monkeypatch):
-    overrides = ("training.max_steps_in_flight=1", "scenario.attacker_links=fastest")
-    with create_harness(*NINE_WORKERS, *overrides) as harness:
-        harness.run_steps(3)
-        harness.add_attacks([COLLUDERS])
-        honest_ids = get_worker_ids(harness, list_honest_workers(harness))
-        exposed_id, *allied_ids = harness.totals.state.eligible_worker_ids[0] - honest_ids
-
-        def weigh_auditors(auditors, links, cost):
-            """Only `exposed_id` gets honest auditors. A claimant is not among `links`."""
-            is_candidate = any(link.worker_id == exposed_id for link in links)
-            preferred_ids = allied_ids if is_candidate else honest_ids
-            return {link: 1 if link.worker_id in preferred_ids else 1e-9 for link in links}
-
-        monkeypatch.setattr(Auditors, "_weigh_auditors", weigh_auditors)
-        assert_commits(harness)
 
 
 def test_eviction_of_departed_workers_ends_the_stall():

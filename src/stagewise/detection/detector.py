@@ -81,10 +81,6 @@ class StageDetector:
     def is_suspect(self, worker_id: int) -> bool:
         return eviction_policy.is_suspect(self.get_record(worker_id), self.attempt_number)
 
-    def has_strike_since(self, worker_id: int, attempt: AttemptId) -> bool:
-        """Return whether the worker got a strike after `attempt` may have sent it a task."""
-        return eviction_policy.has_strike_since(self.get_record(worker_id), attempt.number)
-
     def count_extra_auditors(self, worker_id: int) -> int:
         return eviction_policy.count_extra_auditors(self.get_record(worker_id), self.attempt_number)
 

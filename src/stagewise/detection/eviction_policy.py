@@ -46,10 +46,6 @@ class WorkerRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     """Set from a failure until the worker has delivered a shadow share."""
 
 
-def has_strike_since(record: WorkerRecord, attempt_number: int) -> bool:
-    return record.evidence is not None and attempt_number <= record.strikes.attempt_number
-
-
 def add_strike(
     record: WorkerRecord,
     evidence: Evidence,
@@ -58,7 +54,7 @@ def add_strike(
     newest_attempt: int,
 ) -> WorkerRecord:
     """Count a wrong result of attempt `work_attempt`. The caller then tells the worker."""
-    if has_strike_since(record, work_attempt):
+    if record.evidence is not None and work_attempt <= record.strikes.attempt_number:
         return record
     strikes = record.strikes.add_one(max(work_attempt, last_task_attempt), STRIKE_DECAY_ATTEMPTS)
     first = record.evidence if record.evidence and strikes.value > 1 else evidence

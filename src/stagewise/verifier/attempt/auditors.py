@@ -74,9 +74,6 @@ class Auditors:
             self.problem = f"too few workers without a strike answered the audits. {REPAIR_ADVICE}"
         return case.claims
 
-    def count_refuted_workers(self) -> int:
-        return len({worker_id for worker_id, _ in self._refuted})
-
     async def add_auditors(self, cases: list[AuditCase], excluded_ids: Set[int]) -> set[int]:
         """Have a different further worker review each case. Return the IDs of those asked."""
         drawn: dict[int, tuple[AuditCase, list[WorkerLink]]] = {}

@@ -116,23 +116,15 @@ class ShareAudit:
         )
         is_flagged = self._flag is not None or any(work.is_flagged for work in group.work_items)
         extra_count = max(map(detector.count_extra_auditors, worker_ids)) + norm_count + is_flagged
-        extra_count = max(extra_count, self._count_collusion_auditors(worker_ids))
+        if self._auditors.has_undecided_dispute:
+            # Colluders may be most of the live workers, so each group needs a quorum.
+            extra_count = max(extra_count, self._auditors.quorum.size - 2)
         if not (extra_count or group.is_sampled or group.case or len(worker_ids) > 1):
             return []
         case = await self._open_group_case(group)
         # A shadow share is never committed, and a suspect gets one in every attempt.
         auditor_count = 1 + (is_flagged if self._is_shadow else extra_count)
         return await self._auditors.find_unconfirmed(case, auditor_count)
-
-    def _count_collusion_auditors(self, worker_ids: set[int]) -> int:
-        """Where one forgery is found, colluding auditors may have confirmed others."""
-        tasks, auditors = self._tasks, self._auditors
-        max_count = auditors.quorum.size - 2  # The claimant and one auditor complete the quorum.
-        if auditors.has_undecided_dispute or any(
-            tasks.pool.detector.has_strike_since(key, tasks.attempt) for key in worker_ids
-        ):
-            return max_count
-        return min(auditors.count_refuted_workers(), max_count)
 
     async def _open_group_case(self, group: _Group) -> AuditCase:
         group.case = group.case or await open_case(self._tasks, group.work_items, group.claim)
