@@ -151,3 +151,15 @@ def test_hand_off_time_covers_both_passes_but_no_round_trip():
     assert link.hand_off_seconds == 0
     run_in_virtual_time(answer_queue([0.02] * 50 + [0.0] * 49))
     assert link.hand_off_seconds == pytest.approx(0.01, rel=0.02)
+
+
+def test_downlink_that_is_too_fast_to_measure_causes_no_delay():
+    link = RecordedLink()
+    link.allowed_overheads = {RequestKind.AUDIT: 0.0}
+
+    async def download_and_audit():
+        link.record_download(30_000, asyncio.get_running_loop().time() - 0.03)
+        await answer_after(link, RequestCost(RequestKind.AUDIT, request_size=20_000), 0.02)
+
+    run_in_virtual_time(download_and_audit())
+    assert link.delay_seconds == 0

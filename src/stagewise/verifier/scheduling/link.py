@@ -132,6 +132,8 @@ class WorkerLink:
         self._head_start_byte_count = 0
         self._latencies = {kind: deque[float](maxlen=LATENCY_SAMPLE_COUNT) for kind in RequestKind}
         """The times from request to reply for one microbatch, without the reply's transfer."""
+        self._peak_download_rate = 0.0
+        """Unlike `downlink`, it is never optimistic, even if all downloads were short."""
         self._downlinks: deque[float] = deque(maxlen=DOWNLINK_SAMPLE_COUNT)
 
     @property
@@ -220,6 +222,7 @@ class WorkerLink:
         # A short download is mostly latency, so it gives only a lower bound.
         self._downlinks.append(rate if seconds > MIN_SLICE_SECONDS else max(rate, self.downlink))
         self.downlink = max(self._downlinks)
+        self._peak_download_rate = max(self._peak_download_rate, rate)
 
     def send_request(
         self,
@@ -364,6 +367,7 @@ class WorkerLink:
     def compute_delay(self, cost: RequestCost, seconds: float) -> float:
         """Return the part of `seconds` that neither the transfer nor the peers' speed explains."""
         upload_seconds = cost.reply_size / max(self.uplink, self.planned_uplink)
-        transfer_seconds = cost.request_size / self.downlink + upload_seconds
+        downlink = min(self.downlink, self._peak_download_rate or math.inf)
+        transfer_seconds = cost.request_size / downlink + upload_seconds
         overhead = self.allowed_overheads.get(cost.kind, math.inf) * cost.microbatch_count
         return max(0.0, seconds - MAX_TRANSFER_RATIO * transfer_seconds - overhead)
