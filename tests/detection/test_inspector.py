@@ -10,9 +10,16 @@ import pytest
 from stagewise.config import ModelConfig, OptimizerConfig, RunConfig
 from stagewise.data.sampler import Sampler
 from stagewise.detection.detector import StageDetector
+from stagewise.detection.hand_offs.baseline import Statistics
 from stagewise.detection.hand_offs.cohort import compute_statistics
+from stagewise.detection.hand_offs.features import compute_widenings
 from stagewise.detection.hand_offs.losses import LossFeature, compute_loss_widenings
-from stagewise.detection.hand_offs.rules import LOSS_THRESHOLDS, find_cohort_outliers
+from stagewise.detection.hand_offs.rules import (
+    FIRST_STAGE_THRESHOLDS,
+    LOSS_THRESHOLDS,
+    find_baseline_flags,
+    find_cohort_outliers,
+)
 from stagewise.testing.shares import CORRUPTIONS, Pipeline
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -156,6 +163,15 @@ def test_saturated_losses_are_not_compared_with_the_baseline():
     assert np.isinf(compute_loss_widenings(features, centers)).all()
     centers[LossFeature.NORMALIZER] += 1
     assert np.isfinite(compute_loss_widenings(features, centers)).all()
+
+
+def test_large_gain_widens_the_slope_threshold_but_not_to_zero():
+    # The first row is from an honest first stage on memorized data. The second is a constant.
+    centers = np.array([1.26, 1.99, 0.27, 3.94, 0.06, 0.11, -0.43], np.float32)
+    features = np.array([[slope, 2, 0.27, 3.66, 0.06, 0.08, -0.41] for slope in (1.89, 0)])
+    baseline, widenings = Statistics(centers, 0 * centers), compute_widenings(features, centers)
+    flags = find_baseline_flags(features, [0, 1], baseline, widenings, FIRST_STAGE_THRESHOLDS)
+    assert flags.keys() == {1}
 
 
 def test_few_honest_results_are_outliers():

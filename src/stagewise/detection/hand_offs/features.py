@@ -110,7 +110,11 @@ def compute_widenings(features: np.ndarray, centers: np.ndarray) -> np.ndarray:
         return np.full(len(features), np.inf)
     maxima = np.maximum(features, centers)
     shifts = np.abs(features[:, Feature.INPUT_SIZE] - centers[Feature.INPUT_SIZE])
-    return shifts + 6 * maxima[:, Feature.SLOPE_ERROR] + maxima[:, Feature.INVERSE_RANK]
+    # The update hides the reference gradually, as the gain approaches its limit.
+    excess_gain = max(0, centers[Feature.GAIN] - MAX_BASELINE_GAIN / 2)
+    return (
+        shifts + excess_gain + 6 * maxima[:, Feature.SLOPE_ERROR] + maxima[:, Feature.INVERSE_RANK]
+    )
 
 
 def predict_untrained_centers(medians: np.ndarray) -> np.ndarray:
