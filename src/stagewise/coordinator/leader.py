@@ -11,6 +11,7 @@ from stagewise.coordinator.placement import PlacementPlan, place_stages
 from stagewise.coordinator.rebalancing import compute_typical_uplink
 from stagewise.coordinator.registry import WorkerRegistry
 from stagewise.coordinator.status import estimate_max_attempt_seconds, estimate_min_attempt_seconds
+from stagewise.coordinator.strikes import record_strikes
 from stagewise.coordinator.window import AttemptWindow
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.records import (
@@ -68,6 +69,8 @@ class Leader:
             group.create_task(self._ledger.run_replication())
             group.create_task(self._health.run())
             group.create_task(self._enrol_workers())
+            for name in self._machines:
+                group.create_task(record_strikes(self._ledger, self._peers, name))
             await self._run_attempts(group)
 
     def get_run_state(self) -> RunState:

@@ -14,6 +14,7 @@ from stagewise.protocol.records import (
     Record,
     Refusal,
     Revocation,
+    Strikes,
 )
 
 Event = dict[str, Any]
@@ -85,6 +86,8 @@ def _get_record_fields(record: Record) -> list[dict[str, Any]]:
             return [{"invitation_count": len(record.invitation_ids)}]
         case Rebalance():
             return [{"worker_id": m.worker_id, "stage_index": m.stage_index} for m in record.moves]
+        case Strikes():
+            return [{"worker_id": worker_id} for worker_id in record.records]
         case Eviction():
             return [msgspec.to_builtins(decision) for decision in record.decisions]
     fields = msgspec.to_builtins(record)

@@ -71,12 +71,19 @@ class StageDetector:
         record = self.state.records.get(worker_id)
         return b"" if record is None else msgspec.msgpack.encode(record)
 
-    def import_record(self, worker_id: int, data: bytes) -> None:
-        """Adopt the record of another stage, unless the one here continues it."""
-        record = msgspec.msgpack.decode(data, type=WorkerRecord)
-        current = self.state.records.setdefault(worker_id, record)
-        if current.failures.attempt_number < record.failures.attempt_number:
-            self.state.records[worker_id] = record
+    def import_record(self, worker_id: int, record: WorkerRecord) -> None:
+        """Adopt a record of the ledger, unless the one here continues it."""
+        current = self.state.records.get(worker_id, record)
+        self.state.records[worker_id] = max(
+            current,
+            record,
+            key=lambda item: (item.last_strike_attempt, item.failures.attempt_number),
+        )
+
+    def extend_strike(self, worker_id: int, last_task_attempt: int) -> None:
+        """Make the last strike cover the attempts up to `last_task_attempt`."""
+        record = self.get_record(worker_id)
+        self.state.records[worker_id] = eviction_policy.extend_strike(record, last_task_attempt)
 
     def is_suspect(self, worker_id: int) -> bool:
         return eviction_policy.is_suspect(self.get_record(worker_id), self.attempt_number)

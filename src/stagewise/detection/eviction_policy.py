@@ -45,6 +45,11 @@ class WorkerRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     needs_shadow_share: bool = False
     """Set from a failure until the worker has delivered a shadow share."""
 
+    @property
+    def last_strike_attempt(self) -> int:
+        """The newest attempt that cannot give another strike, or -1 before the first strike."""
+        return -1 if self.evidence is None else self.strikes.attempt_number
+
 
 def add_strike(
     record: WorkerRecord,
@@ -54,7 +59,7 @@ def add_strike(
     newest_attempt: int,
 ) -> WorkerRecord:
     """Count a wrong result of attempt `work_attempt`. The caller then tells the worker."""
-    if record.evidence is not None and work_attempt <= record.strikes.attempt_number:
+    if work_attempt <= record.last_strike_attempt:
         return record
     strikes = record.strikes.add_one(max(work_attempt, last_task_attempt), STRIKE_DECAY_ATTEMPTS)
     first = record.evidence if record.evidence and strikes.value > 1 else evidence
@@ -63,6 +68,12 @@ def add_strike(
     )
     record = add_failure(pass_shadow_share(record), newest_attempt)
     return msgspec.structs.replace(record, strikes=strikes, evidence=evidence)
+
+
+def extend_strike(record: WorkerRecord, last_task_attempt: int) -> WorkerRecord:
+    """The worker can get tasks between a strike and its self-test, and they give no new strike."""
+    number = max(record.strikes.attempt_number, last_task_attempt)
+    return msgspec.structs.replace(record, strikes=DecayingScore(record.strikes.value, number))
 
 
 def add_failure(record: WorkerRecord, attempt_number: int) -> WorkerRecord:

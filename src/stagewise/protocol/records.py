@@ -186,6 +186,13 @@ class Revocation(Record, frozen=True):
     invitation_ids: tuple[str, ...]
 
 
+class Strikes(Record, frozen=True):
+    """Workers got strikes. Their verifier tells them only after this record."""
+
+    records: dict[int, bytes]
+    """The encoded `WorkerRecord`, by worker ID."""
+
+
 class Eviction(Record, frozen=True):
     """Workers, their keys and their invitations are banned for the rest of the run."""
 
@@ -298,6 +305,7 @@ AnyRecord = (
     | Restore
     | Rollback
     | Rebalance
+    | Strikes
 )
 
 

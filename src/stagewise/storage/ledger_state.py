@@ -32,6 +32,7 @@ from stagewise.protocol.records import (
     Rollback,
     Settings,
     StageCommit,
+    Strikes,
     Unpinning,
     Validation,
     WorkerIdentity,
@@ -95,8 +96,8 @@ class LedgerState(msgspec.Struct):
     """Worker IDs, by the ID of an invitation that they presented after their enrolment."""
     eligible_worker_ids: list[set[int]] = []
     """By stage index, the workers that are enrolled and not evicted."""
-    moved_records: dict[int, bytes] = {}
-    """By worker ID, the `WorkerMove.record` of its last move, unless that is empty."""
+    worker_records: dict[int, bytes] = {}
+    """By worker ID, the encoded `WorkerRecord` of its last strike or move."""
     evictions: dict[int, EvictedWorker] = {}
     committed_step_counts: dict[int, int] = {}
     """By worker ID, for every enrolled worker."""
@@ -192,6 +193,8 @@ class LedgerState(msgspec.Struct):
             case Rebalance():
                 for move in record.moves:
                     self._move_worker(move)
+            case Strikes():
+                self.worker_records.update(record.records)
             case Eviction():
                 self._apply_eviction(record)
             case Assignment():
@@ -246,7 +249,7 @@ class LedgerState(msgspec.Struct):
         self.eligible_worker_ids[previous.stage_index].remove(worker.worker_id)
         self.eligible_worker_ids[worker.stage_index].add(worker.worker_id)
         if move.record:
-            self.moved_records[worker.worker_id] = move.record
+            self.worker_records[worker.worker_id] = move.record
 
     def _apply_eviction(self, record: Eviction) -> None:
         for decision in record.decisions:

@@ -6,6 +6,7 @@ replays the same checks.
 
 from __future__ import annotations
 
+from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 from stagewise.protocol.records import (
@@ -23,6 +24,7 @@ from stagewise.protocol.records import (
     Rollback,
     Settings,
     StageCommit,
+    Strikes,
     Unpinning,
 )
 from stagewise.storage.blob_id import get_blob_expiry
@@ -53,18 +55,22 @@ def validate_record(state: LedgerState, record: Record) -> None:
         case Enrolment():
             _validate_enrolment(state, record)
         case Unpinning():
-            if unknown_ids := set(record.worker_ids).difference(state.workers):
-                raise RecordError(f"worker {min(unknown_ids)} is not enrolled")
+            _validate_worker_ids(state, record.worker_ids)
         case Rebalance():
             _validate_rebalance(state, record)
+        case Strikes():
+            _validate_worker_ids(state, record.records)
         case Eviction():
-            for decision in record.decisions:
-                if decision.worker_id not in state.workers:
-                    raise RecordError(f"worker {decision.worker_id} is not enrolled")
+            _validate_worker_ids(state, (decision.worker_id for decision in record.decisions))
         case Assignment():
             _validate_stage_count(state, "placements", len(record.placements))
             if any(placement.owner == placement.backup for placement in record.placements):
                 raise RecordError("the owner and the backup of a stage must differ")
+
+
+def _validate_worker_ids(state: LedgerState, worker_ids: Iterable[int]) -> None:
+    if unknown_ids := set(worker_ids).difference(state.workers):
+        raise RecordError(f"worker {min(unknown_ids)} is not enrolled")
 
 
 def _validate_stage_count(state: LedgerState, field_name: str, count: int) -> None:

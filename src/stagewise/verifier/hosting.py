@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any
 
 import msgspec
@@ -43,6 +43,7 @@ class HostedStage:
         run_secret: bytes,
         mirror: LedgerMirror,
         blobs: BlobStore,
+        on_strike: Callable[[], None],
     ) -> None:
         self._config = config
         self._generation = _get_generation(mirror.state)
@@ -52,6 +53,7 @@ class HostedStage:
         self._secret = derive_secret(run_secret, f"detector {stage_index}")
         self._mirror = mirror
         self._blobs = blobs
+        self._on_strike = on_strike
         self._load_status = "loading the stage's state"
         self._has_snapshot = False
         self._has_changed = asyncio.Event()
@@ -96,6 +98,9 @@ class HostedStage:
         if report.stall_cause is None and not self._has_snapshot:
             return msgspec.structs.replace(report, stall_cause=INITIAL_SNAPSHOT_CAUSE)
         return report
+
+    def export_pending_strikes(self) -> dict[int, bytes]:
+        return self.stage.workers.pool.export_pending_strikes() if self.stage else {}
 
     def get_inbox(self, attempt: AttemptId) -> Inbox:
         """A neighbour's hand-offs can arrive before the `Plan`, and before its epoch."""
@@ -159,6 +164,7 @@ class HostedStage:
             logger.warning("stage %d: %s", self._layout.stage_index, self._load_status)
             await asyncio.sleep(RETRY_SECONDS)
             return
+        stage.workers.pool.on_strike = self._on_strike
         if self._update_stage(stage):
             self._has_snapshot = stage.state.version > 0
             async with asyncio.TaskGroup() as group:

@@ -1,6 +1,7 @@
 """The verifier node: mirrors the ledger, stores blobs, and hosts the stages assigned to it."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Awaitable
 
@@ -9,6 +10,7 @@ from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.export import ExportWeights
 from stagewise.protocol.records import Placement
 from stagewise.protocol.storage import BLOB_REQUESTS, MIRROR_REQUESTS
+from stagewise.protocol.strikes import PendingStrikes, WatchStrikes
 from stagewise.protocol.trusted import (
     Abort,
     Capacity,
@@ -38,6 +40,8 @@ from stagewise.verifier.resources import NO_LIMITS, ResourceLimits, measure_capa
 logger = logging.getLogger(__name__)
 
 LEDGER_TIMEOUT_SECONDS = 10.0
+# A closed connection does not cancel its handlers, so a `WatchStrikes` must end by itself.
+WATCH_TIMEOUT_SECONDS = 5.0
 DISK_CHECK_SECONDS = 1.0
 # The probe can wait behind the sync of a snapshot of several gigabytes.
 DISK_TIMEOUT_SECONDS = 120.0
@@ -92,6 +96,7 @@ class Verifier:
         self._declined_stages: dict[int, str] = {}
         self._disk_error: str | None = None
         self._placements: tuple[Placement, ...] = ()
+        self._has_new_strike = asyncio.Event()
 
     async def run(self, address: str) -> None:
         await self._mirror.open()
@@ -126,6 +131,8 @@ class Verifier:
             return self._run_phase(message)
         if isinstance(message, Poll):
             return self._create_report(message)
+        if isinstance(message, WatchStrikes):
+            return self._watch_strikes(message)
         if isinstance(message, Probe):
             return Done()
         if isinstance(message, MIRROR_REQUESTS):
@@ -175,7 +182,13 @@ class Verifier:
     def _start_stage(self, stage_index: int) -> None:
         logger.info("taking over stage %d", stage_index)
         hosted = self._stages[stage_index] = HostedStage(
-            self._host, self._config, stage_index, self._run_secret, self._mirror, self._blobs
+            self._host,
+            self._config,
+            stage_index,
+            self._run_secret,
+            self._mirror,
+            self._blobs,
+            self._has_new_strike.set,
         )
         self._stage_tasks[stage_index] = self._group.create_task(hosted.run())
 
@@ -204,6 +217,19 @@ class Verifier:
             capacity=self._capacity,
             declined_stages=self._declined_stages,
         )
+
+    async def _watch_strikes(self, request: WatchStrikes) -> PendingStrikes:
+        await self._wait_for_ledger(request.ledger_length)
+        if not self._export_pending_strikes():
+            self._has_new_strike.clear()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(WATCH_TIMEOUT_SECONDS):
+                    await self._has_new_strike.wait()
+        return PendingStrikes(self._export_pending_strikes())
+
+    def _export_pending_strikes(self) -> dict[int, bytes]:
+        records = (hosted.export_pending_strikes() for hosted in self._stages.values())
+        return {worker_id: record for item in records for worker_id, record in item.items()}
 
     def _get_hosted_stage(self, stage_index: int) -> HostedStage:
         if stage_index not in self._stages:

@@ -160,8 +160,8 @@ class Stage:
         self._confirmed_detector = ledger.detectors[stage_index]
         self._detector.follow_ledger(ledger.attempt_count, ledger.evictions)
         eligible_ids = ledger.eligible_worker_ids[stage_index]
-        for worker_id in sorted(eligible_ids.intersection(ledger.moved_records)):
-            self._detector.import_record(worker_id, ledger.moved_records[worker_id])
+        had_pending_strikes = bool(self.workers.pool.pending_strike_ids)
+        self.workers.pool.adopt_records(ledger.worker_records, eligible_ids)
         self.workers.disconnect_ineligible(eligible_ids)
         self.workers.pool.member_count = count_members(self._detector.state.members, eligible_ids)
         self.workers.accepted_counts = ledger.accepted_microbatch_counts
@@ -170,6 +170,8 @@ class Stage:
             if not is_attempt_open(attempt_id, ledger):
                 self._attempts.pop(attempt_id).close()
         self.workers.maintenance.update_replicas()
+        if had_pending_strikes:
+            self.workers.maintenance.start_due_shares()
         return True
 
     def close_attempts(self) -> None:

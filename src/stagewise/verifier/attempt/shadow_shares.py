@@ -47,7 +47,7 @@ class ShadowShares:
         record = detector.get_record(link.worker_id)
 
         def has_new_strike() -> bool:
-            return detector.get_record(link.worker_id).strikes != record.strikes
+            return detector.get_record(link.worker_id).evidence is not record.evidence
 
         # A review's weights are older, and often released before a slow worker's dispute ends.
         if record.evidence and record.evidence.check == "review" and not record.needs_shadow_share:

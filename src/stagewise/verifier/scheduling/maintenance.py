@@ -56,6 +56,9 @@ class WorkerMaintenance:
                 ):
                     await self._shadow_share_ended.wait()
 
+    def start_due_shares(self) -> None:
+        _notify_waiters(self._shadow_shares_changed)
+
     def update_replicas(self) -> None:
         self._feed.push_last_delta(self._pool.links.values())
         _notify_waiters(self._replicas_outdated)
@@ -122,7 +125,8 @@ class WorkerMaintenance:
         if detector.is_suspect(link.worker_id):
             # Only an attempt without a task before the last strike can give another.
             last_attempt = max(link.last_share_attempt, record.strikes.attempt_number)
-            return detector.attempt_number > last_attempt
+            is_told = link.worker_id not in self._pool.pending_strike_ids
+            return is_told and detector.attempt_number > last_attempt
         interval = 1 if record.needs_shadow_share else SHADOW_INTERVAL_ATTEMPTS
         # The worker ID spreads the periodic shares over the interval.
         phase = (link.last_share_attempt + link.worker_id) % interval

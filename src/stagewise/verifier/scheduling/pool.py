@@ -3,11 +3,15 @@
 import logging
 import math
 from collections import deque
+from collections.abc import Callable, Mapping, Set
 from dataclasses import dataclass
+
+import msgspec
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
+from stagewise.detection.eviction_policy import WorkerRecord
 from stagewise.detection.membership import compute_quorum
 from stagewise.detection.uploads.checksum import list_checkable_codecs
 from stagewise.protocol.base import Done
@@ -71,6 +75,11 @@ class WorkerPool:
         """Of the next attempt."""
         self.flow_seconds = 0.0
         self._attempts: list[ActiveWorkers] = []
+        self.on_strike: Callable[[], None] = lambda: None
+        self.pending_strike_ids: set[int] = set()
+        """The workers whose last strike is not in the ledger yet."""
+        self._adopted_records: dict[int, bytes] = {}
+        self._eligible_ids: Set[int] = frozenset()
 
     def add_link(self, link: WorkerLink) -> None:
         if (previous := self.links.get(link.worker_id)) is not None:
@@ -200,17 +209,43 @@ class WorkerPool:
         link.delay_seconds = 0.0
 
     def add_strike(self, worker_id: int, attempt: AttemptId, check: str, detail: str) -> None:
-        """Record a wrong result, and tell the worker before it gets any new attempt's task."""
+        """Record a wrong result. `adopt_records` tells the worker once the strike is durable."""
+        if worker_id in self.pending_strike_ids:
+            return
         link = self.links.get(worker_id)
         last_task_attempt = link.last_task_attempt if link else None
         if self.detector.add_strike(worker_id, attempt, check, detail, last_task_attempt):
             logger.info(
                 "worker %d has a strike in attempt %d: %s", worker_id, attempt.number, detail
             )
-            if link is not None:
+            self.pending_strike_ids |= {worker_id} & self._eligible_ids
+            self.on_strike()
+
+    def export_pending_strikes(self) -> dict[int, bytes]:
+        return {key: self.detector.export_record(key) for key in sorted(self.pending_strike_ids)}
+
+    def adopt_records(self, records: Mapping[int, bytes], eligible_ids: Set[int]) -> None:
+        """Merge the ledger's new `records`, and tell their workers of the strikes."""
+        self._eligible_ids = eligible_ids
+        self.pending_strike_ids &= eligible_ids
+        for worker_id in sorted(filter(records.__contains__, eligible_ids)):
+            if records[worker_id] == self._adopted_records.get(worker_id):
+                continue
+            self._adopted_records[worker_id] = records[worker_id]
+            record = msgspec.msgpack.decode(records[worker_id], type=WorkerRecord)
+            if (
+                record.last_strike_attempt
+                >= self.detector.get_record(worker_id).last_strike_attempt
+            ):
+                self.pending_strike_ids.discard(worker_id)
+            self.detector.import_record(worker_id, record)
+            if (link := self.links.get(worker_id)) and worker_id not in self.pending_strike_ids:
+                self.detector.extend_strike(worker_id, link.last_task_attempt)
                 self.request_self_test(link)
 
     def request_self_test(self, link: WorkerLink) -> None:
+        if link.worker_id in self.pending_strike_ids:
+            return
         evidence = self.detector.get_record(link.worker_id).evidence
         if evidence is not None and self.detector.is_suspect(link.worker_id):
             link.send_request(SelfTest(evidence.detail), Done, SELF_TEST_COST)
