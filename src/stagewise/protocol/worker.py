@@ -149,6 +149,7 @@ class WeightsDelta(Message, frozen=True):
     """Derive the replica `replica_hash` from the replica `base_hash`.
 
     The worker keeps its newest `retained_count` replicas, for the attempts that are still open.
+    Only shadow shares need the oldest `pinned_count` of them, so those may be stored as deltas.
     """
 
     base_hash: str
@@ -157,6 +158,7 @@ class WeightsDelta(Message, frozen=True):
     retained_count: int
     offset: int = 0
     """The bytes before this one came as `DeltaPart` requests, and `delta` holds the rest."""
+    pinned_count: int = 0
 
     def get_payload_size(self) -> int:
         return len(self.delta)

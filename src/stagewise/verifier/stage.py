@@ -30,7 +30,8 @@ from stagewise.verifier.attempt.open_attempt import OpenAttempt
 from stagewise.verifier.attempt.shadow_shares import ShadowShares, ShadowSources
 from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.durability import StageStorage, is_same_version
-from stagewise.verifier.scheduling.maintenance import SHADOW_INTERVAL_ATTEMPTS
+from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.maintenance import SHADOW_INTERVAL_ATTEMPTS, ShadowAttempt
 from stagewise.verifier.scheduling.workers import StageWorkers
 
 
@@ -98,8 +99,8 @@ class Stage:
     async def reduce_gradients(self, request: Reduce) -> ReduceReport:
         """Run one round: collect, audit and sum the uploads of the admitted microbatches."""
         if self.state.version < self._loaded_version + self._config.training.max_steps_in_flight:
-            # A restart loses the strikes of the open attempts. So that repeated restarts cannot
-            # prevent an eviction, each of the first steps after one stores its own verdicts.
+            # A restart ends the running shadow shares. So that repeated restarts cannot prevent
+            # every verdict on a slow worker, the first steps after one wait for these shares.
             await self.workers.maintenance.wait_for_shadow_shares(
                 self._compute_audit_timeout(), only_suspects=not self._is_restart_repeated
             )
@@ -195,10 +196,14 @@ class Stage:
         )
 
     def _start_shadow_shares(self, attempt: OpenAttempt) -> None:
+        tasks = attempt.tasks
+
+        async def run_share(link: WorkerLink) -> None:
+            await ShadowShares(tasks, self._shadow_sources).run_share(link)
+
         if self._shadow_sources.work_items:
-            shadow_shares = ShadowShares(attempt.tasks, self._shadow_sources)
             self.workers.maintenance.begin_attempt(
-                attempt.shares.active, shadow_shares.run_share, attempt.tasks.replica_hash
+                ShadowAttempt(tasks.attempt, attempt.shares.active, tasks.replica_hash, run_share)
             )
 
     def _compute_audit_timeout(self) -> float:

@@ -57,7 +57,7 @@ class ReplicaStore:
     def __init__(self, codec: ReplicaCodec, device: torch.device) -> None:
         self.is_large = codec.full_size >= MIN_LARGE_REPLICA_BYTES
         self._codec, self._device = codec, device
-        self._keeps_deltas = self.is_large and codec.delta_size < codec.full_size
+        self._keeps_deltas = codec.delta_size < codec.full_size
         self._versions: list[_Version] = []
         """Newest first."""
         self._max_whole_count = MAX_MATERIALIZED_COUNT
@@ -101,6 +101,8 @@ class ReplicaStore:
 
     def apply_delta(self, request: WeightsDelta) -> None:
         self._finish_check()
+        if not self.is_large:
+            self._max_whole_count = request.retained_count - request.pinned_count + 1
         content, self._delta_parts = self._delta_parts, bytearray()
         content[request.offset :] = request.delta
         delta = self._codec.import_delta(content, self._device)

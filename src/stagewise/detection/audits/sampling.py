@@ -48,9 +48,14 @@ def get_coordinate_count(layout: StageLayout) -> int:
 
 
 def draw_upload_sample(
-    layout: StageLayout, codec: GradientCodec, payload: memoryview, codec_seed: int, seed: int
+    layout: StageLayout,
+    codec: GradientCodec,
+    payload: memoryview,
+    codec_seed: int,
+    seed: int,
+    fraction: float = 1.0,
 ) -> UploadSample | None:
-    """Return None if `payload` is not finite."""
+    """Return None if `payload` is not finite. `fraction` scales the number of coordinates."""
     block_rms = codec.measure_blocks(payload)
     if not np.isfinite(block_rms).all():
         return None
@@ -62,10 +67,11 @@ def draw_upload_sample(
         positions = _draw_strata(generator, count) * cumulative_weights[-1]
         return np.searchsorted(cumulative_weights, positions)
 
-    blocks = draw_blocks(get_coordinate_count(layout))
+    blocks = draw_blocks(math.ceil(fraction * get_coordinate_count(layout)))
     whole_blocks = np.append(draw_blocks(len(blocks) // (2 * size)), block_rms.argmax())
     if layout.is_last:
-        positions = _draw_strata(generator, COORDINATES_PER_HEAD_ROW * layout.model.vocabulary_size)
+        head_count = COORDINATES_PER_HEAD_ROW * layout.model.vocabulary_size
+        positions = _draw_strata(generator, math.ceil(fraction * head_count))
         offsets = (positions * (layout.sizes[-1] // size)).astype(np.int64)
         blocks = np.concatenate((blocks, codec.block_count - 1 - offsets))
     indices = np.concatenate(

@@ -87,7 +87,8 @@ def _draw_sample(
 ) -> UploadSample:
     """Raises `_InconsistentUploadError` if no gradient of `inputs` has this encoding."""
     codec = codecs.get_gradient_codec(encoded.codec)
-    sample = draw_upload_sample(codecs.layout, codec, encoded.payload, encoded.seed, seed)
+    fraction = (encoded.prefix_block_count or codec.block_count) / codec.block_count
+    sample = draw_upload_sample(codecs.layout, codec, encoded.payload, encoded.seed, seed, fraction)
     if sample is None:
         raise _InconsistentUploadError("the weight gradient is not finite")
     if has_absent_token_gradient(codec, codecs.layout, inputs, encoded.payload):

@@ -22,7 +22,7 @@ from stagewise.verifier.scheduling.routing import MAX_SHARE_RATIO
 
 MAX_SOURCE_COUNT = 64
 PREFIX_FRACTION = 1 / 8
-"""Of a slow suspect's codes. Whole uploads would delay each of its strikes by several steps."""
+"""Of a slow worker's codes and challenge. Whole ones would delay each strike by several steps."""
 
 
 @dataclass(frozen=True)
@@ -56,23 +56,24 @@ class ShadowShares:
                 return
         share = self._draw_share(link)
         with _occupy_link(link):
-            is_delivered, encoded = await self._request_results(share)
-        is_right = encoded is None and await audit_unused_results(tasks, self._auditors, share)
-        if is_right and is_delivered and detector.is_suspect(link.worker_id):
-            # Its strike may be for a weight gradient, so even a slow link sends one.
-            with _occupy_link(link):
-                encoded = await self._request_upload(share)
-            is_delivered = encoded is not None
-        if encoded is not None:
-            audit = ShareAudit(tasks, self._auditors, share, encoded, is_shadow=True)
-            is_right = await audit.decide_verdict() is Verdict.ACCEPT
-            if audit.is_violation and self._is_outdated() and detector.is_suspect(link.worker_id):
-                # The peers' uploads were committed since, so the stage does not share the anomaly.
-                detail = "its weight gradient failed the checksum, and was too late for an audit"
-                tasks.pool.add_strike(link.worker_id, tasks.attempt, "violation", detail)
-        elif is_right and is_delivered:
-            detector.confirm_share(link.worker_id, tasks.attempt)
-        if is_delivered and (is_right or (self._is_outdated() and not has_new_strike())):
+            is_usable = await self._request_results(share)
+        if is_usable and any(work.is_flagged for work in share):
+            # A refuted hand-off gives the strike without the time of an upload.
+            is_usable = (
+                await audit_unused_results(tasks, self._auditors, share) or self._is_outdated()
+            )
+        with _occupy_link(link):
+            encoded = await self._request_upload(share) if is_usable else None
+        if encoded is None:
+            await audit_unused_results(tasks, self._auditors, share)
+            return
+        audit = ShareAudit(tasks, self._auditors, share, encoded, is_shadow=True)
+        is_right = await audit.decide_verdict() is Verdict.ACCEPT
+        if audit.is_violation and self._is_outdated() and detector.is_suspect(link.worker_id):
+            # The peers' uploads were committed since, so the stage does not share the anomaly.
+            detail = "its weight gradient failed the checksum, and was too late for an audit"
+            tasks.pool.add_strike(link.worker_id, tasks.attempt, "violation", detail)
+        if is_right or (self._is_outdated() and not has_new_strike()):
             detector.pass_shadow_share(link.worker_id)
 
     def _is_outdated(self) -> bool:
@@ -99,19 +100,14 @@ class ShadowShares:
             for work in self._tasks.host.random.sample(sources.work_items, count)
         ]
 
-    async def _request_results(self, share: list[WorkItem]) -> tuple[bool, EncodedGradient | None]:
-        """Return whether all results are usable, and the upload unless the link is too slow."""
-        tasks, link, capacity = self._tasks, share[0].link, self._tasks.pool.capacity
+    async def _request_results(self, share: list[WorkItem]) -> bool:
+        """Return whether all results came back, and none is a violation."""
+        tasks = self._tasks
         is_delivered = await tasks.request_all(tasks.request_forward, share)
         is_delivered = is_delivered and await tasks.request_all(tasks.request_backward, share)
         await self._flag_results(share)
         flags = (result.flag for work in share for result in work.results.values())
-        if not is_delivered or any(flag and flag.is_violation for flag in flags):
-            return False, None
-        if not capacity.can_upload_shadow_share(link):
-            return True, None
-        encoded = await self._request_upload(share)
-        return encoded is not None, encoded
+        return is_delivered and not any(flag and flag.is_violation for flag in flags)
 
     async def _request_upload(self, share: list[WorkItem]) -> EncodedGradient | None:
         tasks, link, capacity = self._tasks, share[0].link, self._tasks.pool.capacity

@@ -87,7 +87,9 @@ class ShareAudit:
     async def _collect_claims(self) -> bool:
         tasks, generator = self._tasks, self._tasks.host.random
         groups = draw_groups(tasks, self.share)
-        draws = [generator.random() < tasks.verification.audit_fraction for _ in groups]
+        # A prefix has no checksum, so only an audit can verify it.
+        fraction = 1 if self.encoded.prefix_block_count else tasks.verification.audit_fraction
+        draws = [generator.random() < fraction for _ in groups]
         record = tasks.pool.detector.get_record(self.link.worker_id)
         # A dispute without a quorum needs the checksum's verdict.
         is_doubted = (

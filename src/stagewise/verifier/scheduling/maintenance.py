@@ -5,6 +5,8 @@ import contextlib
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
+from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
+from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import LinkSample, MeasureLink
 from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
 from stagewise.verifier.scheduling.pool import ActiveWorkers, WorkerPool
@@ -12,17 +14,19 @@ from stagewise.verifier.scheduling.replica_feed import ReplicaFeed
 
 MIN_LINK_SAMPLE_SIZE = 32 * 1024
 MAX_LINK_SAMPLE_SIZE = 1024 * 1024
+MAX_LINK_SAMPLE_SECONDS = 0.5
 RETRY_SECONDS = 1.0
 # A worker without admitted work gets a shadow share this often, which also measures its uplink.
 SHADOW_INTERVAL_ATTEMPTS = 10
 
-ShadowShareRunner = Callable[[WorkerLink], Awaitable[None]]
 
+class ShadowAttempt(NamedTuple):
+    """An attempt in which shadow shares can run, even after it has ended."""
 
-class _NewestAttempt(NamedTuple):
+    id: AttemptId
     active: ActiveWorkers
-    run_shadow_share: ShadowShareRunner
     replica_hash: str
+    run_share: Callable[[WorkerLink], Awaitable[None]]
 
 
 class WorkerMaintenance:
@@ -32,17 +36,23 @@ class WorkerMaintenance:
         self._pool = pool
         self._feed = feed
         self._sample_size = min(max(hand_off_size, MIN_LINK_SAMPLE_SIZE), MAX_LINK_SAMPLE_SIZE)
-        self._newest_attempt: _NewestAttempt | None = None
+        self._is_sample_long = self._sample_size > hand_off_size
+        self._attempts: list[ShadowAttempt] = []
+        """The newest attempt, and then the older ones that a suspect can still need."""
         self._shadow_shares_changed = asyncio.Event()
         self._shadow_share_ended = asyncio.Event()
         self._replicas_outdated = asyncio.Event()
-        self._running_shares: set[WorkerLink] = set()
+        self._running_shares: dict[WorkerLink, str] = {}
+        """The replica hash of each."""
 
-    def begin_attempt(
-        self, active: ActiveWorkers, run_shadow_share: ShadowShareRunner, replica_hash: str
-    ) -> None:
+    def begin_attempt(self, attempt: ShadowAttempt) -> None:
         """Start the shadow shares that are due, at the same time as the admitted ones."""
-        self._newest_attempt = _NewestAttempt(active, run_shadow_share, replica_hash)
+        needed_ids = {item.id for item in self._list_needed_attempts()}
+        self._attempts = [attempt] + [
+            item
+            for item in self._attempts
+            if (item.active.links or item.id in needed_ids) and item.id.epoch == attempt.id.epoch
+        ]
         _notify_waiters(self._shadow_shares_changed)
 
     async def wait_for_shadow_shares(self, timeout_seconds: float, only_suspects: bool) -> None:
@@ -55,6 +65,11 @@ class WorkerMaintenance:
                     if not only_suspects or self._pool.detector.is_suspect(worker_id)
                 ):
                     await self._shadow_share_ended.wait()
+
+    def get_pinned_hashes(self) -> set[str]:
+        """Return the replicas that auditors need for the running shares, and the suspects' next."""
+        next_hashes = (attempt.replica_hash for attempt in self._list_needed_attempts())
+        return {*self._running_shares.values(), *next_hashes}
 
     def start_due_shares(self) -> None:
         _notify_waiters(self._shadow_shares_changed)
@@ -76,31 +91,46 @@ class WorkerMaintenance:
             _notify_waiters(self._shadow_shares_changed)
 
     async def _measure_uplink(self, link: WorkerLink) -> None:
-        cost = RequestCost(RequestKind.WEIGHTS, reply_size=self._sample_size)
-        await link.send_request(MeasureLink(self._sample_size), LinkSample, cost)
+        def is_slow() -> bool:
+            return self._sample_size > MAX_LINK_SAMPLE_SECONDS * link.uplink
+
+        if self._is_sample_long and (is_slow() or not link.is_measured):
+            # The whole sample would delay a slow worker's next shadow share by many steps.
+            start_time = asyncio.get_running_loop().time()
+            await _request_link_sample(link, MIN_TIMED_FRAME_BYTES)
+            seconds = asyncio.get_running_loop().time() - start_time
+            # A short sample gives a first estimate, but cannot raise that of a whole one.
+            if is_slow() and (seconds > MAX_LINK_SAMPLE_SECONDS or not link.is_measured):
+                return
+        await _request_link_sample(link, self._sample_size)
 
     async def _synchronize_replicas(self, link: WorkerLink) -> None:
+        def is_paused() -> bool:
+            """On a slow downlink, a delta would precede each request of a suspect's share."""
+            return self._is_unconfirmed_suspect(link) and (
+                link in self._running_shares or self._find_share_attempt(link) is not None
+            )
+
         while True:
-            had_weights = self._has_weights(link)
-            if await self._feed.synchronize_replica(link):
-                if not had_weights:
-                    _notify_waiters(self._shadow_shares_changed)
+            if await self._feed.synchronize_replica(link, is_paused):
+                if self._find_share_attempt(link) is not None:
+                    self.start_due_shares()
                 await self._replicas_outdated.wait()
             else:
                 await asyncio.sleep(RETRY_SECONDS)
 
     async def _run_shadow_shares(self, link: WorkerLink) -> None:
         while link.is_open:
-            if not (
-                self._newest_attempt and self._has_weights(link) and self._is_shadow_share_due(link)
-            ):
+            if (attempt := self._find_share_attempt(link)) is None:
                 await self._shadow_shares_changed.wait()
                 continue
-            link.last_share_attempt = self._pool.detector.attempt_number
+            link.last_share_attempt = attempt.id.number
+            if attempt is self._attempts[0]:
+                link.last_share_attempt = self._pool.detector.attempt_number
             delay_seconds = link.delay_seconds
-            self._running_shares.add(link)
-            await self._newest_attempt.run_shadow_share(link)
-            self._running_shares.remove(link)
+            self._running_shares[link] = attempt.replica_hash
+            await attempt.run_share(link)
+            del self._running_shares[link]
             _notify_waiters(self._shadow_share_ended)
             if not self._pool.detector.is_suspect(link.worker_id):
                 link.is_busy = True
@@ -109,24 +139,49 @@ class WorkerMaintenance:
             # No step waited for these requests.
             link.delay_seconds = min(link.delay_seconds, delay_seconds)
 
-    def _has_weights(self, link: WorkerLink) -> bool:
-        newest = self._newest_attempt
-        return newest is not None and newest.replica_hash in link.replica_hashes
+    def _is_unconfirmed_suspect(self, link: WorkerLink) -> bool:
+        """Return whether the worker has a recent strike, and must still pass a shadow share."""
+        detector, worker_id = self._pool.detector, link.worker_id
+        return detector.get_record(worker_id).needs_shadow_share and detector.is_suspect(worker_id)
+
+    def _list_independent_attempts(self, link: WorkerLink) -> list[ShadowAttempt]:
+        """Return the attempts that can give an unconfirmed suspect its next strike."""
+        if not self._is_unconfirmed_suspect(link):
+            return []
+        record = self._pool.detector.get_record(link.worker_id)
+        return [
+            attempt
+            for attempt in self._attempts
+            if attempt.id.number > max(link.last_task_attempt, record.last_strike_attempt)
+            and link not in attempt.active.initial_links
+            and attempt.replica_hash in self._feed.retained_hashes
+        ]
+
+    def _list_needed_attempts(self) -> list[ShadowAttempt]:
+        links = self._pool.links.values()
+        return [attempt for link in links for attempt in self._list_independent_attempts(link)]
+
+    def _find_share_attempt(self, link: WorkerLink) -> ShadowAttempt | None:
+        """A suspect may use an older attempt, because it may never reach the newest weights."""
+        attempts = self._attempts[:1] + self._list_independent_attempts(link)
+        usable = [attempt for attempt in attempts if attempt.replica_hash in link.replica_hashes]
+        return usable[0] if usable and self._is_shadow_share_due(link) else None
 
     def _is_shadow_share_due(self, link: WorkerLink) -> bool:
-        if self._newest_attempt is None:
+        if not self._attempts:
             return False
         detector = self._pool.detector
         if link.last_share_attempt is None:  # Otherwise each restart would postpone the share.
             link.last_share_attempt = -SHADOW_INTERVAL_ATTEMPTS
         record = detector.get_record(link.worker_id)
-        if link in self._newest_attempt.active.initial_links or link.is_draining or link.is_overdue:
+        if link in self._attempts[0].active.initial_links or link.is_draining or link.is_overdue:
+            return False
+        if link.worker_id in self._pool.pending_strike_ids or detector.is_evicted(link.worker_id):
             return False
         if detector.is_suspect(link.worker_id):
             # Only an attempt without a task before the last strike can give another.
             last_attempt = max(link.last_share_attempt, record.strikes.attempt_number)
-            is_told = link.worker_id not in self._pool.pending_strike_ids
-            return is_told and detector.attempt_number > last_attempt
+            return detector.attempt_number > last_attempt
         interval = 1 if record.needs_shadow_share else SHADOW_INTERVAL_ATTEMPTS
         # The worker ID spreads the periodic shares over the interval.
         phase = (link.last_share_attempt + link.worker_id) % interval
@@ -134,6 +189,11 @@ class WorkerMaintenance:
         if link.last_admitted_attempt >= 0:
             is_due &= detector.attempt_number >= link.last_admitted_attempt + interval
         return is_due and not self._pool.is_active(link)
+
+
+async def _request_link_sample(link: WorkerLink, size: int) -> None:
+    cost = RequestCost(RequestKind.WEIGHTS, reply_size=size)
+    await link.send_request(MeasureLink(size), LinkSample, cost)
 
 
 def _notify_waiters(event: asyncio.Event) -> None:

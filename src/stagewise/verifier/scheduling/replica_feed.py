@@ -3,7 +3,7 @@
 import asyncio
 import statistics
 from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Container
 from dataclasses import dataclass
 
 import msgspec
@@ -20,6 +20,9 @@ from stagewise.verifier.scheduling.replica_download import ReplicaDownload
 
 CHUNK_SIZE = 256 * 1024
 CHUNK_WINDOW = 8
+MAX_RETAINED_COUNT = 20
+MIN_DELTA_MEMORY_BYTES = 16 << 20
+"""A worker has one byte for each parameter to store deltas, and at least this much."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -49,6 +52,11 @@ class ReplicaFeed:
         self._replicas = deque([_get_replica(state)], maxlen=max_steps_in_flight)
         # With one more, a shadow share can still be audited after its attempt has ended.
         self._retained_count = max_steps_in_flight + 1
+        memory_bytes = max(MIN_DELTA_MEMORY_BYTES, state.replica.numel())
+        stored_size = codec.full_size if codec.name == "float32" else codec.packing.packed_size
+        self._max_retained_count = min(MAX_RETAINED_COUNT, memory_bytes // stored_size)
+        self.retained_hashes = [state.replica_hash]
+        """The replicas of a worker that has applied every delta, newest first."""
         self._deltas: dict[str, WeightsDelta] = {}
         """By the hash of the replica that each applies to, oldest first."""
         self._max_delta_count = max(MIN_DELTA_COUNT, codec.full_size // codec.delta_size)
@@ -64,11 +72,23 @@ class ReplicaFeed:
             self._replicas.popleft()
         return next((replica for replica in self._replicas if replica.version == version), None)
 
-    def publish_state(self, state: StageState, delta: memoryview) -> None:
-        """Advance by one committed step."""
+    def publish_state(
+        self, state: StageState, delta: memoryview, pinned_hashes: Container[str]
+    ) -> None:
+        """Advance by one committed step. Workers keep `pinned_hashes`, if their memory allows."""
         if state.replica_hash != self.replica_hash:
+            hashes = [state.replica_hash, *self.retained_hashes]
+            candidates = enumerate(hashes[: self._max_retained_count], 1)
+            count = max(
+                [self._retained_count, *(n for n, item in candidates if item in pinned_hashes)]
+            )
+            self.retained_hashes = hashes[:count]
             self._deltas[self.replica_hash] = WeightsDelta(
-                self.replica_hash, state.replica_hash, delta, self._retained_count
+                self.replica_hash,
+                state.replica_hash,
+                delta,
+                count,
+                pinned_count=count - self._retained_count,
             )
             self._deltas.pop(state.replica_hash, None)
         self._replicas.append(_get_replica(state))
@@ -95,9 +115,9 @@ class ReplicaFeed:
             if link.queued_delta_count < limit:
                 self._send_delta(link, delta)
 
-    async def synchronize_replica(self, link: WorkerLink) -> bool:
+    async def synchronize_replica(self, link: WorkerLink, is_paused: Callable[[], bool]) -> bool:
         """Send what the worker lacks. Return False if it failed to apply something."""
-        while link.replica_hashes[:1] != [self.replica_hash]:
+        while link.replica_hashes[:1] != [self.replica_hash] and not is_paused():
             delta = self._find_next_delta(link)
             if not await (self._send_delta(link, delta) if delta else self._send_replica(link)):
                 link.replica_hashes = []

@@ -101,7 +101,7 @@ class StageWorkers:
 
     def publish_step(self, state: StageState, delta: memoryview) -> None:
         self._version = state.version
-        self.feed.publish_state(state, delta)
+        self.feed.publish_state(state, delta, self.maintenance.get_pinned_hashes())
 
     def prepare_attempt(self, version: int) -> Replica:
         """Select the workers for an attempt on the weights of `version`, or refuse it."""

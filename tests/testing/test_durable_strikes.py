@@ -1,0 +1,66 @@
+"""A strike is in the ledger before its worker is told, and counts once."""
+
+import asyncio
+
+import msgspec
+
+from stagewise.detection.eviction_policy import WorkerRecord
+from stagewise.detection.state import decode_state
+from stagewise.protocol.records import Strikes
+from stagewise.protocol.worker import SelfTest
+from stagewise.storage.ledger import Ledger
+from stagewise.testing.attack import parse_attack_spec
+from tests.testing.harness_runs import create_harness
+
+STAGE_INDEX = 1
+
+
+def inject_fault_until_self_test(harness):
+    """Corrupt the fastest worker's activations, and return its ID once it gets a `SelfTest`."""
+    harness.run_steps(4)
+    workers = harness.cluster.list_workers(STAGE_INDEX)
+    worker = max(workers, key=lambda item: item.link.profile.uplink_bits_per_second)
+    self_tests = []
+
+    def repair_on_self_test(request):
+        if isinstance(request, SelfTest):
+            self_tests.append(request)
+            worker.restore_results()
+
+    worker.link.on_request = repair_on_self_test
+    worker.alter_results(parse_attack_spec("noise,target=activation"))
+    harness.run_until(lambda: self_tests)
+    return harness.totals.state.get_invitation_workers()[worker.record.name]
+
+
+def read_stored_score(harness, worker_id):
+    harness.run_steps(harness.totals.step_count + 6)
+    state = decode_state(harness.cluster.read_blob(harness.totals.state.detectors[STAGE_INDEX]))
+    return state.records.get(worker_id, WorkerRecord()).strikes.value
+
+
+def test_p8_strike_survives_a_restart_before_its_attempt_ends():
+    with create_harness("training.overlap_ramp_steps=0") as harness:
+        worker_id = inject_fault_until_self_test(harness)
+        for machine in harness.cluster.verifiers:
+            machine.kill_process()
+            machine.schedule_start(0.1)
+        assert read_stored_score(harness, worker_id) == 1
+
+
+def test_p9_fault_counts_once_although_its_strike_is_recorded_late(monkeypatch):
+    append_record = Ledger.append
+
+    async def delay_strikes(ledger, record):
+        min_attempt_count = ledger.state.attempt_count + 6
+        while isinstance(record, Strikes) and ledger.state.attempt_count < min_attempt_count:
+            await asyncio.sleep(0.05)
+        await append_record(ledger, record)
+
+    monkeypatch.setattr(Ledger, "append", delay_strikes)
+    # In a stage this small, a suspect still gets audits of later attempts.
+    with create_harness("training.overlap_ramp_steps=0", "local.workers_per_stage=3") as harness:
+        worker_id = inject_fault_until_self_test(harness)
+        encoded = harness.totals.state.worker_records[worker_id]
+        assert msgspec.msgpack.decode(encoded, type=WorkerRecord).strikes.value == 1
+        assert read_stored_score(harness, worker_id) == 1
