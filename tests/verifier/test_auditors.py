@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from stagewise.detection.audits.disputes import DisputeOutcome
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import Audit, Operands
 from stagewise.verifier.attempt.audit_cases import AuditCase
@@ -40,3 +41,14 @@ def test_case_needs_an_auditor_without_a_strike_and_either_all_auditors_or_a_quo
     )
     unconfirmed = asyncio.run(Auditors(mock.Mock(pool=pool)).find_unconfirmed(case, auditor_count))
     assert unconfirmed == ([] if is_confirmed else case.claims)
+
+
+@pytest.mark.parametrize(("review_count", "expected"), [(19, True), (20, False)])
+def test_undecided_dispute_adds_auditors_only_if_few_workers_answer(review_count, expected):
+    auditors = Auditors(mock.Mock(pool=OpenPool(worker_count=30)))
+    case = mock.Mock(reviews=dict.fromkeys(range(1, 1 + review_count)))
+    undecided = DisputeOutcome(
+        False, False, {}, is_reproducible=True, imprecise_ids=[], vote_count=1
+    )
+    auditors._apply_outcome(case, mock.Mock(worker_id=0), undecided)
+    assert auditors.suspects_collusion == expected

@@ -39,7 +39,8 @@ class Auditors:
         self._pool = tasks.pool
         self.quorum = tasks.pool.quorum
         """Fixed for the attempt, because later members do not get its weights."""
-        self.has_undecided_dispute = False
+        self.suspects_collusion = False
+        """Whether a dispute stayed undecided among so few workers that half can be hostile."""
         self.draw_count = 0
         """The auditors that were drawn so far."""
         self._refuted: set[tuple[int, str]] = set()
@@ -196,7 +197,7 @@ class Auditors:
             outcome.is_reproducible or self._are_all_suspects(case.reviews)
         ):
             self._pool.detector.add_failure(claim.worker_id)
-            self.has_undecided_dispute = True
+            self.suspects_collusion |= 1 + len(case.reviews) <= 2 * (self.quorum.size - 1)
             self.problem = (
                 f"workers disagree on the {claim.result_name} of worker {claim.worker_id}, and no "
                 f"quorum decides it. {REPAIR_ADVICE}"

@@ -118,8 +118,8 @@ class ShareAudit:
         )
         is_flagged = self._flag is not None or any(work.is_flagged for work in group.work_items)
         extra_count = max(map(detector.count_extra_auditors, worker_ids)) + norm_count + is_flagged
-        if self._auditors.has_undecided_dispute:
-            # Colluders may be most of the live workers, so each group needs a quorum.
+        if self._auditors.suspects_collusion:
+            # With the claimant and the first auditor, that is a quorum.
             extra_count = max(extra_count, self._auditors.quorum.size - 2)
         if not (extra_count or group.is_sampled or group.case or len(worker_ids) > 1):
             return []
