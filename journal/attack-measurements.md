@@ -65,13 +65,6 @@ were ended after 220 to 287 of 300 steps, and preceded the last changes to the a
 - Five stress cases looked like stalls. The one that was repeated with a longer timeout commits a step in
   about 100 s on its slow links. The other four reported the state `training`.
 
-## Open: memorized data
+## Memorized data
 
-On real processes, 1 of 3 runs on 64 memorized tokens refused step 245 as `diverged`: the last stage
-dropped all 32 microbatches. Nobody was evicted. The script stops at that state, so it is unknown whether
-the run would have continued. Seven harness runs of 400 steps had no violation, so the rule that fired is
-unknown too. A guess is the last stage's slope during a loss spike: it ranged from 0.4 to 1.25 in such runs.
-Eight more runs on real processes, of 196 to 358 steps, were all still training at their end, and support the guess: that
-slope jumped from 0.54 to 1.25 and used 74% of its threshold, and no other feature used over 57%. The
-reference gradient uses only the label's row of the head, which probably says little about a confident model.
-Committing violations that peers reproduce would end the stall, but also admit a stage of attackers only.
+One honest run refused a step as `diverged`. [That entry](memorized-data.md) has the causes and the fixes.

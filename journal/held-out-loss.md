@@ -33,8 +33,18 @@ and 32 held-out samples beside 256 microbatches in every 10th step:
 | 80 | 2.4123 | 2.4106 |
 | 120 | 2.1192 | 2.1233 |
 
+## Dropped samples
+
+The samples repeat, so a worker can recognize them. The first version averaged the confirmed ones, and a
+worker could lower that mean by corrupting the hard ones.
+
+| Option | Result |
+|---|---|
+| Repeat a failed sample on another worker | Not built. Its audit ends after the later stages have used it. |
+| Require all planned samples | Rejected. A stage that is short of memory would never report a loss. |
+| **Require all samples up to the first that no worker had memory for** | Chosen. The result is that of `evaluate --samples N`. |
+
 ## What remains
 
-The samples repeat, so a worker can recognize them. It can bias the mean by corrupting the hard ones,
-which costs it a strike and lowers the reported count. With several steps in flight, a refusal can skip
-one measurement.
+A worker can suppress a measurement, which costs it a strike or a backoff. With several steps in flight,
+a refusal can skip one too.

@@ -25,6 +25,7 @@ median. Of 1.6 million honest results there, 3 were violations.
 | Loss thresholds that ignore the size of the logits | 238 honest violations, nearly all in extreme runs. |
 | No outlier enters the baseline | An honest run on memorized data stalled at step 83. The whitening never learned one of two kinds of sample, whose slope drifted from 1.5 to 2.7. With reproduced outliers included, it ran 220 steps without a violation, and honest outliers fell by about 40%. |
 | The loss rule at any correlation | 1 of 60 fresh extreme runs had a cohort of violations, at a loss of 70 and a correlation of 0. The rule now needs 0.3. |
+| A cohort's spread measured from its lower median | At `audit_fraction = 0`, 2 of 80 runs with one hostile worker in three committed wrong losses. Only two workers had shares, so the lower median was the attacker's correlation of 0.36, and the spread was 0.36 too. Measured from each worker's nearer median: 0 of 320 runs on four seeds. Honest outliers among 4 workers rose from 0.6–1.8% to 0.7–3.7%. |
 | Widening the loss thresholds by the cohort's median input | 58% of hostile cohorts against 48%, but ten times the honest flags. Not used. |
 
 Ablation, as percent flagged with one hostile worker / violations with all hostile
