@@ -123,6 +123,10 @@ def starve_honest_peers(history: History) -> History:
     return dataclasses.replace(history, events=events)
 
 
+def commit_attacker_alone(history: History) -> History:
+    return alter_stage(starve_honest_peers(history), contributors=(get_contributor(history),))
+
+
 def commit_flagged_microbatches(history: History) -> History:
     step = next(item for item in history.timeline.steps if item.commit.requeued)
     return alter_commit(history, step.commit.attempt.step, requeued={})
@@ -272,6 +276,7 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
         "does not own",
         lambda h: alter_events(h, TaskReceived, lambda item: replace(item, verifier="verifier-9")),
     ),
+    ("P6", "only attackers worked", commit_attacker_alone),
     ("P6", "was cut off", lambda h: add_events(h, OutageEnded(0.0, node="verifier-1"))),
     (
         "P6",

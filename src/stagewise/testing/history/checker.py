@@ -7,7 +7,11 @@ from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from stagewise.protocol.records import OPERATOR_CHECK, AttemptId, Commit, Epoch, Refusal
-from stagewise.testing.history.composition import check_composition, check_samples
+from stagewise.testing.history.composition import (
+    check_composition,
+    check_honest_participation,
+    check_samples,
+)
 from stagewise.testing.history.events import (
     ChangeConfirmed,
     DetectorLoaded,
@@ -310,7 +314,7 @@ CHECKS: dict[str, tuple[Callable[[History], Iterator[str]], ...]] = {
     "P3": (check_eviction_permanence, check_identities),
     "P4": (check_eviction_deadline,),
     "P5": (check_honest_workers,),
-    "P6": (check_record_order, check_ownership, check_outages),
+    "P6": (check_record_order, check_ownership, check_outages, check_honest_participation),
     "P7": (check_strikes,),
     "P8": (check_detector_state,),
     "P9": (check_slow_workers,),

@@ -1,4 +1,4 @@
-"""P1: rebuilds the path of each committed microbatch from the workers' side alone.
+"""Rebuilds the path of each committed microbatch from the workers' side alone.
 
 It uses neither the routes nor the digests that the verifiers report.
 """
@@ -70,10 +70,8 @@ def find_auditors(history: History, step: CommittedStep, stage_index: int) -> di
     """Return, by committed microbatch, the eligible peers that repeated it and its gradient."""
     results = [
         result
-        for worker in history.timeline.identities
-        if worker.worker_id not in step.evicted_worker_ids
-        and history.timeline.find_stage(worker.invitation_id, step.commit.attempt) == stage_index
-        for result in history.results.get((step.commit.attempt, worker.invitation_id), [])
+        for name in _list_eligible_names(history, step, stage_index)
+        for result in history.results.get((step.commit.attempt, name), [])
     ]
     names_by_task = defaultdict(set)
     for result in results:
@@ -86,6 +84,34 @@ def find_auditors(history: History, step: CommittedStep, stage_index: int) -> di
             for index, digest in zip(result.microbatches, result.inputs, strict=True):
                 auditors[index] |= names_by_task[result.replica_hash, digest] - {result.node}
     return {index: auditors[index] for index in step.samples}
+
+
+def check_honest_participation(history: History) -> Iterator[str]:
+    """P6: up to a third of a stage's workers commit nothing alone, even if they agree."""
+    timeline, verification = history.timeline, history.config.verification
+    for step in timeline.all_steps if verification.min_live_workers == "auto" else ():
+        for stage_index, stage in enumerate(step.commit.stages):
+            eligible = _list_eligible_names(history, step, stage_index)
+            attackers = history.attacks.keys() & eligible
+            contributors = set(map(history.names.get, stage.contributors))
+            if (
+                3 * len(attackers) <= len(eligible)
+                and contributors <= attackers
+                and all(
+                    names <= attackers
+                    for names in find_auditors(history, step, stage_index).values()
+                )
+            ):
+                yield f"only attackers worked on stage {stage_index} of {step.commit.attempt}"
+
+
+def _list_eligible_names(history: History, step: CommittedStep, stage_index: int) -> list[str]:
+    return [
+        worker.invitation_id
+        for worker in history.timeline.identities[: step.enrolled_count]
+        if worker.worker_id not in step.evicted_worker_ids
+        and history.timeline.find_stage(worker.invitation_id, step.commit.attempt) == stage_index
+    ]
 
 
 def _check_audits(history: History, step: CommittedStep) -> Iterator[str]:

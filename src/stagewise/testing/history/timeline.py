@@ -31,6 +31,7 @@ class CommittedStep:
     """The sample ID of each committed microbatch, by microbatch index."""
     placements: tuple[Placement, ...]
     evicted_worker_ids: frozenset[int]
+    enrolled_count: int
 
 
 class Timeline:
@@ -126,7 +127,9 @@ class Timeline:
             for index, sample_id in enumerate(planned)
             if sample_id not in commit.requeued and sample_id not in commit.dropped
         }
-        step = CommittedStep(commit, samples, self._placements, frozenset(self.evictions))
+        step = CommittedStep(
+            commit, samples, self._placements, frozenset(self.evictions), len(self.identities)
+        )
         self.steps.append(step)
         self.all_steps.append(step)
         self._end_attempt(stage.detector for stage in commit.stages)

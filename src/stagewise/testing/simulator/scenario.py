@@ -55,7 +55,9 @@ class Scenario:
 
 def create_scenario(generator: random.Random) -> Scenario:
     """Draw a scenario. Hand-offs and gradients are float32, so that a reference can match them."""
-    stage_count, workers_per_stage = generator.choice([2, 2, 3]), generator.choice([3, 4])
+    stage_count, workers_per_stage = generator.choice([2, 2, 3]), generator.choice([3, 3, 4, 4, 6])
+    # Two attackers are a third of a stage only once all its workers have joined.
+    start_count = workers_per_stage if workers_per_stage >= 6 else generator.randint(1, 3)
     verifier_count, coordinator_count = (
         generator.choice([2, 3, 3, 3, 4, 5]),
         generator.randint(1, 3),
@@ -85,7 +87,7 @@ def create_scenario(generator: random.Random) -> Scenario:
             weight_gradient="float32",
             weights=generator.choice(["float32", "int1", "int0.5"]),
         ),
-        scheduling=sections.SchedulingConfig(min_workers_per_stage=generator.randint(1, 3)),
+        scheduling=sections.SchedulingConfig(min_workers_per_stage=start_count),
         storage=sections.StorageConfig(
             snapshot_interval_steps=generator.randint(1, 5),
             checkpoint_interval_steps=4,
@@ -99,9 +101,10 @@ def create_scenario(generator: random.Random) -> Scenario:
         ),
     )
     specs = [
-        _draw_attack(generator, stage_index, stage_count)
+        attack
         for stage_index in range(stage_count)
         if generator.random() < 0.35
+        for attack in _draw_attacks(generator, stage_index, stage_count, workers_per_stage // 3)
     ]
     attacks = place_attacks(specs, stage_count, workers_per_stage, generator.getrandbits(32))
     honest_stages = sorted(set(range(stage_count)).difference(index for index, _ in attacks))
@@ -114,7 +117,10 @@ def create_scenario(generator: random.Random) -> Scenario:
     return Scenario(config, workers_per_stage, attacks, operator_eviction_slot, constants)
 
 
-def _draw_attack(generator: random.Random, stage_index: int, stage_count: int) -> AttackSpec:
+def _draw_attacks(
+    generator: random.Random, stage_index: int, stage_count: int, count: int
+) -> list[AttackSpec]:
+    """The attacks differ, because a forgery is committed if its only auditor repeats it."""
     targets = ["weight_gradient", "loss" if stage_index == stage_count - 1 else "activation"]
     if stage_index > 0:
         targets.append("input_gradient")
@@ -122,5 +128,8 @@ def _draw_attack(generator: random.Random, stage_index: int, stage_count: int) -
     attacks = [f"{name},target={target}" for name in _ATTACKS]
     if target == "activation":
         attacks.append("unchecked_scale")
-    options = f"start_step={start_step},reviewer={generator.choice(_REVIEWER_MODES)}"
-    return parse_attack_spec(f"{generator.choice(attacks)},stage={stage_index},{options}")
+    options = f"stage={stage_index},start_step={start_step}"
+    return [
+        parse_attack_spec(f"{attack},{options},reviewer={generator.choice(_REVIEWER_MODES)}")
+        for attack in generator.sample(attacks, count)
+    ]

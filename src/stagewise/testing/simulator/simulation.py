@@ -241,13 +241,21 @@ class Simulation:
             heal()
 
     async def _stall_one_stage(self) -> None:
-        """A stage without an honest worker must commit nothing new, and must be named."""
+        """A stage with at most a third of its workers must commit nothing new, and be named."""
         await self.require_commits(1)
         await self._wait_for_progress(self._have_machines_rejoined, "all machines have rejoined")
         stage_index = self.world.random.randrange(len(self.cluster.stage_workers))
         logger.info("fault: stage %d loses its workers", stage_index)
         self._counts["empty_stage"] += 1
-        heals = [self.injector.cut_power(item) for item in self.cluster.stage_workers[stage_index]]
+        evicted_names = self._get_evicted_names()
+        workers = [
+            item
+            for item in self.cluster.stage_workers[stage_index]
+            if item.name not in evicted_names
+        ]
+        workers.sort(key=lambda worker: worker.name not in self.cluster.attacks)
+        live_count = self.world.random.choice([0, len(workers) // 3])
+        heals = [self.injector.cut_power(worker) for worker in workers[live_count:]]
         # The open attempts may already have all the results of this stage.
         max_commit_count = len(self.timeline.all_steps) + self._get_depth()
 
@@ -261,7 +269,7 @@ class Simulation:
             )
         await asyncio.sleep(1.0)
         if len(self.timeline.all_steps) > max_commit_count:
-            raise ViolationError("P6", f"a step commits while stage {stage_index} has no worker")
+            raise ViolationError("P6", f"a step commits while stage {stage_index} has no quorum")
         for heal in heals:
             heal()
 
