@@ -15,6 +15,7 @@ from stagewise.protocol.records import (
     EvictionDecision,
     Evidence,
     Rebalance,
+    Strikes,
     WorkerMove,
 )
 from stagewise.testing.attack import AttackSpec
@@ -141,8 +142,8 @@ def skip_sample(history: History) -> History:
     return alter_commit(history, STEP - 8, sample_ranges=(*ranges, (start + 1, stop)))
 
 
-def remove_evictions(history: History) -> History:
-    records = [record for record in history.records if not isinstance(record, Eviction)]
+def remove_records(history: History, record_type: type) -> History:
+    records = [record for record in history.records if not isinstance(record, record_type)]
     return dataclasses.replace(history, records=records)
 
 
@@ -154,6 +155,12 @@ def evict_all_auditors(history: History) -> History:
 def postpone_attack(history: History) -> History:
     attacks = dict.fromkeys(history.attacks, AttackSpec("noise", start_step=STEP))
     return dataclasses.replace(history, attacks=attacks)
+
+
+def repeat_first_strike(history: History) -> History:
+    return insert_record(
+        history, next(item for item in history.records if isinstance(item, Strikes))
+    )
 
 
 def reuse_invitation(history: History) -> History:
@@ -248,7 +255,7 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
     ),
     ("P2", "got uncommitted", lambda h: alter_stage(h, replica_hash="other")),
     ("P2", "the ledger lacks", lambda h: add_events(h, ChangeConfirmed("rollback", 0, 9, node=""))),
-    ("P3", "not in the ledger", remove_evictions),
+    ("P3", "not in the ledger", lambda h: remove_records(h, Eviction)),
     (
         "P3",
         "contributed to",
@@ -285,6 +292,8 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
     ),
     ("P7", "got a strike", lambda h: dataclasses.replace(h, attacks={})),
     ("P7", "got a strike", postpone_attack),
+    ("P8", "that the ledger lacks", lambda h: remove_records(h, Strikes)),
+    ("P8", "lost a strike", repeat_first_strike),
     ("P8", "detector state None", lambda h: load_detector(h, 0)),
     ("P8", "older than attempt", lambda h: load_detector(h, 5)),
     ("P9", "only honest results", lambda h: evict_at_end(declare_attack(h, AttackSpec("slow")))),

@@ -24,10 +24,10 @@ from stagewise.testing.history.events import (
     ResultSent,
     StatusReceived,
     StepPrepared,
-    StrikeReceived,
     TaskReceived,
 )
 from stagewise.testing.history.history import History, is_delivery_attack
+from stagewise.testing.history.strikes import check_strike_durability, check_strikes
 from stagewise.testing.history.timeline import CommittedStep
 
 MAX_ATTEMPTS_TO_EVICT = 20
@@ -172,17 +172,6 @@ def check_slow_workers(history: History) -> Iterator[str]:
     return (detail for is_slow, detail in _find_wrongful_evictions(history) if is_slow)
 
 
-def check_strikes(history: History) -> Iterator[str]:
-    """A worker that sends only honest results gets no strike, whatever the others send."""
-    attacking_names = set()
-    for event in history.events:
-        if isinstance(event, TaskReceived) and (attack := history.attacks.get(event.node)):
-            if event.attempt.step >= attack.start_step and not is_delivery_attack(attack):
-                attacking_names.add(event.node)
-        elif isinstance(event, StrikeReceived) and event.node not in attacking_names:
-            yield f"{event.node} sent only honest results, and got a strike: {event.detail}"
-
-
 def check_record_order(history: History) -> Iterator[str]:
     """Only the current leader ends attempts, and each attempt ends once and in order."""
     epoch = attempt_count = 0
@@ -316,7 +305,7 @@ CHECKS: dict[str, tuple[Callable[[History], Iterator[str]], ...]] = {
     "P5": (check_honest_workers,),
     "P6": (check_record_order, check_ownership, check_outages, check_honest_participation),
     "P7": (check_strikes,),
-    "P8": (check_detector_state,),
+    "P8": (check_detector_state, check_strike_durability),
     "P9": (check_slow_workers,),
 }
 
