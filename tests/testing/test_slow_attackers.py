@@ -25,7 +25,7 @@ def create_slow_worker(harness, uplink_mbit, downlink_mbit):
 @pytest.mark.parametrize(
     ("target", "uplink_mbit", "downlink_mbit"),
     [
-        pytest.param("input_gradient", 3, 300, id="share_outlasts_its_attempt"),
+        pytest.param("input_gradient", 3, 300, id="slow_hand_offs"),
         pytest.param("weight_gradient", 8, 300, id="upload_exceeds_the_budget"),
         pytest.param("input_gradient", 20, 6, id="delta_takes_longer_than_a_step"),
     ],

@@ -4,6 +4,7 @@ from unittest import mock
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 
 from stagewise.codecs import replica as replica_module
 from stagewise.codecs.replica import ReplicaCodec, hash_weights
@@ -82,6 +83,17 @@ def test_large_stage_gives_the_same_results_with_few_whole_replicas(monkeypatch,
         assert replies == expected_replies
         tensor_counts.append(len(tensors))
     assert max(tensor_counts[-20:]) == MAX_MATERIALIZED_COUNT - (not has_spare_memory)
+
+
+def test_small_stage_stores_pinned_replicas_as_deltas():
+    download, *deltas = create_versions(16)
+    store = replicas.ReplicaStore(CODEC, torch.device("cpu"))
+    store.append_chunk(download)
+    for delta in deltas:
+        store.apply_delta(replace(delta, retained_count=16, pinned_count=11))
+    for version in (download, *deltas[::-1]):
+        assert hash_weights(store.get_replica(version.replica_hash)) == version.replica_hash
+        assert sum(item.values is not None for item in store._versions) == 6
 
 
 @pytest.mark.parametrize("min_large_bytes", [0, 2**30])
