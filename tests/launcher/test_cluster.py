@@ -29,3 +29,10 @@ def test_node_that_keeps_failing_ends_the_launch_with_its_log(tmp_path):
         pytest.raises(DeploymentError, match=r"(?s)verifier-1 keeps failing.*FileExistsError"),
     ):
         cluster.wait_for_steps(1)
+
+
+def test_run_resumes_with_fewer_workers_than_its_quorum(tmp_path):
+    for step_count, worker_count in ((2, 6), (4, 2)):
+        sizes = {"steps": step_count, "stage_count": 2, "workers_per_stage": worker_count}
+        with start_cluster(tmp_path, **sizes) as cluster:
+            assert cluster.wait_until_finished().committed_step_count == step_count

@@ -34,6 +34,7 @@ from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_update import check_verifier_addition
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.file_limit import raise_open_file_limit
+from stagewise.detection.membership import compute_quorum
 from stagewise.launcher.attackers import extend_attack_plan, read_attack_plan, write_attack_plan
 from stagewise.launcher.messages import NodeExited, NodeSpec, Role
 from stagewise.launcher.resources import lock_run_directory, reserve_addresses
@@ -188,6 +189,10 @@ class LocalCluster:
         scheduling = replace(config.scheduling, min_workers_per_stage=worker_count)
         # The operator trusts this machine, so it may have one worker for each stage.
         verification = config.verification
+        if existing and worker_count < existing.local.workers_per_stage:
+            # The workers that no longer start remain members of their stages.
+            quorum = compute_quorum(worker_count, worker_count, verification)
+            verification = replace(verification, min_live_workers=quorum.required_count)
         if worker_count < verification.min_worker_count:
             verification = replace(verification, min_live_workers=worker_count)
         self.config = replace(

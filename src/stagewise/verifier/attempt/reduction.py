@@ -89,7 +89,9 @@ class Reduction:
         covered = self._rejected | {work.microbatch for audit in current for work in audit.share}
         is_settled = await self._verify_shares(current, [i for i in admitted if i not in covered])
         asked_ids: set[int] = set()
-        while not self._rejected and (not is_settled or await self._complete_quorum(asked_ids)):
+        while not self._rejected and (
+            not is_settled or await self._request_missing_audits(asked_ids)
+        ):
             is_settled = await self._verify_shares(self.accepted, [])
         is_suspect = self._tasks.pool.detector.is_suspect
         self.auditor_ids = {key for key in self._collect_reviewer_ids() if not is_suspect(key)}
@@ -121,7 +123,7 @@ class Reduction:
             await self._collect_uploads(microbatches)
         return self._auditors.draw_count == draw_count
 
-    async def _complete_quorum(self, asked_ids: set[int]) -> bool:
+    async def _request_missing_audits(self, asked_ids: set[int]) -> bool:
         """Return False if a quorum has confirmed the step. Otherwise ask more workers, or refuse.
 
         Each of them audits a random group, and is added to `asked_ids`.
