@@ -33,8 +33,8 @@ from stagewise.deployment.provisioning import provision_run
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_update import check_verifier_addition
 from stagewise.deployment.stored_status import read_longest_ledger
-from stagewise.file_limit import raise_open_file_limit
 from stagewise.detection.membership import compute_quorum
+from stagewise.file_limit import raise_open_file_limit
 from stagewise.launcher.attackers import extend_attack_plan, read_attack_plan, write_attack_plan
 from stagewise.launcher.messages import NodeExited, NodeSpec, Role
 from stagewise.launcher.resources import lock_run_directory, reserve_addresses
