@@ -145,7 +145,7 @@ def test_repeated_failures_lengthen_the_backoff_up_to_its_limit():
     for _ in range(12):
         record = pass_shadow_share(add_failure(record, attempt_number=0))
         backoffs.append(record.backoff_end)
-    assert backoffs == [*BACKOFF_ATTEMPTS, *[BACKOFF_ATTEMPTS[-1]] * 8]
+    assert backoffs == [*BACKOFF_ATTEMPTS, *[BACKOFF_ATTEMPTS[-1]] * 9]
     assert add_failure(record, 10**4).backoff_end == 10**4 + BACKOFF_ATTEMPTS[0]
 
 

@@ -15,7 +15,7 @@ MAX_STRIKE_SCORE = 4
 STRIKE_DECAY_ATTEMPTS = 50
 """Five strikes within 50 attempts evict, or six within 100. A device with a transient fault once
 in 1,000 steps gets there within 10,000 steps with a probability of about 4e-6."""
-BACKOFF_ATTEMPTS = (4, 32, 256, 512)
+BACKOFF_ATTEMPTS = (4, 256, 512)
 """By the number of earlier failures."""
 FAILURE_DECAY_ATTEMPTS = 500
 

@@ -29,6 +29,8 @@ RESERVE_WEIGHT = 4
 """Workers without admitted work are drawn more often, but not always: they may be the colluders."""
 MIN_AUDIT_SECONDS = 0.01
 """Shorter transfers count as equal."""
+SLOWNESS_EXPONENT = 6
+"""The slowest audit ends the attempt. See journal/attacks-on-goodput.md."""
 
 
 class Auditors:
@@ -243,13 +245,13 @@ class Auditors:
         seconds = {
             link: MIN_AUDIT_SECONDS
             + link.compute_transfer_seconds(cost)
-            + sum(request.cost.request_size for request in link.pending) / link.downlink
+            + link.compute_backlog_seconds()
             for link in links
         }
         ascending = sorted(seconds.values()) or [0]
         reference = max([statistics.median(ascending), *ascending[: self.quorum.size - 1]])
         return {
-            link: min(1, reference / seconds[link]) ** 3
+            link: min(1, reference / seconds[link]) ** SLOWNESS_EXPONENT
             * (1 if link.worker_id in self._pool.selected else RESERVE_WEIGHT)
             for link in links
         }

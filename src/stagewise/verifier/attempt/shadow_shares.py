@@ -5,10 +5,8 @@ and the messages of an admitted share, and is verified like one: an honest worke
 admitted work, and an attacker collects its next strike.
 """
 
-import contextlib
 import math
 import statistics
-from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from stagewise.protocol.trusted import Direction
@@ -55,14 +53,14 @@ class ShadowShares:
             if has_new_strike():
                 return
         share = self._draw_share(link)
-        with _occupy_link(link):
+        with link.ignore_delays(is_busy=True):
             is_usable = await self._request_results(share)
         if is_usable and any(work.is_flagged for work in share):
             # A refuted hand-off gives the strike without the time of an upload.
             is_usable = (
                 await audit_unused_results(tasks, self._auditors, share) or self._is_outdated()
             )
-        with _occupy_link(link):
+        with link.ignore_delays(is_busy=True):
             encoded = await self._request_upload(share) if is_usable else None
         if encoded is None:
             await audit_unused_results(tasks, self._auditors, share)
@@ -125,13 +123,3 @@ class ShadowShares:
                 indices = {work.microbatch for work in returned}
                 peers = [w for w in self._sources.work_items if w.microbatch not in indices]
                 self._tasks.flag_results(direction, returned, peers)
-
-
-@contextlib.contextmanager
-def _occupy_link(link: WorkerLink) -> Iterator[None]:
-    """No step waits for the requests of this context, so they add to no delay."""
-    link.is_busy, delay_seconds = True, link.delay_seconds
-    try:
-        yield
-    finally:
-        link.is_busy, link.delay_seconds = False, min(link.delay_seconds, delay_seconds)

@@ -207,13 +207,13 @@ class WorkerLink:
         return sum(self.compute_transfer_seconds(request.cost) for request in self.pending)
 
     @contextlib.contextmanager
-    def mark_busy(self) -> Iterator[None]:
+    def ignore_delays(self, is_busy: bool) -> Iterator[None]:
         """No step waits for the requests of this context, so they add to no delay."""
-        self.is_busy, delay_seconds = True, self.delay_seconds
+        was_busy, self.is_busy, delay_seconds = self.is_busy, is_busy, self.delay_seconds
         try:
             yield
         finally:
-            self.is_busy, self.delay_seconds = False, min(self.delay_seconds, delay_seconds)
+            self.is_busy, self.delay_seconds = was_busy, min(self.delay_seconds, delay_seconds)
 
     def record_download(self, size: int, start_time: float) -> None:
         """Record weights that were sent without a pause. Other traffic can only slow them."""

@@ -127,17 +127,14 @@ class WorkerMaintenance:
             link.last_share_attempt = attempt.id.number
             if attempt is self._attempts[0]:
                 link.last_share_attempt = self._pool.detector.attempt_number
-            delay_seconds = link.delay_seconds
             self._running_shares[link] = attempt.replica_hash
-            await attempt.run_share(link)
+            with link.ignore_delays(is_busy=False):
+                await attempt.run_share(link)
             del self._running_shares[link]
             _notify_waiters(self._shadow_share_ended)
             if not self._pool.detector.is_suspect(link.worker_id):
-                link.is_busy = True
-                await self._measure_uplink(link)
-                link.is_busy = False
-            # No step waited for these requests.
-            link.delay_seconds = min(link.delay_seconds, delay_seconds)
+                with link.ignore_delays(is_busy=True):
+                    await self._measure_uplink(link)
 
     def _is_unconfirmed_suspect(self, link: WorkerLink) -> bool:
         """Return whether the worker has a recent strike, and must still pass a shadow share."""

@@ -110,15 +110,18 @@ class WorkerPool:
         links = [link for link in links if not (link.is_busy or link.is_overdue)]
         if not links:
             return []
-        # A slow worker lengthens the flow, so one long flow must not admit it for good.
-        flow_seconds = min(self._recent_flow_seconds, default=0.0)
         budget_seconds = compute_transfer_budget(
             [link.downlink / MAX_DELTA_RATIO for link in links],
             self._download_size,
             max(self._config.verification.min_worker_count, len(links) // 3),
-            max(FREE_TRANSFER_SECONDS, FREE_DELTA_FLOW_FRACTION * flow_seconds),
+            self._compute_free_seconds(FREE_DELTA_FLOW_FRACTION),
         )
         return [link for link in links if self._download_size <= link.downlink * budget_seconds]
+
+    def _compute_free_seconds(self, flow_fraction: float) -> float:
+        """A slow worker lengthens the flow, so one long flow must not admit it for good."""
+        flow_seconds = min(self._recent_flow_seconds, default=0.0)
+        return max(FREE_TRANSFER_SECONDS, flow_fraction * flow_seconds)
 
     def select_reliable_links(self, links: list[WorkerLink]) -> list[WorkerLink]:
         """Leave out the workers in backoff, but no more than can be hostile."""
@@ -145,7 +148,7 @@ class WorkerPool:
         if not candidates:
             return
         upload_size = min(self.upload_sizes.values())
-        free_seconds = max(FREE_TRANSFER_SECONDS, FREE_UPLOAD_FLOW_FRACTION * self.flow_seconds)
+        free_seconds = self._compute_free_seconds(FREE_UPLOAD_FLOW_FRACTION)
         worker_count = len(prompt) + sum(link.is_busy or link.is_overdue for link in live)
         min_count = math.ceil(self._config.scheduling.participation * worker_count)
         uplinks = [link.uplink for link in candidates]

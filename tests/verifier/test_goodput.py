@@ -1,0 +1,35 @@
+"""The limits on the time that one slow or failing worker can cost."""
+
+from unittest import mock
+
+from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.scheduling.link import PendingRequest, RequestCost, RequestKind
+from tests.verifier.test_pool import OpenPool
+
+
+def test_one_long_flow_selects_no_slow_uplink():
+    pool = OpenPool(worker_count=10)
+    pool.links[0].connection.receive_bytes_per_second = min(pool.upload_sizes.values())
+    for pool.flow_seconds in (1.0, 20.0):
+        pool.end_attempt(pool.begin_attempt())
+    with mock.patch("stagewise.verifier.scheduling.routing.ROTATION_FRACTION", 0):
+        pool.select_workers("replica")
+    assert pool.selected.keys() == set(range(1, 10))
+
+
+def test_auditor_with_queued_replies_is_rarely_drawn():
+    pool = OpenPool(worker_count=10)
+    cost = RequestCost(RequestKind.AUDIT, reply_size=100_000)
+    pool.links[0].pending.append(PendingRequest(cost, mock.Mock(), None))
+    weights = Auditors(mock.Mock(pool=pool))._weigh_auditors(list(pool.links.values()), cost)
+    assert 0 < weights[pool.links[0]] < weights[pool.links[1]] / 30
+
+
+def test_worker_can_fail_only_twice_in_250_attempts():
+    pool, failure_count = OpenPool(worker_count=4), 0
+    for pool.detector.attempt_number in range(250):
+        pool.detector.pass_shadow_share(0)
+        if pool.links[0] in pool.select_reliable_links(list(pool.links.values())):
+            pool.deactivate_link(pool.links[0])
+            failure_count += 1
+    assert failure_count == 2
