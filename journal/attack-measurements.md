@@ -45,7 +45,7 @@ last polled records to a restarted verifier. Its poll interval is about as long 
   false reviewers pay for the order: 26 attempts at most, against 15.
 - Its upload and challenge took about 6 steps, and five are needed. A slow suspect now sends only the scales
   and an eighth of the codes (`f687e14`): at most 9, 16 and 18 attempts in three seeds. With a restart every
-  2 commits as well, the maximum is still 26, which misses the limit.
+  2 commits as well, the maximum was still 26, until [strikes became durable](durable-strikes.md).
 
 ## Goodput
 
