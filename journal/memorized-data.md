@@ -49,7 +49,8 @@ does not compute. I found no exact reference. So a violation needs an appeal.
 | Turn a cohort of violations into outliers that need the checksum | Not built: corrupt hand-offs would stay untainted at the other stages |
 | A known answer: a pre-norm stage returns a huge input unchanged | Not built: an attacker recognizes it, and the first stage has none |
 | The checksum alone | Not enough: it holds if both of its sides are doubled or negated. A test shows that |
-| **After the refusal, repeat one violation with an upload. If the checksum confirms it, and its gain is within √2 of the baseline, widen the spreads** | Built |
+| The checksum and a limit on the gain | Built first. A review found that a forger with two colluding auditors could widen the baseline |
+| **After the refusal, repeat one violation with an upload. If the checksum and a quorum confirm it, and its gain is within √2 of the baseline, widen the spreads** | Built |
 
 A middle stage's input gradient needs no limit on the gain, because the activation fixes the scale. The
 probe has one microbatch, so that a right result cannot hide a wrong one in the same upload. With a slope

@@ -1,6 +1,6 @@
 """Which results of a run enter the baselines, and how a run replaces an outdated one."""
 
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -9,8 +9,9 @@ from stagewise.detection.hand_offs.baseline import Statistics, widen_spreads
 from stagewise.detection.hand_offs.features import Feature
 from stagewise.detection.hand_offs.inspector import Inspector
 from stagewise.detection.hand_offs.observation import Flag
+from stagewise.detection.uploads.checksum import UploadChecksum
 from stagewise.model.executor import StageExecutor
-from stagewise.verifier.attempt import baseline_probe
+from stagewise.verifier.attempt import baseline_probe, reduction
 from tests.testing.harness_runs import create_harness
 
 SMALL_STAGES = ("local.workers_per_stage=3", "training.microbatch_count=6")
@@ -93,3 +94,17 @@ def test_last_stage_cannot_scale_both_sides_of_the_checksum(monkeypatch, factor)
             monkeypatch.setattr(StageExecutor, name, scale_result(getattr(StageExecutor, name)))
         harness.run_steps(6, max_refusal_count=5)
         assert (harness.totals.step_count, widen.call_count) == (5, 0)
+
+
+def test_forged_checksum_needs_a_quorum_to_widen_the_baseline(monkeypatch):
+    attack = "scale,factor=1.3,target=input_gradient,stage=1,count=3,reviewer=honest,start_step=5"
+    with create_harness(*SMALL_STAGES) as harness:
+        harness.run_steps(1)
+        harness.add_attacks([attack])
+        run_until_baseline_is_outdated(harness, monkeypatch, 1, is_forward=False)
+        monkeypatch.setattr(baseline_probe, "widen_spreads", widen := Mock(wraps=widen_spreads))
+        # Every upload passes the checksum, and the first audit of each violation confirms it.
+        monkeypatch.setattr(UploadChecksum, "evaluate_upload", lambda *_: None)
+        monkeypatch.setattr(reduction, "audit_unused_results", AsyncMock(return_value=True))
+        assert not harness.run_attempt()
+        assert widen.call_count == 0

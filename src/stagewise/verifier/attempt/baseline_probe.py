@@ -1,8 +1,8 @@
 """Ends a stall in which an outdated baseline makes violations of honest results.
 
 A refused attempt changes neither the weights nor the baseline, so its repetition has the same
-violations. Agreeing peers do not refute the baseline, because all of them may be hostile. The
-upload checksum does: it holds for any honest result, and needs no baseline.
+violations. Two checks together refute the baseline. The upload checksum holds for any honest
+result, and stops a stage of gross attackers. A quorum's audit stops a minority that forges it.
 """
 
 import torch
@@ -10,12 +10,14 @@ import torch
 from stagewise.detection.hand_offs.baseline import widen_spreads
 from stagewise.detection.hand_offs.observation import Observation
 from stagewise.protocol.trusted import Direction
+from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.attempt.share_audit import open_case
 from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.attempt.work_items import WorkItem, list_observations
 
 
-async def widen_outdated_baselines(shares: Shares) -> bool:
+async def widen_outdated_baselines(shares: Shares, auditors: Auditors) -> bool:
     """Test one violation of each direction. Return whether a baseline was widened to pass it."""
     tasks, is_widened = shares.tasks, False
     for direction in Direction:
@@ -23,7 +25,8 @@ async def widen_outdated_baselines(shares: Shares) -> bool:
         violations = list_observations(work_items, direction)
         if not (violations and tasks.inspector.can_checksum_confirm(violations, is_forward)):
             continue
-        probe = await _repeat_with_upload(tasks, tasks.host.random.choice(work_items), direction)
+        source = tasks.host.random.choice(work_items)
+        probe = await _repeat_and_verify(tasks, auditors, source, direction)
         if (
             probe is not None
             and probe.features is not None
@@ -45,10 +48,10 @@ def _list_violations(shares: Shares, direction: Direction) -> list[WorkItem]:
     ]
 
 
-async def _repeat_with_upload(
-    tasks: StageTasks, source: WorkItem, direction: Direction
+async def _repeat_and_verify(
+    tasks: StageTasks, auditors: Auditors, source: WorkItem, direction: Direction
 ) -> Observation | None:
-    """Repeat `source` on its worker. Return the new observation, if the checksum confirms it."""
+    """Repeat `source` on its worker. Return the new observation, if both checks confirm it."""
     link, layout = source.link, tasks.codecs.layout
     if link not in tasks.pool.list_live_links(tasks.replica_hash):
         return None
@@ -65,6 +68,9 @@ async def _repeat_with_upload(
     codec = tasks.pool.capacity.choose_gradient_codec(link, is_early=False)
     encoded = await tasks.request_upload([work], codec)
     if encoded is None or await tasks.inspect_upload([work], encoded, relies_on_audits=False):
+        return None
+    case = await open_case(tasks, [work], None)
+    if await auditors.find_unconfirmed(case, auditors.quorum.required_count):
         return None
     await tasks.inspect_results(Direction.FORWARD, [work])
     await tasks.inspect_results(Direction.BACKWARD, [work])

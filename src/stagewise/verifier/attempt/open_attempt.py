@@ -62,10 +62,13 @@ class OpenAttempt:
         """End the attempt. Return why results failed, or None if only the model can be at fault."""
         is_complete = await self.reduction.finish_audits(timeout_seconds)
         self.reduction.cancel()
-        problem = self.auditors.problem or self.flow.problem
-        if not problem and is_complete and await widen_outdated_baselines(self.shares):
+        if problem := self.auditors.problem or self.flow.problem:
+            return problem
+        if not is_complete:
+            return "their audits did not finish"
+        if await widen_outdated_baselines(self.shares, self.auditors):
             return "the baseline of the statistics was outdated, and its thresholds are now wider"
-        return problem or (None if is_complete else "their audits did not finish")
+        return self.auditors.problem
 
     def update_baselines(self, clean: list[int]) -> ShadowSources | None:
         """Fold the microbatches that passed everywhere into the detector, at most once.
