@@ -31,6 +31,7 @@ The `home` run was not repeated. Its seed gives one attacker a downlink of 22 Mb
 | Final, `audit_fraction = 0` | The same | 0 of 54 | 9 |
 | Final, a restart at every commit | 30, 3 | 0 of 27 | 11 |
 | Final | 8, 18 new ones | 0 of 108 | 12 |
+| Final, default codecs; half of the runs at `audit_fraction = 0` | 30, 16 new ones | 0 of 144 | 16 |
 
 The waits after a load were expected to become redundant, and did not. A restart also ends the running
 shares. Two commits and their refusals are about 4 attempts, so five strikes in 20 need more than one
