@@ -199,7 +199,7 @@ def ignore_failed_links(monkeypatch):
         (ignore_lost_disputes, "P1: .* has no honest forward pass"),
         (restart_without_baselines, "P8: .* without state"),
         (evict_on_timeouts, "P[59]: .* only honest results"),
-        (skip_shadow_shares, "progress: expected that .* are evicted"),
+        (skip_shadow_shares, "progress: expected that .* (are evicted|have sent a result)"),
         (disable_failover, "progress: expected that .* steps are committed"),
         (ignore_failed_links, "progress: expected that .* steps are committed"),
     ],

@@ -145,7 +145,7 @@ class Simulation:
         )
         await self._wait_for_progress(
             lambda: attacks.keys() <= self._get_evicted_names() | self._get_working_names(),
-            f"{sorted(attacks)} have sent a result since their start",
+            f"{sorted(attacks)} have sent a result since the last fault",
         )
         await self._wait_for_progress(
             lambda: attacks.keys() <= self._get_evicted_names(),
@@ -311,6 +311,7 @@ class Simulation:
 
     def _heal_fault(self, description: str, heal: Heal) -> None:
         logger.info("heal: %s", description)
+        self._result_senders.clear()  # A delayed message can block a connection after the fault.
         self.durability.check_copies()
         heal()
 
