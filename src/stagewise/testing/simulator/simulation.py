@@ -139,6 +139,7 @@ class Simulation:
         """Without faults, every attempt counts, even one in which an attacker gets no task."""
         attacks = {key: item for key, item in self.cluster.attacks.items() if is_gross_attack(item)}
         start_step = max((attack.start_step for attack in attacks.values()), default=0)
+        self._result_senders.clear()  # A worker can notice a dead connection long after its fault.
         await self._wait_for_progress(
             lambda: self._have_machines_rejoined() and len(self.timeline.steps) >= start_step,
             f"all machines have rejoined, and {start_step} steps are committed",
@@ -311,7 +312,6 @@ class Simulation:
 
     def _heal_fault(self, description: str, heal: Heal) -> None:
         logger.info("heal: %s", description)
-        self._result_senders.clear()  # A delayed message can block a connection after the fault.
         self.durability.check_copies()
         heal()
 
