@@ -57,3 +57,21 @@ Corrupt hand-offs had produced gradients of about 1e21. The honest results' squa
 float32 at the verifier, which replaced such a claim by zero, and a quorum then refuted it. No worker
 was evicted, so no test noticed. Such claims are now measured in float64, and the attack runs count
 honest strikes as well as evictions.
+
+## Details that the manual omits
+
+- Coordinates are drawn uniformly, by energy, and from every row of the head. A sampled block that decodes to 64
+  times its declared values is a strike, and so is a gradient for an absent token.
+- A group has up to 6 microbatches, or up to 32 on fast links in a fully audited stage of at most 5 workers.
+- An auditor returns projections of the sampled coordinates, and for each hand-off its RMS, sampled channels and
+  a projection of every token. The tolerance applies beyond the codec's quantization cell.
+- Each doubling of a claim's norm or of a flagged input gradient adds an auditor, up to four. Each audited group
+  needs an auditor without a recent strike.
+- The weight of a draw is 1 for a worker with admitted work, 4 for any other, and less if it is slow. The
+  manual's probabilities of a colluding auditor are the colluders' share of these weights. Slow workers and
+  those in backoff audit only when the others are too few.
+- If too few answer to decide a dispute, every group of the attempt needs a quorum. If a stage is too small
+  for one, a violation counts in place of the missing votes. While a quorum sends or reproduces violations,
+  those workers have no vote, and only a quorum of the others blames anyone.
+- A shadow share has fewer auditors. A very slow uplink sends only its upload's scales and an eighth of the
+  codes. For a slow share, peers keep up to 20 versions of the weights as deltas, or 8 of a large stage.
