@@ -48,6 +48,17 @@ def test_loss_and_gradient_of_a_memorized_token_keep_their_relative_accuracy():
         np.testing.assert_allclose(gradient, exact_logits.grad, 1e-5)
 
 
+def test_logit_gradient_of_a_large_vocabulary_sums_to_zero():
+    layout = create_layout(ModelConfig(sequence_length=1), 15)
+    # Each of the small probabilities is below the rounding error of a large one.
+    logits = torch.full((1, 50_001), -17.0)
+    logits[:, :16] = 0.0
+    for operations in (CpuOperations(layout), TorchOperations(layout, torch.device("cpu"))):
+        arguments = map(operations.import_tensor, (logits.clone(), torch.tensor([100])))
+        _, gradient = operations.compute_losses(*arguments)
+        assert abs(operations.export_tensor(gradient).double().sum()) < 1e-5
+
+
 @pytest.mark.parametrize("uses_torch", [False, True])
 @pytest.mark.parametrize("block_size", [24, 72, 128])
 def test_selected_blocks_equal_those_of_the_whole_gradient(block_size, uses_torch, monkeypatch):

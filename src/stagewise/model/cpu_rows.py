@@ -8,6 +8,7 @@ import math
 import numpy as np
 
 from stagewise.jit import compile_kernel
+from stagewise.numerics.float_matmul import MAX_SUM_LENGTH
 from stagewise.numerics.vectors import (
     LANE_COUNT,
     broadcast_scalar,
@@ -120,10 +121,13 @@ def compute_cross_entropy(logits: np.ndarray, labels: np.ndarray, scale: float) 
             store_vector(buffer, 0, column, LANE_COUNT, vector)
         maximum = find_max_lane(maxima)
         label_logit, buffer[0, label] = buffer[0, label] - maximum, -np.inf
-        for column in range(0, width, LANE_COUNT):
-            vector = compute_exp(load_vector(buffer, 0, column, LANE_COUNT) - maximum)
-            totals += vector
-            store_vector(buffer, 0, column, LANE_COUNT, vector)
+        for start in range(0, width, MAX_SUM_LENGTH):
+            partial_sums = broadcast_scalar(0.0)
+            for column in range(start, min(start + MAX_SUM_LENGTH, width), LANE_COUNT):
+                vector = compute_exp(load_vector(buffer, 0, column, LANE_COUNT) - maximum)
+                partial_sums += vector
+                store_vector(buffer, 0, column, LANE_COUNT, vector)
+            totals += partial_sums
         other_total = sum_lanes(totals)
         excess = other_total + np.expm1(label_logit)
         losses[row], buffer[0, label] = np.log1p(excess) - label_logit, -other_total
