@@ -6,6 +6,7 @@ stays only while a published figure, a test or CONTRIBUTING.md needs it. Other j
 
 | Last commit | Paths under `benchmarks/` |
 |---|---|
+| `89edf4f` | `goodput/rebalancing.py`, `kernels/optimizer_step.py`, `kernels/transport.py`, `real_size/wire_chain.py` |
 | `5d99b07` | `operations/worker_caps.py`, `operations/blob_transfer.py`, `kernels/executor.py`, `detection/attacking_worker.py` |
 | `8715816` | `real_size/wire.py`, `real_size/wire_stalls.py` |
 | `cddd2e8` | `codec_quality.py` |

@@ -1,4 +1,4 @@
-"""Link shaping, in virtual time. benchmarks/kernels/transport.py measures it on real timers."""
+"""Link shaping, in virtual time."""
 
 import asyncio
 import math
