@@ -86,6 +86,8 @@ class DetectorLoaded(Event, frozen=True):
     state_hash: str | None
     min_attempt_count: int
     """The highest count that the operator saw before the process started."""
+    strikes: tuple[tuple[int, str], ...] = ()
+    """The worker ID and the detail of each last strike in that state."""
 
 
 class StatusReceived(Event, frozen=True):

@@ -10,6 +10,7 @@ from stagewise.codecs.residual import ResidualCodec
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import CompressionConfig, RunConfig
 from stagewise.detection.detector import StageDetector
+from stagewise.detection.state import decode_state
 from stagewise.model.layout import StageLayout, create_layout
 from stagewise.protocol.base import Message
 from stagewise.protocol.status import RunStatus
@@ -143,11 +144,21 @@ def record_detector_loads(run_path: Path, name: str) -> None:
     def create_detector(
         layout: StageLayout, config: RunConfig, secret: bytes, state: bytes | None
     ) -> StageDetector:
-        state_hash = None if state is None else blake3(state).hexdigest()
-        writer.write_event(DetectorLoaded(layout.stage_index, state_hash, attempt_count, node=name))
+        writer.write_event(describe_detector_load(name, layout.stage_index, state, attempt_count))
         return StageDetector(layout, config, secret, state)
 
     mock.patch.object(hosting, "StageDetector", create_detector).start()
+
+
+def describe_detector_load(
+    name: str, stage_index: int, state: bytes | None, min_attempt_count: int = 0
+) -> DetectorLoaded:
+    if state is None:
+        return DetectorLoaded(stage_index, None, min_attempt_count, node=name)
+    records = decode_state(state).records
+    strikes = tuple((key, item.evidence.detail) for key, item in records.items() if item.evidence)
+    state_hash = blake3(state).hexdigest()
+    return DetectorLoaded(stage_index, state_hash, min_attempt_count, strikes, node=name)
 
 
 def describe_status(status: RunStatus, node: str = OPERATOR_NODE) -> StatusReceived:

@@ -8,7 +8,7 @@ import msgspec
 
 from stagewise.detection.eviction_policy import STRIKE_DECAY_ATTEMPTS, WorkerRecord
 from stagewise.protocol.records import Strikes
-from stagewise.testing.history.events import StrikeReceived, TaskReceived
+from stagewise.testing.history.events import DetectorLoaded, StrikeReceived, TaskReceived
 from stagewise.testing.history.history import History, is_delivery_attack
 
 _SCORE_TOLERANCE = 1e-6
@@ -26,12 +26,19 @@ def check_strikes(history: History) -> Iterator[str]:
 
 
 def check_strike_durability(history: History) -> Iterator[str]:
-    """A strike that a worker was told of is in the ledger, and its next strike adds to it."""
+    """A strike that a worker was told of is durable, and its next strike adds to it."""
     records = _collect_worker_records(history)
+    durable = {
+        (name, item.evidence.detail)
+        for name, items in records.items()
+        for item in items
+        if item.evidence
+    }
+    # A strike can reach an attempt's stored detector state before it gets a record of its own.
+    for load in history.select_events(DetectorLoaded):
+        durable.update((history.names[worker_id], detail) for worker_id, detail in load.strikes)
     for event in history.select_events(StrikeReceived):
-        if event.detail not in (
-            item.evidence.detail for item in records[event.node] if item.evidence
-        ):
+        if (event.node, event.detail) not in durable:
             yield f"{event.node} was told of a strike that the ledger lacks: {event.detail}"
     for name, items in records.items():
         for old, new in itertools.pairwise(items):

@@ -31,7 +31,7 @@ class RunChecker:
         self._cluster = cluster
         self._sampler = sampler
         self._reference = ReferenceChecker(cluster.config, sampler)
-        self._detectors = DetectorChecker(cluster.network.world.loop, self.timeline)
+        self._detectors = DetectorChecker(cluster.network.world.loop, self.timeline, cluster.events)
         self._replay = Replay()
 
     @contextlib.contextmanager

@@ -18,6 +18,8 @@ from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import AttemptId, Commit, Refusal
 from stagewise.protocol.trusted import Abort, Plan, Reduce, Seal
+from stagewise.testing.history.events import Event
+from stagewise.testing.history.recorder import describe_detector_load
 from stagewise.testing.history.timeline import Timeline
 from stagewise.testing.simulator.loop import VirtualTimeLoop
 from stagewise.testing.simulator.world import ViolationError
@@ -27,9 +29,10 @@ from stagewise.verifier import hosting
 class DetectorChecker:
     """Knows the detector state that each attempt must start from, and what each seal passed."""
 
-    def __init__(self, loop: VirtualTimeLoop, timeline: Timeline) -> None:
+    def __init__(self, loop: VirtualTimeLoop, timeline: Timeline, events: list[Event]) -> None:
         self._loop = loop
         self._timeline = timeline
+        self._events = events
         self._min_attempt_counts: dict[int, int] = {}
         """By attempt number, the attempts that had ended when it first opened."""
         self._seals: defaultdict[AttemptId, list[set[int]]] = defaultdict(list)
@@ -55,7 +58,7 @@ class DetectorChecker:
 
     def observe_detectors(self) -> AbstractContextManager[object]:
         """Return a context in which verifiers create detectors that report to this checker."""
-        check_lineage = self._check_lineage
+        check_lineage, events = self._check_lineage, self._events
 
         class ObservedDetector(StageDetector):
             def __init__(
@@ -63,6 +66,7 @@ class DetectorChecker:
             ) -> None:
                 super().__init__(layout, config, secret, state)
                 self.stage_index = layout.stage_index
+                events.append(describe_detector_load("a verifier", layout.stage_index, state))
                 self.state_hashes = {blake3(state).hexdigest()} if state else set()
 
             def encode_state(self) -> bytes:

@@ -89,6 +89,7 @@ class Machine:
                 self.start_process()
 
         if self.process is None:
+            self.world.record_delay(delay_seconds)
             self.world.schedule(self.world.loop.now + delay_seconds, end_outage)
 
     def kill_process(self) -> None:

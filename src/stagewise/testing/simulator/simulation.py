@@ -78,6 +78,8 @@ class Simulation:
         self.injector = FaultInjector(self.cluster, self.durability)
         self._accepted_mirrors: set[Process | None] = set()
         self._result_senders: set[Process | None] = set()
+        self._fault_end_time = 0.0
+        """A slow machine's delay, or a delayed restart, outlasts the healing of its fault."""
         self._trace = blake3()
         self._counts: Counter[str] = Counter()
 
@@ -312,6 +314,7 @@ class Simulation:
 
     def _heal_fault(self, description: str, heal: Heal) -> None:
         logger.info("heal: %s", description)
+        self._fault_end_time = self.world.delay_end_time
         self.durability.check_copies()
         heal()
 
@@ -340,6 +343,7 @@ class Simulation:
         description: str,
         attempt_limit: int = MAX_ATTEMPTS_WITHOUT_PROGRESS,
     ) -> None:
+        await self._wait_until(condition, self._fault_end_time - self.world.loop.now)
         max_attempt_count = self.timeline.attempt_count + attempt_limit
         await self._wait_until(
             lambda: condition() or self.timeline.attempt_count >= max_attempt_count,

@@ -25,6 +25,8 @@ class World:
         self.random = random.Random(seed)
         self.on_effect: Callable[[Process, str], None] = lambda process, label: None
         """Called before each message and each disk write. It may inject a fault."""
+        self.delay_end_time = 0.0
+        """When the last of the delays that were drawn so far expires."""
 
     def allow_effect(self, process: Process, label: str) -> bool:
         """Return whether `process` lives to perform the effect."""
@@ -35,7 +37,12 @@ class World:
     def draw_delay(self, median_seconds: float) -> float:
         """Return a log-normal delay, with occasional outliers that reorder events."""
         outlier_factor = 20 if self.random.random() < 0.01 else 1
-        return outlier_factor * self.random.lognormvariate(math.log(median_seconds), 0.7)
+        seconds = outlier_factor * self.random.lognormvariate(math.log(median_seconds), 0.7)
+        self.record_delay(seconds)
+        return seconds
+
+    def record_delay(self, seconds: float) -> None:
+        self.delay_end_time = max(self.delay_end_time, self.loop.now + seconds)
 
     def schedule(self, due_time: float, callback: Callable[..., object], *args: Any) -> None:
         """Run `callback` in the environment, where no pause or crash affects it."""
