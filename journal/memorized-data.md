@@ -59,3 +59,12 @@ center that is 3 too high, all four kinds of hand-off recover after one refusal.
 Three honest anomalies would still stall the run: in the losses, which the checksum does not involve, at
 step 0, and in the gain of an activation or of the last stage's input gradient. They look exactly like
 attacks. A rollback resets the baselines.
+
+## Result
+
+On real processes, seeds 1 to 8 of `cluster_attacks.py regression/memorized_data` each committed 400 steps
+without a refusal or an eviction, so none needed the probe. On 60 configurations that no threshold was
+tuned on, violations from a hostile stage fell by about 1 point at most.
+
+With one hostile worker of two, `small_stages.py` evicts 69 of 80, where it had evicted 77. With the
+changes to the statistics disabled it evicts 70, so most of that has another cause, probably the quorum rules.
