@@ -314,9 +314,9 @@ class Simulation:
 
     def _heal_fault(self, description: str, heal: Heal) -> None:
         logger.info("heal: %s", description)
-        self._fault_end_time = self.world.delay_end_time
         self.durability.check_copies()
         heal()
+        self._fault_end_time = self.world.delay_end_time
 
     async def _hold_faults(self, seconds: float) -> None:
         """Wait, but not while steps commit: those cost CPU time and explore little."""
