@@ -22,6 +22,7 @@ from stagewise.testing.simulator.loop import get_current_process
 from stagewise.transport.link import LinkProfile
 from stagewise.verifier.attempt.reduction import REDO_WORKER_COUNT
 from stagewise.verifier.attempt.shadow_shares import ShadowShares
+from stagewise.verifier.scheduling.pool import WorkerPool
 from stagewise.verifier.stage import Stage
 from stagewise.worker.engine import Engine
 from tests.verifier.test_pool import OpenPool
@@ -138,6 +139,27 @@ def test_suspect_that_is_the_only_auditor_cannot_feign_a_divergence(attack):
     assert not any(record.is_false_eviction for record in harness.get_worker_records())
     assert totals.refusal_causes
     assert not [cause for cause in totals.refusal_causes if DIVERGENCE_PREFIX in cause]
+
+
+def test_backoff_applies_again_after_all_workers_of_a_stage_have_failed(monkeypatch):
+    begin_attempt, pools = WorkerPool.begin_attempt, set()
+
+    def record_pool(pool):
+        pools.add(pool)
+        return begin_attempt(pool)
+
+    monkeypatch.setattr(WorkerPool, "begin_attempt", record_pool)
+    with create_harness(4, "scheduling.participation=1") as harness:
+        harness.run_steps(2)
+        for pool in pools:
+            for worker_id in pool.links:
+                pool.detector.add_failure(worker_id)
+        harness.run_steps(12)
+        for pool in pools:
+            assert len(pool.select_reliable_links(list(pool.links.values()))) == 4
+            pool.detector.add_failure(min(pool.links))
+        harness.run_steps(16)
+        assert not any(min(pool.links) in pool.selected for pool in pools)
 
 
 def test_repeated_failures_lengthen_the_backoff_up_to_its_limit():

@@ -43,7 +43,7 @@ class WorkerRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     backoff_end: int = 0
     """The first attempt in which the worker may get admitted work again."""
     needs_shadow_share: bool = False
-    """Set from a failure until the worker has delivered a shadow share."""
+    """Set from a failure until the worker has delivered a later share."""
 
     @property
     def last_strike_attempt(self) -> int:

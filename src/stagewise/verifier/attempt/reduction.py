@@ -44,6 +44,8 @@ class Reduction:
         self._rejected: set[int] = set()
         self._background_tasks: list[asyncio.Task] = []
         self._redo_worker_count = REDO_WORKER_COUNT
+        get_record = shares.pool.detector.get_record
+        self._initial_records = {key: get_record(key) for key in shares.active.links}
         self.admitted: list[int] = []
         self.auditor_ids: set[int] = set()
         """The workers on whose confirmations the verdicts of the last round rely."""
@@ -177,10 +179,17 @@ class Reduction:
         match await audit.decide_verdict():
             case Verdict.ACCEPT:
                 self.accepted.append(audit)
+                self._resolve_earlier_failure(audit.link.worker_id)
             case Verdict.REDO_UPLOAD:
                 await self._redo_upload(audit.share)
             case Verdict.REJECT:
                 self._rejected.update(work.microbatch for work in audit.share)
+
+    def _resolve_earlier_failure(self, worker_id: int) -> None:
+        """If no peer is reliable, a worker gets admitted work in place of its shadow share."""
+        detector = self._tasks.pool.detector
+        if detector.get_record(worker_id) == self._initial_records[worker_id]:
+            detector.pass_shadow_share(worker_id)
 
     async def _redo_upload(self, share: list[WorkItem]) -> None:
         """Have peers supply the weight gradient, so that no other stage's uploads change."""
