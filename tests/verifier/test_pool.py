@@ -69,6 +69,15 @@ def test_late_worker_leaves_every_open_attempt_with_one_failure():
     assert (record.failures.value, record.strikes.value) == (1, 0)
 
 
+def test_suspect_is_not_selected_although_no_worker_is_reliable():
+    pool = OpenPool(worker_count=3)
+    pool.detector.add_strike(0, AttemptId(1, 0, 0), "audit", "a wrong activation")
+    for worker_id in (1, 2):
+        pool.detector.add_failure(worker_id)
+    pool.select_workers("replica")
+    assert set(pool.selected) == {1, 2}
+
+
 def test_backoff_excludes_no_more_workers_than_can_be_hostile():
     pool = OpenPool(worker_count=9)
     for worker_id in range(6):

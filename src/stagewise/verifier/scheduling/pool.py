@@ -143,7 +143,12 @@ class WorkerPool:
         member_count = max(self.member_count, len(prompt))
         self.quorum = compute_quorum(member_count, len(self.links), self._config.verification)
         # An unreliable worker is better than none: its results are checked like any other.
-        candidates = self.select_reliable_links(prompt) or prompt
+        # A suspect is the last resort, because a selected worker gets no shadow share.
+        candidates = (
+            self.select_reliable_links(prompt)
+            or [link for link in prompt if not self.detector.is_suspect(link.worker_id)]
+            or prompt
+        )
         self.selected, self.capacity.depth = {}, len(self._attempts) + 1
         if not candidates:
             return
