@@ -16,6 +16,7 @@ from stagewise.protocol.records import Rebalance, WorkerIdentity
 from stagewise.protocol.settings import apply_stored_settings, flatten_config
 from stagewise.testing.simulator import simulation
 from stagewise.testing.simulator.scenario import create_scenario
+from stagewise.testing.simulator.world import ViolationError
 
 pytestmark = pytest.mark.usefixtures("single_thread")
 
@@ -80,7 +81,10 @@ def test_workers_that_enrolled_without_is_pinned_move(monkeypatch):
 
 def test_lost_record_is_caught(monkeypatch):
     monkeypatch.setattr(StageDetector, "import_record", lambda *arguments: None)
-    assert any(list_lost_records(seed, monkeypatch) for seed in range(8))
+    try:
+        assert any(list_lost_records(seed, monkeypatch) for seed in range(8))
+    except ViolationError as violation:  # The history checker runs first.
+        assert "lost a strike" in str(violation)
 
 
 class PartitionSimulation(simulation.Simulation):
