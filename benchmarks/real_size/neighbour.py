@@ -37,7 +37,9 @@ class ReplayedStage:
 
     stage = None
 
-    def __init__(self, step_seconds, mark_snapshot, host, config, stage_index, _, mirror, blobs):
+    def __init__(
+        self, step_seconds, mark_snapshot, host, config, stage_index, _, mirror, blobs, __
+    ):
         self._mark_snapshot, self._mirror, self._blobs = mark_snapshot, mirror, blobs
         self._stage_index, self._config = stage_index, config
         self._step_seconds, self._flow_end_time = step_seconds, 0.0
@@ -64,6 +66,9 @@ class ReplayedStage:
     def create_report(self, activity):
         is_ready = self._get_worker_ids() and self._stored_snapshot
         return messages.StageReport(None if is_ready else "starting", [])
+
+    def export_pending_strikes(self):
+        return {}
 
     def get_inbox(self, attempt):
         return self._inboxes[attempt]
