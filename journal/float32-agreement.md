@@ -53,3 +53,33 @@ it does with perturbed weights.
   differed by 8.5e-5 between the implementations, and by 1.7e-4 and 1.4e-4 from float64.
 
 No GPU was available, so the agreement of a GPU with a CPU is not measured.
+
+## The softmax sum
+
+SmolLM2-135M with mixed kernels had 3 refusals in 24 steps, after its attackers had left: `stage 3: no
+verified live worker`. Logging every dispute showed honest weight gradients that differed by up to 4.4e-4,
+while the perturbed weights moved them by only 1.9e-4 to 3.0e-4. Such a dispute is undecided, so the
+claimant leaves the attempt and a peer redoes the upload, until nobody is left. A strike needs a ratio of 8.
+
+I first blamed long dot products with a common offset, and considered a larger `PERTURBATION_SIZE`, which
+would have loosened every dispute. Computing one operation at a time in float64 found the cause. These are
+RMS errors of the last stage's layer gradients against float64, relative to each block, for 4 samples:
+
+| In float64 | PyTorch | CPU kernels |
+|---|--:|--:|
+| Nothing | 7e-6 to 1.1e-5 | 2.9e-5 to 5.0e-5 |
+| The head's forward product | 7e-6 to 1.1e-5 | 2.9e-5 to 5.0e-5 |
+| The head's backward product | 4e-6 to 5e-6 | 3.0e-5 to 5.1e-5 |
+| The cross-entropy | 7e-6 to 1.1e-5 | **4e-6 to 6e-6** |
+
+The CPU kernel added 49,152 probabilities in one vector, which lost the small ones, so the logits'
+gradient did not sum to zero. It now sums 1,024 at a time, and smaller vocabularies get the same bits as before.
+
+| | Before | After |
+|---|--:|--:|
+| Median difference between the kernels, 24 samples | 4.8e-5 | 8.8e-6 |
+| Its ratio to the perturbation's effect: median, maximum | 0.63, 1.86 | 0.12, 0.33 |
+| Refusals with 4 x 4 honest workers, half on each kernel | 3 in 52 steps | 0 in 80 |
+
+The table under "Result" predates this change. A device that rounds as the old kernel did would cause
+the same refusals.
