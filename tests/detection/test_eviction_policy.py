@@ -58,6 +58,40 @@ def test_transient_faults_evict_none_of_480_workers():
             assert not detector.is_evicted(WORKER_ID)
 
 
+def add_fault(detector, first_number, strike_count):
+    """Add consecutive strikes, a restart of the verifier, and a correct share."""
+    for number in range(first_number, first_number + strike_count):
+        add_strike(detector, number)
+    detector = create_detector(detector.encode_state())
+    detector.confirm_share(WORKER_ID, AttemptId(1, number + 1, number + 1))
+    return detector
+
+
+@pytest.mark.parametrize(
+    ("strike_counts", "is_evicted"),
+    [
+        ([3, 2], False),
+        ([4, 3, 2, 1], False),
+        ([5], True),
+        ([4, 4], True),
+        ([4, 3, 2, 1, 1], True),
+    ],
+)
+def test_fault_that_outlasts_the_self_test_counts_once_after_it_ends(strike_counts, is_evicted):
+    detector = create_detector()
+    for index, strike_count in enumerate(strike_counts):
+        detector = add_fault(detector, 8 * index, strike_count)
+    assert detector.is_evicted(WORKER_ID) == is_evicted
+
+
+def test_correct_share_from_before_the_last_strike_merges_nothing():
+    detector = create_detector()
+    for number in range(5):
+        add_strike(detector, number)
+        detector.confirm_share(WORKER_ID, AttemptId(1, number, number))
+    assert detector.is_evicted(WORKER_ID)
+
+
 def test_work_stays_audited_after_a_strike_has_decayed():
     detector = create_detector()
     assert detector.count_extra_auditors(WORKER_ID) == 0

@@ -122,6 +122,9 @@ class StageDetector:
     def confirm_share(self, worker_id: int, attempt: AttemptId) -> None:
         if self.violation_attempts.get(worker_id, attempt.number) < attempt.number:
             del self.violation_attempts[worker_id]
+        if (record := self.state.records.get(worker_id)) is not None:
+            merged = eviction_policy.merge_consecutive_strikes(record, attempt.number)
+            self.state.records[worker_id] = merged
 
     def pass_shadow_share(self, worker_id: int) -> None:
         if (record := self.state.records.get(worker_id)) is not None:

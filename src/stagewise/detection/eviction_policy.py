@@ -4,7 +4,9 @@ A *strike* is a result that is shown to be wrong. Strikes evict only across inde
 work counts if its attempt sent the worker nothing before it was told of its last strike, and so
 before it reloaded its weights and tested its device. A *failure* is a strike, or anything else that
 cost the run time, such as a timeout. Failures never evict, but each one lengthens the backoff.
-Time is counted in attempts. Both scores fall with time alone, never with good results.
+Time is counted in attempts, and both scores fall with it. A fault can outlast the test of the
+device, so consecutive strikes count as one once a correct share ends them. Further good results
+lower no score.
 """
 
 import msgspec
@@ -13,8 +15,7 @@ from stagewise.protocol.records import EvictionDecision, Evidence
 
 MAX_STRIKE_SCORE = 4
 STRIKE_DECAY_ATTEMPTS = 50
-"""Five strikes within 50 attempts evict, or six within 100. A device with a transient fault once
-in 1,000 steps gets there within 10,000 steps with a probability of about 4e-6."""
+"""Five strikes within 50 attempts evict, or six within 100."""
 BACKOFF_ATTEMPTS = (4, 256, 512)
 """By the number of earlier failures."""
 FAILURE_DECAY_ATTEMPTS = 500
@@ -44,6 +45,8 @@ class WorkerRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     """The first attempt in which the worker may get admitted work again."""
     needs_shadow_share: bool = False
     """Set from a failure until the worker has delivered a later share."""
+    consecutive_strike_count: int = 0
+    """The strikes since the last confirmed share."""
 
     @property
     def last_strike_attempt(self) -> int:
@@ -67,7 +70,19 @@ def add_strike(
         evidence, first_step=first.first_step, score=strikes.value, threshold=MAX_STRIKE_SCORE
     )
     record = add_failure(pass_shadow_share(record), newest_attempt)
-    return msgspec.structs.replace(record, strikes=strikes, evidence=evidence)
+    count = record.consecutive_strike_count + 1
+    return msgspec.structs.replace(
+        record, strikes=strikes, evidence=evidence, consecutive_strike_count=count
+    )
+
+
+def merge_consecutive_strikes(record: WorkerRecord, confirmed_attempt: int) -> WorkerRecord:
+    """A share of `confirmed_attempt` was correct. A decision to evict is final."""
+    strikes, count = record.strikes, record.consecutive_strike_count
+    if not count or confirmed_attempt <= strikes.attempt_number or strikes.value > MAX_STRIKE_SCORE:
+        return record
+    merged = DecayingScore(max(1.0, strikes.value - (count - 1)), strikes.attempt_number)
+    return msgspec.structs.replace(record, strikes=merged, consecutive_strike_count=0)
 
 
 def extend_strike(record: WorkerRecord, last_task_attempt: int) -> WorkerRecord:
