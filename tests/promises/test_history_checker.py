@@ -3,10 +3,12 @@
 import dataclasses
 from collections.abc import Callable
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from stagewise.codecs.tokens import encode_tokens
+from stagewise.detection.eviction_policy import WorkerRecord, add_strike, merge_consecutive_strikes
 from stagewise.protocol.records import (
     Commit,
     Enrolment,
@@ -39,6 +41,7 @@ from stagewise.testing.history.events import (
     compute_digest,
 )
 from stagewise.testing.history.history import History
+from stagewise.testing.history.strikes import check_strike_durability
 from tests.promises.recorded_cluster import RecordedCluster, check_history
 
 STEP = 25
@@ -344,6 +347,20 @@ def test_uncommitted_attempt_counts_if_two_honest_peers_answer(history, peer_cou
     events = [ResultSent("forward", attempt, (0,), ("a",), node=key) for key in (attacker, *peers)]
     altered = dataclasses.replace(history, events=events)
     assert count_attacked_attempts(altered)[attacker] == expected_count
+
+
+def test_merged_strikes_are_not_lost_strikes(history):
+    record, records = WorkerRecord(), []
+    for number in (0, 1, 2, 4):
+        if number == 4:
+            record = merge_consecutive_strikes(record, confirmed_attempt=3)
+        record = add_strike(record, replace(EVIDENCE, last_step=number), number, number, number)
+        records.append(Strikes({0: msgspec.msgpack.encode(record)}))
+    records.insert(0, Enrolment(tuple(history.timeline.identities)))
+    assert record.strikes.value < 2
+    assert not list(
+        check_strike_durability(dataclasses.replace(history, events=[], records=records))
+    )
 
 
 def test_noise_does_not_change_the_losses_of_one_repeated_token(history):
