@@ -65,3 +65,46 @@ The last four rows keep the run directory in memory (`/dev/shm`), so they pay fo
   correlation: 9.5 disputes a step for 8 microbatches. At 64 tokens there were about 4.
 - A test that expected an early learning-rate spike to raise the loss was wrong: at step 40 it
   lowers it. The test now counts the spiked updates.
+
+## With peer audits, Muon and overlapped steps
+
+Links are now emulated, and a killed worker stays away for up to 30 s. At the `micro` shape's own
+`local.rate_scale`, a step of 2 x 12 took about 1 s, so these runs use 0.3. Turning the emulation off
+gained under 5% more. With four steps in flight, 16 x 30 takes 0.28 s on four machines.
+
+```
+python -m benchmarks.detection.clean_cluster --run-dir /dev/shm/RUN --seed SEED \
+    --machines A,B,C,D --index I --secret TEXT \
+    --set training.microbatch_count=20 --set local.rate_scale=0.3
+```
+
+The small runs have one machine and 4 microbatches. All five are of commit 89edf4f, on AMD EPYC virtual
+machines of 8 cores (5 for seed 5), without the cost of fsync. The softmax sum and three changes to backoff
+and strike counting came later.
+
+| Seed | 1 | 2 | 3 | 4 | 5 |
+|---|--:|--:|--:|--:|--:|
+| Stages x workers | 16 x 30 | 16 x 30 | 16 x 30 | 2 x 12 | 2 x 12 |
+| Steps | 10,000 | 10,000 | 10,000 | 50,000 | 50,000 |
+| Mean step, s | 0.301 | 0.261 | 0.289 | 0.072 | 0.068 |
+| Identities | 728 | 720 | 749 | 82 | 77 |
+| Strikes, evictions | 0 | 0 | 0 | 0 | 0 |
+| Disconnections | 2,340 | 2,383 | 2,330 | 547 | 522 |
+| Pauses | 952 | 972 | 936 | 199 | 197 |
+| Late replies | 1,236 | 1,033 | 1,154 | 194 | 192 |
+| Verifier restarts, and their refusals | 5, 18 | 5, 19 | 5, 20 | 25, 98 | 25, 98 |
+| Other refusals | 1 | 1 | 0 | 0 | 0 |
+| A worker's longest time without credit, steps | 766 | 515 | 561 | 590 | 603 |
+
+Each run committed 200,000 samples, 2,000 of them rare. No committed step retried or dropped a sample for a
+flag; outliers that peers reproduced were not counted. Every identity got admitted work. Commits were at
+most 3.0 s apart, and the largest verifier grew by at most 1 MiB between steps 3,000 and 8,000.
+
+- **Both other refusals were at stage 0 in step 5,582**, two steps after the data changes from digits to
+  reversed text, at nearly the lowest learning rate. Seed 2 reported an outdated baseline. Seed 1 wrongly
+  reported that the model had diverged. The next attempt committed in both. This is not fixed. The likely
+  cause is that the baseline's threshold is narrowest while the weights barely change.
+- Late replies beyond the pauses came from one or two machines of each run.
+- SmolLM2-135M exposed an imprecise kernel: see `float32-agreement.md`. Two earlier runs of it evicted
+  8 of 8 attackers within 8 attempts, and committed none of their altered results. On shared cores, 2 to 8
+  honest replies a run were late.
