@@ -80,7 +80,7 @@ python -m benchmarks.detection.clean_cluster --run-dir /dev/shm/RUN --seed SEED 
 
 The small runs have one machine and 4 microbatches. All five are of commit 89edf4f, on AMD EPYC virtual
 machines of 8 cores (5 for seed 5), without the cost of fsync. The softmax sum and three changes to backoff
-and strike counting came later.
+and strike counting came later; with them (417b70f), 2 x 12 ran 7,000 steps without a strike.
 
 | Seed | 1 | 2 | 3 | 4 | 5 |
 |---|--:|--:|--:|--:|--:|
