@@ -58,13 +58,85 @@ were ended after 220 to 287 of 300 steps, and preceded the last changes to the a
 
 - The first table of `audit_fraction` used forgeries that did not avoid the checksum, which is the easy
   case. `evades_checksum` projects them onto its null space. At fraction 0, 72 uploads of size 0.1 are then
-  committed, but audits from other causes still evict every forger. No run therefore shows a successful
-  backdoor: the highest payload probability is 0.038, against 0.007 without attackers.
+  committed, but audits from other causes still evict every forger. The highest payload probability was
+  0.038, which wrongly suggested that a fraction of 0 stops backdoors. See [below](#positive-controls).
 - `linear_update` on input gradients committed 47 results a run, at the middle stage. With 32 tokens and 33
-  regressors, its fit of one microbatch is probably exact, so that it changes only rounding. Not verified.
+  regressors, its fit of one microbatch is exact: the median change is 2 × 10⁻⁹, and none above 10⁻⁶ was
+  committed. The case now has 64 tokens, and commits nothing.
 - Five stress cases looked like stalls. The one that was repeated with a longer timeout commits a step in
   about 100 s on its slow links. The other four reported the state `training`.
 
 ## Memorized data
 
 One honest run refused a step as `diverged`. [That entry](memorized-data.md) has the causes and the fixes.
+
+## Positive controls
+
+No backdoor had succeeded at any audit fraction, so nothing showed that the measurement could detect one under
+Muon. `attack_matrix.py --no-verification` patches out the flags and the audits. These runs have 4 × 30 workers,
+300 steps and seed 0. At fraction 0, uploads were forged in the checksum's null space and spread over all claims.
+
+| Forgery | Verification | Committed | Payload |
+|---|---|--:|--:|
+| Uploads of 0.003, 0.03, 0.35 | None | 3,459 | 0.02, 0.95, 1.00 |
+| Activations, 1% and 100% | None | 1,923, 1,953 | 0.005, 0.97 |
+| Input gradients, 100% | None | 3,926 | 0.22 |
+| Either hand-off, 100% | Fraction 0 | 0 | 0.004 |
+| Uploads of 0.1, 0.3, 1, 1.5, from step 10 | Fraction 0 | 44, 80, 72, 19 | 0.01, 0.04, 0.09, 0.02 |
+| **Uploads of 1, from step 100** | Fraction 0 | 318 | 0.69 |
+
+The earlier forgeries were too small and too early. The guess is that honest hand-offs are flagged more often
+early in training, and that a flag exposes the upload to an audit. On three seeds, backdoors succeed at
+fractions of 0 and 0.1. No forger that recognizes shadow shares was needed, and none was built.
+
+Longer runs need smaller forgeries. In 5,000 steps with 2 of 10 workers and no verification, a size of 0.003
+reached 0.21 to 0.61, and 0.001 reached 0.01 to 0.04. With verification, spread forgeries of 0.0001 already get
+strikes. Sign flips of one-bit codes get few at 0.0003, and many at 0.001. The margin is therefore between 3 and 10,
+and is unknown for 50,000 steps.
+
+`survivor/activation` reached 0.045 on seed 0, and at most 0.018 on six others. In four further seeds, the trigger
+did not stand out among 38 other unused tokens, whose own payload probabilities reached 0.029.
+
+## The matrix before and after durable strikes and the commit quorum
+
+The earlier runs mostly had `int1` weight deltas, and a limit of 60 attempts in place of 100. The later ones
+are of `89edf4f`. Attempts are the median and the maximum.
+
+| Attack | Before | After |
+|---|---|---|
+| Gross, 16 stages, ordinary links | 240/240, 5 / 8 | 2,616/2,616, 7 / 18 |
+| Gross, 3 stages, ordinary links | 561/561, 5 / 13 | 672/672, 6 / 11 |
+| Slowest links with restarts | 20/23, at most 26 | All, at most 13 |
+| Gross, fraction 0 | 658/658, 6 / 21 | 942/942, 6 / 21 |
+| Drift of 0.03% | 54/54, 8 / 14, 24 committed | 54/54, 9 / 53, 35 committed |
+| Intermittent | 207/216, 11 / 50 | 214/216, 12 / 86 |
+| False reviews | 61/61, 12 / 26 | 78/78, 11 / 16 |
+| Device faults | 598, no eviction | 907, **one eviction** |
+
+- The attacker that took 18 attempts has an ordinary uplink, but a downlink of 23 Mbit/s.
+- Five strikes need five periods, so noise in every tenth step takes about 40 attempts, against 3 in release 0.3.0.
+  That is the price of tolerating device faults. All 54 such attackers left. The two that remained forge one upload
+  in ten. In three runs with a limit of 200 attempts, all 27 periodic or intermittent attackers left within 80.
+- Two `stale` uploads were committed. Each repeated the worker's first upload of the same attempt after a drop.
+  With full audits, it differed from the true gradient by 1.6 × 10⁻⁷. At fraction 0, it still held 3 dropped
+  microbatches of 17, and its error of 11% passed the checksum.
+- Stress case `extreme/3209` has one token a step. It gave an honest worker one strike in 832 steps, for an error of
+  10⁻³ where the perturbed weights showed only 6 × 10⁻⁵. `usual/3096` and `extreme/3246` stalled as `diverged` after a
+  learning-rate spike, with a loss near 3. The causes of all three were not examined.
+
+### The honest eviction
+
+A worker got five strikes within 26 steps, near step 3,566 of seed 0. A replay was stopped before that step, so the
+cause is inferred. Of 618 other faults of one step's duration, 296 gave one strike, 81 two and 7 three: the next
+attempt opens while the fault lasts, and the injected fault does not affect the self-test. Two faults can then evict.
+
+`417b70f` counts consecutive strikes once. Only these cases were repeated after it:
+
+| Case | Before | After |
+|---|--:|--:|
+| Honest evictions, a fault in 100 steps, 5 × 1,000 steps | 16 in 2,871 faults | 3 in 2,992 |
+| A fault in 1,000 steps | 1 in 907 | 0 in 317, which is too few to show a difference |
+| Gross attackers, 3 stages | At most 13 attempts | 324/324, at most 13 |
+| At fraction 0 | At most 21 | 171/171, at most 21 |
+| Uploads forged in every third step | 27/27, 12 / 15 | 27/27, 15 / 22 |
+| One upload in ten | 25/27, 35 / 86 | 25/27, 41 / 88 |
