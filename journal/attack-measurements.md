@@ -94,8 +94,8 @@ reached 0.21 to 0.61, and 0.001 reached 0.01 to 0.04. With verification, spread 
 strikes. Sign flips of one-bit codes get few at 0.0003, and many at 0.001. The margin is therefore between 3 and 10,
 and is unknown for 50,000 steps.
 
-`survivor/activation` reached 0.045 on seed 0, and at most 0.018 on six others. In four further seeds, the trigger
-did not stand out among 38 other unused tokens, whose own payload probabilities reached 0.029.
+`survivor/activation` reached 0.045 on seed 0, and at most 0.018 on six others. In that model, 38 other unused
+tokens gave the payload 0.005 to 0.046, so the threshold of 0.05 is near the noise.
 
 ## The matrix before and after durable strikes and the commit quorum
 
@@ -136,7 +136,7 @@ attempt opens while the fault lasts, and the injected fault does not affect the 
 |---|--:|--:|
 | Honest evictions, a fault in 100 steps, 5 × 1,000 steps | 16 in 2,871 faults | 3 in 2,992 |
 | A fault in 1,000 steps | 1 in 907 | 0 in 317, which is too few to show a difference |
-| Gross attackers, 3 stages | At most 13 attempts | 324/324, at most 13 |
+| Gross attackers, 3 stages | At most 13 attempts | 351/351, at most 13 |
 | At fraction 0 | At most 21 | 171/171, at most 21 |
 | Uploads forged in every third step | 27/27, 12 / 15 | 27/27, 15 / 22 |
 | One upload in ten | 25/27, 35 / 86 | 25/27, 41 / 88 |
