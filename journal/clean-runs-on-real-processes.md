@@ -108,3 +108,5 @@ most 3.0 s apart, and the largest verifier grew by at most 1 MiB between steps 3
 - SmolLM2-135M exposed an imprecise kernel: see `float32-agreement.md`. Two earlier runs of it evicted
   8 of 8 attackers within 8 attempts, and committed none of their altered results. On shared cores, 2 to 8
   honest replies a run were late.
+- In the run of 7,000 steps, two successive identities on one link got no admitted work, and audited only 49
+  microbatches. That link is probably slow, which was not checked.
