@@ -151,7 +151,7 @@ A third was `noise` on the losses of a sample of one repeated token, whose devia
 
 ### The repeat after the last fixes
 
-At `5d99b07`, all 56 scenarios passed, and so did a fifth run on five machines ([figures](../docs/guarantees.md#measurements)).
+At `5d99b07`, all 56 scenarios passed, and so did a fifth run on five machines, of 3,801 commits.
 Its faults began late, so its attackers were already evicted. Two runs with random faults were at `1eab14f`.
 
 That run and one of these two first showed a P6 violation: a task from a verifier that did not own the worker's
@@ -165,7 +165,7 @@ return, the 24 attackers of two inspected scenarios were evicted within 5 attemp
 The p99 latency under churn was 2.05 times the median at a load average of 126, against 1.40 at 21 to 70 on
 earlier code. The two were not timed alternately, so a regression is not ruled out.
 
-### Left as it is
+### Left as it was then
 
 - Colluders that are alone in a stage commit whatever passes the statistics. Requiring a live quorum would
   close that, but workers that leave stay enrolled, so a small run with churn would stall for good.
@@ -173,3 +173,33 @@ earlier code. The two were not timed alternately, so a regression is not ruled o
   can tell that from a first start ([quorum reads](quorum-reads.md)).
 - One of 10 equal workers whose uplink fell to a third or a quarter lengthened the next 60 steps by 50% to
   85%, with or without the predicted delay. The rotation selected it however slow it was.
+
+## Attackers that are active during the faults
+
+A gross attacker lasts about 6 attempts, so in a fast run no fault meets one. Round trips of 60 to 450 ms
+slow a step to 1 s, and 24 attackers start 8 steps apart. `real_machines check` now prints the active
+attackers of each outage. A fast run with etcd and operator commands shared the five machines.
+
+| Commit | Slow run: commits, recoveries with an attacker | Fast run: the same | Violations |
+|---|---|---|--:|
+| `89edf4f` | 196, 7 of 7 | 609, 0 of 7 | 0 |
+| `55de427`, after the [simulator's two fixes](simulator.md#ten-thousand-seeds) | 86, 2 of 4 | 238, 1 of 4 | 0 |
+
+The disks were merged after a last power loss, so etcd's copy was not compared. The matrix, `random_faults`,
+`recovery`, `soak` and the upgrade ran at `89edf4f` only. The fixes change nothing unless a worker with an
+unresolved failure is selected for admitted work.
+
+- **Churn.** On an otherwise idle machine, the p99 latency is 1.33 times the median, against 2.05 at a load
+  average of 126.
+- **Upgrade.** The code of `1b2c2ed` ran a deployment of three verifiers and 14 workers for about 100 steps, with one
+  eviction. After the changelog's steps, the hashes, the validation loss and every old setting were equal, the
+  evicted worker was refused, the loss continued without a jump, and `audit` and `export` passed. With 4 of 7 workers a stage, it resumed by itself. With 2
+  of 7, it stalled until `min_live_workers` was set, as the changelog says. A local run with two evicted
+  attackers resumed too.
+
+Left as it is:
+
+- Concurrent attempts can append the same `Eviction` twice: 26 records for 24 workers.
+- A worker that fails four times in a minute waits out the longest backoff. The matrix's 14 worker scenarios
+  therefore run about 1,000 steps each, and take most of its 34 minutes.
+- A verifier's one-way partition cost the slow run 12 to 17 s, against 5 to 8 s in the fast run. The cause was not examined.

@@ -80,3 +80,45 @@ made to lapse when the median weight moves by over 0.25, as in a spike. But with
 steps at a rate of 0.003 move it by 0.23 to 0.30, so no loss rule applied. The limit is now 0.5 while the
 logits are nearly uniform. The first version of its test also passed without the fix: an honest attempt
 before the attack had already moved the baseline to the new weights.
+
+## Ten thousand seeds
+
+A comparison of the promises with the checks found these gaps:
+
+| Gap | Now |
+|---|---|
+| P4 counted only attempts with a result of the attacker, so one that got no task passed. | Each seed ends by requiring every eviction within 20 attempts, all counted. |
+| An evicted worker's audit counted. | It does not. |
+| A strike before an attack's `start_step` passed. | It is a violation. |
+| Nothing checked that strikes survive. | An announced strike must be durable, and the next must add to it. |
+| A stalled stage had no worker at all. | It may keep a third of them, attackers first. Some stages have 6 workers and 2 attackers. |
+| No `int1` deltas, no factor of exactly 2, no drift. | Seeds draw them. |
+
+They found three faults in the product, in 7,800 seeds before `89edf4f` and 10,000 at it:
+
+| Fault | Seeds | Fix |
+|---|---|---|
+| The operator evicted a microbatch's only auditor. `Prepare` left it out of `auditors`, so the ledger accepted the commit. | 2 of 1,400 | The commit names it, and is refused. |
+| After an outage of a whole stage, every worker needed a shadow share, so all were selected, and a selected worker gets none. The backoff was off for good. A suspect with a tiny share had 3 strikes after 23 attempts. | 1 of 10,000 | An accepted share resolves an earlier failure. |
+| In that state, a suspect in a stage of three withheld its backward passes. The peer that continued them became a claimant, one reviewer was no quorum, and every attempt was refused. | 1 of 10,000 | Suspects are selected last. The previous fix alone did not help, since no share was accepted. |
+
+The other failures were errors of the checks. The second and the last three corrections loosen them.
+
+| False alarm | Correction |
+|---|---|
+| A damaged entry counted as repaired, because an equal `Assignment` had another index. | Entries are compared by index. |
+| 43 attacked attempts, while one of the attacker's two peers sent malformed frames. | A refused attempt counts if two honest peers answered, not one. |
+| The new deadline ran while the attacker was starting, or had not noticed a dead connection. | It starts at the attacker's first result after the faults, which is due within 40 attempts. |
+| A strike was in a commit's detector state, but had no `Strikes` record (5 of 10,000). | Loaded states count. |
+| A disk delay of 12.7 s, or a delayed restart, outlasted its fault by 40 attempts (2 of 10,000). | Waits start when those end. The traces of 40 passing seeds did not change. |
+
+With the corrected checks on `89edf4f`, these seven seeds pass, and the two with faults of the product still fail.
+
+| Commit | Seeds | Failures |
+|---|--:|---|
+| `55de427`, with both fixes | 7,468 | None. A batch of 2,532 more was stopped before its end, and had reported none. |
+| `417b70f`, which merges consecutive strikes | 2,000 | Seed 11089, below. The strike rule had to accept merges first: 15 of 500 seeds failed it, and now pass. |
+
+Seed 11089 is not fixed. A verifier lost power three times in 4 s, and its mirror rejoined 10.4 s after its last start,
+which exceeds the check's 40 attempts. Steps committed meanwhile, and the seed passes with a limit of 400. The leader
+probably waited for a timeout on a dead connection.
