@@ -163,3 +163,16 @@ def test_downlink_that_is_too_fast_to_measure_causes_no_delay():
 
     run_in_virtual_time(download_and_audit())
     assert link.delay_seconds == 0
+
+
+def test_audit_keeps_its_deadline_when_a_shadow_upload_starts():
+    async def check_requests():
+        link = RecordedLink()
+        link.send_request(FETCHES[0], Done, RequestCost(RequestKind.AUDIT))
+        with link.ignore_delays(is_busy=True):
+            link.send_bulk(FETCHES, Resource.UPLINK)
+            assert link.is_awaited
+            await link.answer_oldest_request()
+            assert not link.is_awaited
+
+    asyncio.run(check_requests())

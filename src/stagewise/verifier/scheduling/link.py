@@ -146,8 +146,9 @@ class WorkerLink:
 
     @property
     def is_awaited(self) -> bool:
-        """An attempt waits for one of the worker's replies."""
-        return not (self.is_busy or all(task.result.done() for task in self._list_tasks()))
+        """An attempt waits for a reply. A busy worker can still owe an earlier audit."""
+        tasks = (task for task in self._list_tasks() if not task.result.done())
+        return any(task.cost.kind is RequestKind.AUDIT or not self.is_busy for task in tasks)
 
     @property
     def is_silent(self) -> bool:
