@@ -109,3 +109,14 @@ An experiment took a download as only a lower bound if it is short at the link's
 | Experiment | 548, 536 | 445, 451 | 387, 411 | 424, 453 |
 
 It is not kept yet. It costs up to 6% with one step in flight, and would never notice that a fast downlink has slowed down.
+
+## An audit behind a shadow upload
+
+With churn, 12 slow and 12 withholding workers, `home` fell from a goodput of 164 to 129 and 137. Single steps
+waited 5 or 15 s, which are multiples of the slow workers' delay, and nobody was declared late. A worker that
+sends a shadow upload has no deadline, because no step waits for it. But it may still owe an audit that it got
+just before, and every shadow share now has an upload.
+
+An unanswered audit now keeps the deadline (`efe1236`). The p99 step fell from 9.8 and 5.9 s to 3.7 and 3.4 s.
+[Performance](../docs/performance.md#failures) has the goodput, which is still below 164. Reduce takes 2.6 to 3.1 s
+in these runs, against 1.6 s without the faults, and that was not traced. The tables above precede this change.

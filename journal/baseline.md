@@ -42,12 +42,36 @@ workers. No honest worker was evicted.
 The roofline's bound is 1.25, 0.96 and 0.93 s for these seeds, which permits ratios of 4.1 to 5.0. The
 queue model, at 2.14, 2.25 and 2.01 s, permits 2.1 to 2.4. A ratio of 10 needs a step of 0.5 s.
 
+These scripts are those of `1b2c2ed`, which run both that release and the baseline:
+
 ```sh
 options="--machines HOSTS --index I --secret TEXT --new --run-dir DIR --stop-with-coordinator --steps 20
     --warmup-steps 9 --attack mixed,count=48 --set data.validation_fraction=0 --set training.seed=S"
-python benchmarks/goodput/multi_machine.py $options
-PYTHONPATH=BASELINE_CHECKOUT/src python benchmarks/goodput/baseline_multi_machine.py $options
+python benchmarks/multi_machine.py $options
+PYTHONPATH=BASELINE_CHECKOUT/src python benchmarks/baseline_multi_machine.py $options
 ```
+
+## Release 0.4.0
+
+[Performance](../docs/performance.md#against-earlier-versions) has the comparison, of `89edf4f`. Both older commits
+got `--set model.vocabulary_size=2000`, to match the preset. `1b2c2ed` ran 24 steps with 12 of warm-up, and the
+baseline 17 with 9. So few steps make their means noisy: the ratio of 2.05 comes from slow steps of the
+older run, and is 1.80 by the median steps. The baseline evicted 32, 34 and 27 attackers, and the others all 48.
+
+Five small fixes followed that commit. After four of them, at `417b70f`, seeds 0 and 1 gave 165 and 167.
+
+Before the commit quorum, the durable strikes and the weighted uploads, single pairs gave:
+
+| Links | Goodput | `1b2c2ed` | Ratio |
+|---|--:|--:|--:|
+| Seeds 0, 1 and 2 | 169, 163, 178 | 94, 95, 96 | 1.79, 1.73, 1.86 |
+| Fibre and DSL | 137 | 66 | 2.08 |
+| Wider | 177 | 89 | 1.99 |
+| 1 Gbit/s verifiers | 55 | 41 | 1.34 |
+
+That code had a goodput of 159 over 1,000 steps, and 138 at `audit_fraction = 0`. The latter is now 111, with
+1.4 s in Prepare; the cause is not established. A verifier's death during Prepare stopped commits for 7.6 s, and
+cost the time of 8 commits.
 
 ## `home` on one machine
 

@@ -28,6 +28,23 @@ the target of 8 attempts. The score falls by one in 50 attempts.
 An attacker can stay below that rate. It then commits almost nothing, because all its work gets a second
 auditor for the rest of the run, and it spends its time in backoff: 4, 32, 256, then 512 attempts.
 
+## One fault, several strikes
+
+The table above assumes that a fault gives one strike. A longer run refuted that: with one fault in 1,000
+steps, an honest worker was evicted after 907 faults in all. Its faults lasted for the time of a step, and passed
+the self-test. A suspect gets its shadow share at once, in an attempt that is already open, so of 252 such
+faults, 116 gave one strike, 49 two and 4 three. Two faults within 50 attempts could therefore evict.
+
+| Option | Faults that evict | Cost |
+|---|---|---|
+| A strike covers every open attempt, as it once did | 2 + 2 + 1 | About 3 attempts for each eviction, measured earlier |
+| A first strike covers two more attempts | 1 + 2 + 2 | 2 attempts, when the slowest already take 18 |
+| **Consecutive strikes become one when a correct share ends them** | 1 + 1 + 3 | None for a steady attacker. One that pauses can last for 11 strikes, not 5 |
+
+Only the last was built (`417b70f`). A correct share removes no episode, so five of them still evict. That
+separates it from the first rejected design below. [The threat model](../docs/threat-model.md#runs-without-attackers)
+has its measurement.
+
 ## Rejected
 
 - **Passes lower the score.** A worker that is honest in shadow shares then cancels its own strikes.

@@ -1,7 +1,20 @@
 # From 480 to 2,048 workers
 
 The target is 3.3 times the goodput with 4 times the microbatches, so a step may take a fifth longer.
-[Performance](../docs/performance.md#scaling) has the current totals. Every row is one run with seed 0.
+Every row is one run with seed 0.
+
+## With audits and four steps in flight
+
+`multi_machine.py --kernel-links --spread-workers 10`, with rates and devices 4 times slower than in the preset.
+The 16 verifiers had 3 cores each, and the workers 10 machines with 8. Each run had no attackers, and measured
+12 or 13 steps. They precede the commit quorum and the durable strikes, and were not repeated.
+
+| Workers | Microbatches | Queue model | Step time | Goodput | Against 480 |
+|--:|--:|--:|--:|--:|--:|
+| 480 | 256 | 4.8 s | 5.3 s | 48 | |
+| 2,048, two runs | 1,024 | 7.5 s | 10.7 and 12.1 s | 96 and 84 | 2.0 and 1.8 |
+
+The target is missed. With 2,048 workers, the verifier's link sets a bound of 5.6 s.
 
 ## Slow first steps, with four in flight
 

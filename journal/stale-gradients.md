@@ -136,7 +136,11 @@ have made that noise equal across rows.
 | Tuned coefficients and schedule for dense AdamW; the vocabulary also grew from 256 to 2,000 | 1.248 | 1.171 |
 | Muon in place of AdamW, dense | 1.171 | 1.111 |
 | The cluster: compression and four steps in flight | 1.111 | 1.152 |
+| Uploads weighted by their precision | 1.152 | 1.147 |
 | Seconds a step on that cluster, from one step in flight to four | 3.5 | 1.61 |
+
+Release 0.3.0 ended at 1.224. The unweighted run got there near step 600, in about 42% of that release's time.
+This estimate shifts the run's held-out loss, which has 32 sequences, by its final difference from the 256.
 
 An earlier dense run with five Newton-Schulz iterations reached 1.094. Its settings were not kept, so it is
 unknown whether they or the polynomials explain the difference. The small model showed none between the two methods.
