@@ -116,6 +116,10 @@ class StageDetector:
         record = self.get_record(worker_id)
         self.state.records[worker_id] = eviction_policy.add_failure(record, self.attempt_number)
 
+    def require_retest(self, worker_id: int) -> None:
+        record = self.get_record(worker_id)
+        self.state.records[worker_id] = msgspec.structs.replace(record, needs_retest=True)
+
     def add_violation(self, worker_id: int) -> None:
         self.violation_attempts[worker_id] = self.attempt_number
 

@@ -47,6 +47,8 @@ class WorkerRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     """Set from a failure until the worker has delivered a later share."""
     consecutive_strike_count: int = 0
     """The strikes since the last confirmed share."""
+    needs_retest: bool = False
+    """Set from a wrong result on unconfirmed operands until a later share. It is no failure."""
 
     @property
     def last_strike_attempt(self) -> int:
@@ -106,7 +108,7 @@ def add_failure(record: WorkerRecord, attempt_number: int) -> WorkerRecord:
 
 
 def pass_shadow_share(record: WorkerRecord) -> WorkerRecord:
-    return msgspec.structs.replace(record, needs_shadow_share=False)
+    return msgspec.structs.replace(record, needs_shadow_share=False, needs_retest=False)
 
 
 def is_suspect(record: WorkerRecord, attempt_number: int) -> bool:
@@ -116,7 +118,9 @@ def is_suspect(record: WorkerRecord, attempt_number: int) -> bool:
 
 def count_extra_auditors(record: WorkerRecord, attempt_number: int) -> int:
     """After its first strike, all of a worker's work is audited, and by more peers."""
-    return (record.evidence is not None) + is_suspect(record, attempt_number)
+    return (record.evidence is not None) + (
+        record.needs_retest or is_suspect(record, attempt_number)
+    )
 
 
 def decide_eviction(worker_id: int, record: WorkerRecord) -> EvictionDecision | None:

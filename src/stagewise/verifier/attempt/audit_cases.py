@@ -44,6 +44,12 @@ class AuditCase:
     declined_ids: set[int] = field(default_factory=set)
     """The peers whose repetition was not finite."""
     is_contradicted: bool = False
+    work_items: Sequence[WorkItem] = ()
+    """Those that `request` repeats."""
+    gradient_work_items: Sequence[WorkItem] = ()
+    """Those on which the claimed weight gradient depends, if they are more than `work_items`."""
+    confirming_ids: set[int] = field(default_factory=set)
+    """The reviewers on whom the last confirmation relies."""
 
     @property
     def measurement_count(self) -> int:
@@ -62,6 +68,7 @@ def create_audit_case(
     claims = _create_hand_off_claims(tasks.codecs, group, Direction.FORWARD, seed, 0)
     sample, key = (gradient.sample, gradient.projection_key) if gradient else (None, b"")
     case = AuditCase(Audit(tasks.attempt, tasks.replica_hash, operands, seed, sample, key), claims)
+    case.work_items = group
     if operands.output_gradients is not None and not tasks.codecs.layout.is_first:
         start = case.measurement_count
         claims += _create_hand_off_claims(tasks.codecs, group, Direction.BACKWARD, seed, start)

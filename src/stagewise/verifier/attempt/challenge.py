@@ -78,7 +78,8 @@ async def challenge_upload(
             return None
         return await run_blocking(_parse_claims, tasks, groups, encoded, sample, reply)
     except _InconsistentUploadError as error:
-        tasks.pool.add_strike(link.worker_id, tasks.attempt, "audit", str(error))
+        share = [work for group in groups for work in group]
+        tasks.blame.add_strike(link.worker_id, "audit", str(error), share)
         return None
 
 

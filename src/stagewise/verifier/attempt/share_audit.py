@@ -130,6 +130,8 @@ class ShareAudit:
 
     async def _open_group_case(self, group: _Group) -> AuditCase:
         group.case = group.case or await open_case(self._tasks, group.work_items, group.claim)
+        # A claim on a weight gradient contains the rounding errors of the whole upload.
+        group.case.gradient_work_items = self.share
         return group.case
 
 

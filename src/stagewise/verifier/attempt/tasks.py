@@ -31,6 +31,7 @@ from stagewise.protocol.worker import (
 )
 from stagewise.transport.host import Host
 from stagewise.transport.inline import select_compute_host
+from stagewise.verifier.attempt.blame import Blame
 from stagewise.verifier.attempt.work_items import (
     Result,
     WorkItem,
@@ -91,6 +92,7 @@ class StageTasks:
         self.codecs = codecs
         self.pool = pool
         self.verification = verification
+        self.blame = Blame(pool, attempt)
         self.inspector = pool.detector.begin_attempt(
             attempt.number, replica.version, replica.values
         )

@@ -179,7 +179,8 @@ class WorkerMaintenance:
             # Only an attempt without a task before the last strike can give another.
             last_attempt = max(link.last_share_attempt, record.strikes.attempt_number)
             return detector.attempt_number > last_attempt
-        interval = 1 if record.needs_shadow_share else SHADOW_INTERVAL_ATTEMPTS
+        is_urgent = record.needs_shadow_share or record.needs_retest
+        interval = 1 if is_urgent else SHADOW_INTERVAL_ATTEMPTS
         # The worker ID spreads the periodic shares over the interval.
         phase = (link.last_share_attempt + link.worker_id) % interval
         is_due = detector.attempt_number >= link.last_share_attempt - phase + interval

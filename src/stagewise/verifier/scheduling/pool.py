@@ -132,6 +132,7 @@ class WorkerPool:
             for link in by_backoff[: (len(self.links) + 1) // 3]
             if records[link].backoff_end > self.detector.attempt_number
         }
+        excluded.update(link for link in links if records[link].needs_retest)
         return [
             link for link in links if not (link in excluded or records[link].needs_shadow_share)
         ]
