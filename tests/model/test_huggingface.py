@@ -2,6 +2,9 @@
 
 import json
 import shutil
+import subprocess
+import sys
+from unittest import mock
 
 import msgspec
 import pytest
@@ -248,3 +251,30 @@ def test_truncated_pickled_and_missing_checkpoints_are_refused(checkpoint):
         import_checkpoint(checkpoint)
     with pytest.raises(CheckpointError, match="is not a directory"):
         import_checkpoint(checkpoint / "absent")
+
+
+CONCURRENT_LOAD_SCRIPT = """
+import sys, time
+from concurrent.futures import ThreadPoolExecutor
+from stagewise.model.huggingface import read_model_config
+
+with ThreadPoolExecutor(4) as executor:
+    futures = [executor.submit(read_model_config, sys.argv[1])]
+    while "transformers" not in sys.modules:
+        time.sleep(0.001)
+    futures += [executor.submit(read_model_config, sys.argv[1]) for _ in range(3)]
+    print([future.result()["hidden_size"] for future in futures])
+"""
+
+
+def test_stages_load_while_another_thread_imports_transformers(checkpoint):
+    command = [sys.executable, "-c", CONCURRENT_LOAD_SCRIPT, checkpoint]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.stdout.strip() == "[32, 32, 32, 32]", result.stderr
+
+
+@pytest.mark.parametrize("error", [OverflowError("timeout is too large"), RuntimeError()])
+def test_failed_download_names_the_file_and_the_cause(monkeypatch, error):
+    monkeypatch.setattr("huggingface_hub.hf_hub_download", mock.Mock(side_effect=error))
+    with pytest.raises(CheckpointError, match=rf"its config\.json .* {type(error).__name__}"):
+        read_model_config("example/absent")

@@ -12,6 +12,7 @@ import contextlib
 import json
 import re
 import tempfile
+import threading
 from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -65,10 +66,18 @@ WEIGHTS_FILE_NAME = "model.safetensors"
 INDEX_FILE_NAME = "model.safetensors.index.json"
 IGNORED_TENSOR_PATTERN = re.compile(r".*\.rotary_emb\.inv_freq")
 """Older checkpoints store this buffer, which is a function of `rope_theta`."""
+_TRANSFORMERS_LOCK = threading.Lock()
+"""`transformers` and its subpackages replace themselves in `sys.modules` during their import. A
+thread that imports one concurrently gets the replaced module, which lacks all public names."""
 
 
 def load_checkpoint_config(checkpoint: str) -> PreTrainedConfig:
     """Returns the effective configuration. No code from the checkpoint is executed."""
+    with _TRANSFORMERS_LOCK:
+        return _parse_checkpoint_config(checkpoint)
+
+
+def _parse_checkpoint_config(checkpoint: str) -> PreTrainedConfig:
     import transformers
 
     path = find_model_file(checkpoint, "config.json")

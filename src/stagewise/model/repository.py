@@ -51,11 +51,12 @@ def _download_model_file(location: str, file_name: str) -> Path | None:
         return Path(huggingface_hub.hf_hub_download(name, file_name, revision=revision or None))
     except huggingface_hub.errors.RemoteEntryNotFoundError:
         return None
-    except (OSError, ValueError) as error:
+    except Exception as error:  # The errors of the hub and its HTTP client have no common base.
         # A mirror of the hub answers with a plain 404, which the client wraps in another error.
         if getattr(getattr(error.__cause__, "response", None), "status_code", None) == 404:
             return None
+        cause = f"{type(error).__name__}: {str(error).strip()}".splitlines()[0]
         raise CheckpointError(
             f"{location} is not a directory, and downloading its {file_name} from the Hugging Face "
-            f"hub failed: {str(error).strip().splitlines()[0]}"
+            f"hub failed: {cause}"
         ) from error
