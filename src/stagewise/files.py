@@ -80,6 +80,24 @@ def create_directory(directory: Path) -> None:
         sync_directory(directory.parent)
 
 
+def sync_tree(path: Path) -> None:
+    """Make a file, or a directory with all its contents, durable."""
+    if path.is_dir():
+        for child in path.iterdir():
+            sync_tree(child)
+        sync_directory(path)
+    else:
+        with path.open("rb+") as file:
+            sync_descriptor(file.fileno())
+
+
+def rename_tree(source: Path, destination: Path) -> None:
+    """Move a staged file or directory durably. A power loss leaves all of it or nothing."""
+    sync_tree(source)
+    source.replace(destination)
+    sync_directory(destination.parent)
+
+
 def sync_descriptor(descriptor: int) -> None:
     """Make an open file durable. On macOS, `fsync` leaves the data in the drive's cache."""
     if sys.platform == "darwin":

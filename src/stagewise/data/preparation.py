@@ -5,7 +5,6 @@ native thread pool, a bounded number ahead of the writer. The output depends onl
 """
 
 import collections
-import os
 import tempfile
 from array import array
 from collections.abc import Callable, Iterable, Iterator
@@ -20,6 +19,7 @@ from stagewise.data.documents import Fragment, ReadOptions, read_fragments
 from stagewise.data.errors import DataError
 from stagewise.data.token_files import write_megatron_index
 from stagewise.data.tokenizer import EncodedBatch, Tokenizer
+from stagewise.files import create_directory, rename_tree, sync_tree
 
 BATCH_CHARACTER_COUNT = 1 << 21
 BATCH_FRAGMENT_COUNT = 1 << 13
@@ -85,7 +85,7 @@ def prepare_token_file(
     on_progress: Callable[[int], None] = lambda token_count: None,
 ) -> TokenFileMetadata:
     """Writes `output_file` and its two companions. On an error, existing files are unchanged."""
-    output_file.parent.mkdir(parents=True, exist_ok=True)
+    create_directory(output_file.parent)
     with tempfile.TemporaryDirectory(prefix=".prepare-", dir=output_file.parent) as directory:
         token_file = Path(directory, output_file.name)
         batches = encode_files(paths, options, tokenizer)
@@ -95,12 +95,11 @@ def prepare_token_file(
         token_file.with_suffix(METADATA_SUFFIX).write_bytes(
             msgspec.json.format(msgspec.json.encode(metadata)) + b"\n"
         )
+        sync_tree(token_file.parent)
         # The token file is removed first and renamed last, so it never has stale companions.
         output_file.unlink(missing_ok=True)
         for suffix in (METADATA_SUFFIX, ".idx", ".bin"):
-            with token_file.with_suffix(suffix).open("r+b") as file:
-                os.fsync(file.fileno())
-            token_file.with_suffix(suffix).replace(output_file.with_suffix(suffix))
+            rename_tree(token_file.with_suffix(suffix), output_file.with_suffix(suffix))
     return metadata
 
 

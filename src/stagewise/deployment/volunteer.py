@@ -12,7 +12,7 @@ import filelock
 import msgspec
 
 from stagewise.deployment.errors import DeploymentError
-from stagewise.files import write_json
+from stagewise.files import create_directory, write_json
 from stagewise.transport.identity import CredentialsError, WorkerKey
 from stagewise.transport.invitation import (
     MAX_INVITATION_LENGTH,
@@ -74,7 +74,7 @@ def save_known_verifiers(state_directory: Path, run_id: str, addresses: dict[str
 @contextlib.contextmanager
 def open_identity(state_directory: Path) -> Iterator[WorkerKey]:
     """Lock the directory and yield its key. A new key is durable before it is first used."""
-    state_directory.mkdir(parents=True, exist_ok=True)
+    create_directory(state_directory)
     key_file = state_directory / KEY_FILE_NAME
     try:
         with filelock.FileLock(state_directory / "lock", blocking=False):

@@ -16,6 +16,7 @@ import torch
 from torch import Tensor
 
 from stagewise.config import ModelConfig
+from stagewise.files import create_directory, rename_tree
 from stagewise.model.errors import CheckpointError
 from stagewise.model.huggingface import (
     CONFIG_KEYS,
@@ -49,7 +50,7 @@ def export_model(
     """Creates `output_directory`, which must be absent or empty."""
     output_directory = output_directory.resolve()
     check_output_directory(output_directory)
-    output_directory.parent.mkdir(parents=True, exist_ok=True)
+    create_directory(output_directory.parent)
     with tempfile.TemporaryDirectory(prefix=".export-", dir=output_directory.parent) as temporary:
         directory = Path(temporary, "model")
         directory.mkdir()
@@ -59,7 +60,7 @@ def export_model(
             (directory / name).write_bytes(content)
         if output_directory.exists():
             output_directory.rmdir()
-        directory.rename(output_directory)
+        rename_tree(directory, output_directory)
 
 
 def check_output_directory(path: Path) -> None:
