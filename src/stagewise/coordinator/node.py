@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 from collections.abc import Awaitable, Callable, Iterator
 
@@ -135,11 +136,13 @@ class Coordinator:
 
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer_name == "operator":
-            connection.handler = self._handle_operator
+            connection.handler = functools.partial(self._handle_operator, connection)
         else:
             connection.close("a coordinator accepts only the operator's credentials")
 
-    def _handle_operator(self, message: Message) -> Message | Awaitable[Message]:
+    def _handle_operator(
+        self, connection: Connection, message: Message
+    ) -> Message | Awaitable[Message]:
         if isinstance(message, GetStatus) and (status := self.get_status()) is not None:
             return status
         if isinstance(message, StartRun):
@@ -149,9 +152,9 @@ class Coordinator:
         if isinstance(message, SetPaused):
             return self._append_record(Pause(message.is_paused))
         if isinstance(message, ChangeSettings):
-            return _append_between_attempts(self._leader, Settings(message.values))
+            return _append_between_attempts(self._leader, connection, Settings(message.values))
         if isinstance(message, RequestRollback):
-            return self._roll_back_run(self._leader, message.step_count)
+            return self._roll_back_run(self._leader, connection, message.step_count)
         if isinstance(message, AddVerifiers):
             return self._add_verifiers(message.verifiers)
         if isinstance(message, EvictWorker):
@@ -180,11 +183,13 @@ class Coordinator:
             tuple(get_verifier_addresses(self._peers.cluster))[previous_count : len(verifiers)]
         )
 
-    async def _roll_back_run(self, leader: Leader, step_count: int) -> Applied:
+    async def _roll_back_run(
+        self, leader: Leader, connection: Connection, step_count: int
+    ) -> Applied:
         with _convert_ledger_errors():
             await check_checkpoint_copies(self._peers, self._ledger.state, step_count)
         record = Rollback(step_count, self._host.get_unix_time())
-        return await _append_between_attempts(leader, record)
+        return await _append_between_attempts(leader, connection, record)
 
     async def _append_record(self, record: Record) -> Done:
         with _convert_ledger_errors():
@@ -192,9 +197,14 @@ class Coordinator:
         return Done()
 
 
-async def _append_between_attempts(leader: Leader, record: Record) -> Applied:
+async def _append_between_attempts(
+    leader: Leader, connection: Connection, record: Record
+) -> Applied:
+    """A command that the operator interrupts closes `connection`, which withdraws `record`."""
     with _convert_ledger_errors():
-        return Applied(await leader.deferred_records.submit_record(record))
+        return Applied(
+            await leader.deferred_records.submit_record(record, lambda: connection.is_closed)
+        )
 
 
 @contextlib.contextmanager

@@ -60,6 +60,11 @@ def request_change(run_directory: RunDirectory, request: Message, reply_type: ty
             f"{error}. The change may still take effect. Check `stagewise status`, or repeat the "
             "command."
         ) from error
+    except KeyboardInterrupt:
+        raise DeploymentError(
+            "interrupted. The change is withdrawn, unless the leader has applied it before it "
+            "learns of that. Check `stagewise status`."
+        ) from None
 
 
 def start_run(run_directory: RunDirectory) -> None:
