@@ -183,3 +183,13 @@ def test_faulty_device_fails_the_self_test():
     assert device.create_tested_executor(LAYOUT, "cpu").device.type == "cpu"
     with pytest.raises(WorkerError, match="self-test of cpu failed"):
         device.run_self_test(FaultyExecutor(LAYOUT))
+
+
+def test_repeated_attempt_id_computes_on_the_weights_of_the_request():
+    engine, reference = create_loaded_engine(), create_loaded_engine()
+    task = create_forward(engine, [0], torch.ones(1, 8, 64))
+    engine.execute_batch([task])
+    for item in (engine, reference):
+        apply_delta(item, WEIGHTS, 2 * WEIGHTS)
+    repeated = replace(task, replica_hash=hash_weights(2 * WEIGHTS), microbatches=[1])
+    assert engine.execute_batch([repeated]) == reference.execute_batch([repeated])

@@ -25,6 +25,8 @@ def create_identities(
     sizes = list(map(round, capacities))
     identities: dict[bytes, WorkerIdentity] = {}
     invitation_ids = set()
+    # A restored run has an epoch that no lost history used, as an epoch or as a worker ID.
+    first_id = max(max(ledger.workers, default=-1) + 1, ledger.epoch if ledger.is_restored else 0)
     for application in applications:
         key, invitation_id = application.public_key, application.invitation_id
         if key in ledger.workers_by_key or key in identities:
@@ -38,7 +40,7 @@ def create_identities(
         is_pinned = stage_index == application.stage_index
         sizes[stage_index] += 1
         invitation_ids.add(invitation_id)
-        worker_id = len(ledger.workers) + len(identities)
+        worker_id = first_id + len(identities)
         identities[key] = WorkerIdentity(
             worker_id, stage_index, key, invitation_id, application.name, is_pinned
         )

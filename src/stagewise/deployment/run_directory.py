@@ -6,6 +6,8 @@
     bundles/NAME/       `init` only: a run directory for the machine of one trusted node
     new-run             present until the run's ledger is created; never in a bundle
     invitations/        the IDs of the invitations that each `invite` created
+    exclusions/         the invitations that each `evict` and `revoke` banned, for a restored run
+    copy-id             present if `restore` created the directory
     logs/NAME/          a coordinator's event log and other monitoring output
     logs/NAME.log       `local` only, as are `nodes.json`, `summary.json` and `launcher/`
 
@@ -58,6 +60,14 @@ class RunDirectory:
         return self.path / "invitations"
 
     @property
+    def exclusions_directory(self) -> Path:
+        return self.path / "exclusions"
+
+    @property
+    def copy_id_file(self) -> Path:
+        return self.path / "copy-id"
+
+    @property
     def bundles_directory(self) -> Path:
         return self.path / "bundles"
 
@@ -98,6 +108,14 @@ class RunDirectory:
         """Return the operator's credentials or a node's. Verifiers let either read the run."""
         names = self.list_credential_names() or [OPERATOR_NAME]
         return self.load_credentials(OPERATOR_NAME if OPERATOR_NAME in names else names[0])
+
+    def read_copy_id(self) -> str:
+        """Return the `Restore.copy_id` of this directory, which is empty for an original."""
+        return self.copy_id_file.read_text().strip() if self.copy_id_file.exists() else ""
+
+    def read_external_id(self) -> str:
+        """Return the run's name in etcd and Weights & Biases, which a copy must not share."""
+        return "-".join(filter(None, (self.load_any_credentials().run_id, self.read_copy_id())))
 
     def has_ledger(self) -> bool:
         return any(self.path.glob(f"nodes/*/{LEDGER_FILE_NAME}"))

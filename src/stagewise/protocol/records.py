@@ -236,6 +236,8 @@ class Restore(Record, frozen=True):
     """The run continues from a backup of the records so far, without checkpoints and routes."""
 
     backup_unix_time: float
+    copy_id: str = ""
+    """Set if the backup was restored into a new directory, beside which the original may run."""
 
 
 class Commit(Record, frozen=True):

@@ -27,6 +27,8 @@ from stagewise.storage.errors import LedgerConflictError, LogDamagedError, Stora
 from stagewise.storage.log import MAX_BATCH_COUNT, Log
 from stagewise.storage.mirror import STALE_EPOCH_CODE
 from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum, create_quorums
+from stagewise.storage.unused_epoch import draw_unused_epoch
+from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers
 
 CANDIDACY_KEY = "candidacy"
@@ -55,8 +57,15 @@ class Election:
     """The election rounds of one coordinator, until it leads."""
 
     def __init__(
-        self, cluster: ClusterConfig, name: str, peers: Peers, chain: Chain, shared_log: Log | None
+        self,
+        host: Host,
+        cluster: ClusterConfig,
+        name: str,
+        peers: Peers,
+        chain: Chain,
+        shared_log: Log | None,
     ) -> None:
+        self._host = host
         self._name = name
         self._peers = peers
         self._chain = chain
@@ -86,6 +95,8 @@ class Election:
         await self._check_confirmed_heads(statuses)
         promised_epoch = max(status.promised_epoch for status in statuses.values())
         epoch = max(promised_epoch, self._chain.last_epoch) + 1
+        if self._chain.state.needs_unused_epoch:
+            epoch = draw_unused_epoch(epoch, self._host.get_unix_time(), self._host.random)
         await self._chain.log.write_metadata(CANDIDACY_KEY, encode_checked(epoch), False)
         await self._collect_promises(epoch)
         return ElectionResult(epoch, {name: item.incarnation for name, item in statuses.items()})

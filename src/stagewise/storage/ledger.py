@@ -179,7 +179,7 @@ class Ledger:
 
     async def _wait_for_election(self) -> ElectionResult:
         election = Election(
-            self._config.cluster, self._name, self._peers, self._chain, self._shared_log
+            self._host, self._config.cluster, self._name, self._peers, self._chain, self._shared_log
         )
         while True:
             try:

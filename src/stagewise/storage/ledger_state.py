@@ -86,6 +86,10 @@ class LedgerState(msgspec.Struct):
     attempt_count: int = 0
     is_paused: bool = False
     is_restored: bool = False
+    needs_unused_epoch: bool = False
+    """No `Epoch` has followed the last `Restore`, so a lost history may have used the next ones."""
+    copy_id: str = ""
+    """Of the last `Restore`."""
     placements: tuple[Placement, ...] = ()
     workers: dict[int, WorkerIdentity] = {}
     workers_by_key: dict[bytes, WorkerIdentity] = {}
@@ -215,6 +219,7 @@ class LedgerState(msgspec.Struct):
                 self._apply_rollback(record.step_count)
             case Restore():
                 self.is_restored, self.checkpoints, self.routes = True, {}, {}
+                self.needs_unused_epoch, self.copy_id = True, record.copy_id
         self.length += 1
         self.head_hash = entry_hash
 
@@ -229,6 +234,7 @@ class LedgerState(msgspec.Struct):
     def _apply_epoch(self, record: Epoch) -> None:
         self.epoch, self.leader, self.verifiers = record.epoch, record.coordinator, record.verifiers
         self.storage = record.storage or self.storage
+        self.needs_unused_epoch = False
         if record.data and (self.data is None or record.data.revision > self.data.revision):
             self.data = record.data
 

@@ -96,6 +96,10 @@ class Engine:
     def declare_weights(self) -> Ready:
         return self._replicas.declare_replicas(self.max_share_size)
 
+    def forget_attempts(self) -> None:
+        """Call this for each new connection: a verifier continues no share of an earlier one."""
+        self._attempts = {}
+
     def export_replica(self) -> tuple[str, memoryview] | None:
         set_current_device(self._executor.device)
         return self._replicas.export_newest()
@@ -183,7 +187,8 @@ class Engine:
         self._replicas.limit_whole_count(MAX_MATERIALIZED_COUNT - is_full)
 
     def _open_attempt(self, request: Forward | TakeOver) -> WorkerAttempt:
-        if request.attempt not in self._attempts:
+        known = self._attempts.get(request.attempt)
+        if known is None or known.replica_hash != request.replica_hash:
             self._attempts = {
                 key: attempt
                 for key, attempt in self._attempts.items()

@@ -55,6 +55,7 @@ class Session:
         self._leaderless_count = 0
         self._declared_share_size = engine.max_share_size
         self._failure: WorkerError | None = None
+        engine.forget_attempts()
         connection.handler = self._accept_request
 
     async def run(self, joiner: Joiner, owner: str, drain: asyncio.Event) -> str | None:
