@@ -80,14 +80,14 @@ async def serve_coordinator(
     async with contextlib.AsyncExitStack() as stack:
         local_log = open_local_log(directory)
         stack.push_async_callback(local_log.close)
-        if shared_log := open_shared_log(config.cluster, credentials.run_id):
+        if shared_log := open_shared_log(config.cluster, run_directory.read_external_id()):
             stack.push_async_callback(shared_log.close)
         coordinator = Coordinator(host, config, name, sampler, local_log, shared_log)
         output_directory = run_directory.get_monitoring_directory(name)
         monitor = await stack.enter_async_context(
             run_monitor(
                 config.monitoring,
-                credentials.run_id,
+                run_directory.read_external_id(),
                 name,
                 output_directory,
                 directory,
