@@ -58,9 +58,11 @@ class Machines(contextlib.ExitStack):
         self.start_nodes()
         invoke_command("start", self.operator)
 
-    def start_worker(self, name, invitation):
+    def start_worker(self, name, invitation, *options):
         """Type `invitation` at the prompt, as the README says."""
-        self._start_process(name, "worker", "--device=cpu", "--state-dir", self.root / name)
+        self._start_process(
+            name, "worker", "--device=cpu", "--state-dir", self.root / name, *options
+        )
         self.processes[name].stdin.write(f"{invitation}\n".encode())
         self.processes[name].stdin.close()
 

@@ -11,11 +11,13 @@ from stagewise.protocol.eviction_text import format_time
 
 REPORT = """\
 Restored run {manifest.run_id} after {manifest.committed_step_count:,} steps to {directory}.
-The backup has the first {manifest.record_count:,} records, and knows nothing after {time}:
+The backup has the first {manifest.record_count:,} records, up to {time}:
 - Steps from {manifest.committed_step_count:,} on are trained again.
-- Workers that were evicted later are admitted again. Repeat `stagewise evict`.
-- Invitations that were used or revoked later admit a worker again. Repeat `stagewise revoke`.
-- Later pauses are undone. Later settings apply only if a coordinator's run file has them."""
+- Later evictions carried over: {result.eviction_count:,}. Later revocations, and invitations of \
+evicted newcomers: {result.revocation_count:,}.
+- Any other workers that were evicted later are admitted again. Repeat `stagewise evict`.
+- Other invitations that were used or revoked later admit a worker again. Repeat `stagewise revoke`.
+- Later settings apply only if a coordinator's run file has them."""
 
 
 @click.command("restore")
@@ -25,17 +27,35 @@ The backup has the first {manifest.record_count:,} records, and knows nothing af
     "--paused",
     "is_paused",
     is_flag=True,
-    help="Commit nothing until `stagewise resume`, so that later evictions can be repeated first.",
+    help="Commit nothing until `stagewise resume`. A verifier's bundle always starts paused.",
 )
-def command(backup_directory: Path, directory: Path, is_paused: bool) -> None:
+@click.option(
+    "--evictions-from",
+    "survivors",
+    multiple=True,
+    type=EXISTING_DIRECTORY,
+    help="A further directory with ledgers or event logs that are newer than the backup.",
+)
+def command(
+    backup_directory: Path, directory: Path, is_paused: bool, survivors: tuple[Path, ...]
+) -> None:
     """Continue a run from a backup, after the loss of its nodes' disks.
 
-    DIR is the bundle of one verifier, or a new directory for `stagewise local`.
+    DIR is the bundle of one verifier, or a new directory for `stagewise local`. Later evictions
+    and revocations are taken from etcd, from DIR, from later backups beside BACKUP, and from the
+    directory that made the backup.
     """
-    manifest = restore_backup(backup_directory, RunDirectory(directory), is_paused)
-    time = format_time(manifest.unix_time)
-    click.echo(REPORT.format(manifest=manifest, directory=directory, time=time))
+    result = restore_backup(backup_directory, RunDirectory(directory), is_paused, survivors)
+    manifest, time = result.manifest, format_time(result.manifest.unix_time)
+    click.echo(REPORT.format(manifest=manifest, result=result, directory=directory, time=time))
+    for warning in result.warnings:
+        click.secho(f"Warning: {warning}", fg="yellow", err=True)
     if FIRST_COORDINATOR_NAME in RunDirectory(directory).list_credential_names():
         click.echo(f"Resume the run with `stagewise local --run-dir {directory}`.")
     else:
         click.echo("Start this verifier, and all other nodes from new copies of their bundles.")
+    if result.is_paused:
+        click.echo(
+            "The run is paused until `stagewise resume`, which first repeats the evictions and "
+            "revocations that your run directory knows."
+        )

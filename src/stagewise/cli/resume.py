@@ -4,6 +4,7 @@ import click
 
 from stagewise.cli.options import pass_run_directory
 from stagewise.deployment.control import call_leader
+from stagewise.deployment.exclusions import repeat_exclusions
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.base import Done
 from stagewise.protocol.status import SetPaused
@@ -12,6 +13,12 @@ from stagewise.protocol.status import SetPaused
 @click.command("resume")
 @pass_run_directory
 def command(run_directory: RunDirectory) -> None:
-    """Resume a run that `stagewise pause` paused."""
+    """Resume a run that `stagewise pause` or `stagewise restore` paused.
+
+    A restored run first gets the evictions and revocations that DIR knows.
+    """
+    eviction_count, revocation_count = repeat_exclusions(run_directory)
+    if eviction_count or revocation_count:
+        click.echo(f"Repeated evictions: {eviction_count:,}. Revocations: {revocation_count:,}.")
     call_leader(run_directory, SetPaused(is_paused=False), Done)
     click.echo("Resumed.")

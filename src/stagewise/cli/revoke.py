@@ -4,13 +4,12 @@ import click
 
 from stagewise.cli.options import pass_run_directory
 from stagewise.deployment.control import call_leader
+from stagewise.deployment.exclusions import split_invitation_ids, store_exclusions
 from stagewise.deployment.invitations import resolve_invitation_ids
 from stagewise.deployment.quorum_read import read_current_state
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.base import Done
 from stagewise.protocol.status import RevokeInvitations
-
-MAX_RECORD_ID_COUNT = 10_000
 
 
 @click.command("revoke")
@@ -23,10 +22,11 @@ def command(run_directory: RunDirectory, invitation_argument: str) -> None:
     """
     state = read_current_state(run_directory)
     invitation_ids = resolve_invitation_ids(run_directory, state, invitation_argument)
-    for start in range(0, len(invitation_ids), MAX_RECORD_ID_COUNT):
-        request = RevokeInvitations(tuple(invitation_ids[start : start + MAX_RECORD_ID_COUNT]))
-        call_leader(run_directory, request, Done)
-    worker_ids = read_current_state(run_directory).get_invitation_workers()
+    for group in split_invitation_ids(invitation_ids):
+        call_leader(run_directory, RevokeInvitations(group), Done)
+    state = read_current_state(run_directory)
+    store_exclusions(run_directory, state)
+    worker_ids = state.get_invitation_workers()
     used_ids = [item for item in invitation_ids if item in worker_ids]
     revoked_count = len(invitation_ids) - len(used_ids)
     click.echo(f"Revoked {revoked_count:,} of {len(invitation_ids):,} invitations.")

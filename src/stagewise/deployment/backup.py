@@ -10,24 +10,37 @@ launcher/              `local` only: the record of who attacks
 """
 
 import asyncio
+import secrets
 import shutil
+import socket
 import tempfile
 import time
-from collections.abc import Iterable, Sequence
-from contextlib import closing
+from collections.abc import Collection, Iterable, Sequence
+from contextlib import ExitStack, closing, suppress
 from itertools import islice
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
+from stagewise.config import ClusterConfig
 from stagewise.deployment.blob_transfer import transfer_blobs
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.exclusions import list_missing_evictions, split_invitation_ids
 from stagewise.deployment.provisioning import update_run_files
 from stagewise.deployment.quorum_read import open_ledger
-from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
-from stagewise.files import create_directory, replace_file, sync_directory, write_json
-from stagewise.protocol.records import BlobId, Pause, Record, Restore
+from stagewise.deployment.rendering import update_run_file
+from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, OPERATOR_NAME, RunDirectory
+from stagewise.deployment.survivors import SurvivingExclusions
+from stagewise.files import (
+    create_directory,
+    rename_tree,
+    replace_file,
+    sync_directory,
+    sync_tree,
+    write_json,
+)
+from stagewise.protocol.records import BlobId, Eviction, Pause, Record, Restore, Revocation
 from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import Entry, create_entry, encode_checked
 from stagewise.storage.errors import BlobUnavailableError, LogDamagedError
@@ -36,10 +49,11 @@ from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import MAX_BATCH_COUNT
 from stagewise.storage.settings import select_latest_config
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
-from stagewise.transport.peers import extend_cluster, get_node_addresses
+from stagewise.transport.peers import extend_cluster, get_node_addresses, parse_address
 
 MANIFEST_FILE_NAME = "backup.json"
 COPY_ATTEMPT_COUNT = 5
+COPY_RETRY_SECONDS = 2.0
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -52,6 +66,18 @@ class Manifest(msgspec.Struct, frozen=True):
     unix_time: float
     """The backup has every record that was reported before this time."""
     format_version: Literal[1] = 1
+    source_directory: str | None = None
+    """The run directory of `stagewise backup`, which may know of later evictions."""
+
+
+class RestoreResult(NamedTuple):
+    """What `restore_backup` added to the backup."""
+
+    manifest: Manifest
+    is_paused: bool
+    eviction_count: int
+    revocation_count: int
+    warnings: list[str]
 
 
 def create_backup(run_directory: RunDirectory, output_directory: Path) -> Manifest:
@@ -71,21 +97,27 @@ def create_backup(run_directory: RunDirectory, output_directory: Path) -> Manife
             except BlobUnavailableError:
                 if remaining_count == 0:
                     raise
-        _copy_run_files(run_directory, RunDirectory(staging), [])
+        _copy_run_files(
+            run_directory, RunDirectory(staging), [], run_directory.run_file.read_bytes()
+        )
         _update_run_file(RunDirectory(staging))
         write_json(staging / MANIFEST_FILE_NAME, manifest)
-        staging.replace(output_directory.resolve())
-    sync_directory(parent)
+        rename_tree(staging, output_directory.resolve())
     return manifest
 
 
-def restore_backup(backup: Path, run_directory: RunDirectory, is_paused: bool) -> Manifest:
-    """Fill the verifiers of `run_directory`, from which the other nodes copy what they need."""
+def restore_backup(
+    backup: Path, run_directory: RunDirectory, is_paused: bool, survivors: Sequence[Path] = ()
+) -> RestoreResult:
+    """Fill the verifiers of `run_directory`, from which the other nodes copy what they need.
+
+    `survivors` are further directories that may have later evictions and revocations.
+    """
     manifest, state = _read_backup(backup)
     if _is_empty(run_directory.path):
-        names = get_node_addresses(RunDirectory(backup).read_config().cluster)
-        _copy_run_files(RunDirectory(backup), run_directory, names)
+        _create_copy(RunDirectory(backup), run_directory.path.resolve())
     verifier_names = _check_destination(run_directory, manifest)
+    exclusions = _collect_exclusions(backup, manifest, state, run_directory, survivors)
     for name, blob_ids in _assign_blobs(state, verifier_names).items():
         try:
             directory = run_directory.get_node_directory(name)
@@ -96,35 +128,122 @@ def restore_backup(backup: Path, run_directory: RunDirectory, is_paused: bool) -
     for name in run_directory.list_credential_names():
         if (directory := run_directory.get_monitoring_directory(name)).exists():
             directory.rename(f"{directory}.before-restore-{time.time():.0f}")
-    records = [Restore(manifest.unix_time), *([Pause(True)] if is_paused else [])]
+            sync_directory(directory.parent)
+    # No source shows that it is complete. Only a local run's workers are all the operator's own.
+    is_paused |= FIRST_COORDINATOR_NAME not in run_directory.list_credential_names()
+    decisions = list_missing_evictions(state, exclusions.invitations)
+    unused_ids = sorted(exclusions.invitations.keys() - state.used_invitation_ids)
+    records = [
+        Restore(manifest.unix_time, run_directory.read_copy_id()),
+        *(Eviction((decision,)) for decision in decisions),
+        *map(Revocation, split_invitation_ids(unused_ids)),
+        *([Pause(True)] if is_paused else []),
+    ]
     for name in verifier_names:
         _write_ledger(
             run_directory.get_node_directory(name), _extend_ledger(backup, state, records)
         )
-    return manifest
+    counts = len(decisions), len(unused_ids)
+    return RestoreResult(
+        manifest, is_paused or state.is_paused, *counts, exclusions.list_warnings()
+    )
+
+
+def _create_copy(backup: RunDirectory, directory: Path) -> None:
+    """Create a directory for `stagewise local` that names no node or etcd of the original."""
+    config = backup.read_config()
+    create_directory(directory)
+    output = RunDirectory(directory)
+    addresses = _draw_other_addresses(get_node_addresses(config.cluster).values())
+    count = len(config.cluster.coordinators)
+    cluster = ClusterConfig(
+        coordinators=addresses[:count],
+        verifiers=addresses[count:],
+        failover_seconds=config.cluster.failover_seconds,
+    )
+    text = backup.run_file.read_text(encoding="utf-8-sig")
+    text = update_run_file(text, config, msgspec.structs.replace(config, cluster=cluster))
+    replace_file(output.copy_id_file, secrets.token_hex(8).encode())
+    _copy_run_files(backup, output, get_node_addresses(cluster), text.encode())
+
+
+def _draw_other_addresses(addresses: Collection[str]) -> tuple[str, ...]:
+    """Return as many free loopback addresses, with none of the ports of `addresses`."""
+    used_ports = {parse_address(address)[1] for address in addresses}
+    with ExitStack() as stack:
+        ports = [
+            stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+            for _ in range(2 * len(addresses))
+        ]
+    return tuple(f"127.0.0.1:{port}" for port in ports if port not in used_ports)[: len(addresses)]
+
+
+def _collect_exclusions(
+    backup: Path,
+    manifest: Manifest,
+    state: LedgerState,
+    run_directory: RunDirectory,
+    survivors: Sequence[Path],
+) -> SurvivingExclusions:
+    exclusions = SurvivingExclusions(state, run_directory.read_copy_id())
+    exclusions.read_etcd(run_directory.read_config().cluster, run_directory.read_external_id())
+    exclusions.read_directory(run_directory.path)
+    if manifest.source_directory is not None:
+        exclusions.read_directory(Path(manifest.source_directory))
+    for path in backup.resolve().parent.glob(f"*/{MANIFEST_FILE_NAME}"):
+        with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+            other = msgspec.json.decode(path.read_bytes(), type=Manifest)
+            if other.run_id == manifest.run_id and other.unix_time > manifest.unix_time:
+                exclusions.read_directory(path.parent)
+    for directory in survivors:
+        exclusions.read_directory(directory, accepts_copies=True)
+    return exclusions
 
 
 def _copy_last_step(run_directory: RunDirectory, staging: Path) -> Manifest:
     unix_time = time.time()
     with open_ledger(run_directory) as ledger:
         state = ledger.get_current_state()
-        blob_ids = [blob for i in range(len(state.stages)) for blob in state.get_current_blobs(i)]
-        sources = run_directory.list_node_directories("verifier")
-        verifiers = (ledger.running_names, state.verifiers)
-        asyncio.run(transfer_blobs(run_directory, blob_ids, sources, staging, *verifiers))
-        _write_ledger(staging, ledger.iterate_entries())
-    return Manifest(
-        state.run_id, state.committed_step_count, state.length, state.head_hash, unix_time
-    )
+    blob_ids = [blob for i in range(len(state.stages)) for blob in state.get_current_blobs(i)]
+    sources = run_directory.list_node_directories("verifier")
+    verifiers = (ledger.running_names, state.verifiers)
+    asyncio.run(transfer_blobs(run_directory, blob_ids, sources, staging, *verifiers))
+    _copy_ledger(run_directory, state, staging)
+    position = state.committed_step_count, state.length, state.head_hash
+    source = str(run_directory.path.resolve())
+    return Manifest(state.run_id, *position, unix_time, source_directory=source)
 
 
-def _copy_run_files(source: RunDirectory, output: RunDirectory, node_names: Iterable[str]) -> None:
+def _copy_ledger(run_directory: RunDirectory, state: LedgerState, staging: Path) -> None:
+    """Copy the entries of `state` over new connections, since idle ones end after 30 s."""
+
+    def iterate_prefix(entries: Iterable[Entry]) -> Iterable[Entry]:
+        for entry in entries:
+            yield entry
+            if entry.hash == state.head_hash:
+                return
+        raise DeploymentError(f"no reachable node has the first {state.length:,} records")
+
+    for remaining_count in reversed(range(COPY_ATTEMPT_COUNT)):
+        try:
+            with open_ledger(run_directory) as ledger:
+                return _write_ledger(staging, iterate_prefix(ledger.iterate_entries()))
+        except (ConnectionError, DeploymentError):
+            if remaining_count == 0:
+                raise
+            time.sleep(COPY_RETRY_SECONDS)
+
+
+def _copy_run_files(
+    source: RunDirectory, output: RunDirectory, node_names: Iterable[str], run_file_content: bytes
+) -> None:
     credentials = source.load_any_credentials()
     for name in (OPERATOR_NAME, *node_names):
         credentials.issue_credentials(name).save(output.get_credentials_directory(name))
     for directory in filter(Path.exists, (source.invitations_directory, source.launcher_directory)):
         shutil.copytree(directory, output.path / directory.name)
-    replace_file(output.run_file, source.run_file.read_bytes())
+        sync_tree(output.path / directory.name)
+    replace_file(output.run_file, run_file_content)
 
 
 def _update_run_file(backup: RunDirectory) -> None:

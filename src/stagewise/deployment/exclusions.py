@@ -1,0 +1,99 @@
+"""The invitations that admit no worker, in a form that outlasts the ledger that banned them.
+
+A restored run does not know a worker that joined after its backup, so bans name invitations.
+"""
+
+import secrets
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from stagewise.deployment.control import call_leader
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.quorum_read import open_ledger
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.files import write_json
+from stagewise.protocol.base import Done
+from stagewise.protocol.records import OPERATOR_CHECK, EvictionDecision, Evidence
+from stagewise.protocol.status import EvictWorker, RevokeInvitations
+from stagewise.storage.ledger_state import LedgerState
+
+MAX_RECORD_ID_COUNT = 10_000
+
+
+class Exclusions(msgspec.Struct, frozen=True):
+    """Bans of one run, or of one copy of it."""
+
+    run_id: str
+    copy_id: str
+    invitations: dict[str, Evidence | None]
+    """By invitation ID, why its worker was evicted, or None if it was revoked."""
+    format_version: Literal[1] = 1
+
+
+def get_exclusions(state: LedgerState) -> Exclusions:
+    evicted = {
+        invitation_id: state.evictions[worker_id].evidence
+        for invitation_id, worker_id in state.get_invitation_workers().items()
+        if worker_id in state.evictions
+    }
+    revoked = dict.fromkeys(sorted(state.revoked_invitation_ids))
+    return Exclusions(state.run_id, state.copy_id, revoked | evicted)
+
+
+def split_invitation_ids(invitation_ids: list[str]) -> list[tuple[str, ...]]:
+    """Return groups that each fit into one `Revocation`."""
+    starts = range(0, len(invitation_ids), MAX_RECORD_ID_COUNT)
+    return [tuple(invitation_ids[start : start + MAX_RECORD_ID_COUNT]) for start in starts]
+
+
+def list_missing_evictions(
+    state: LedgerState, invitations: dict[str, Evidence | None]
+) -> list[EvictionDecision]:
+    """Return a decision for each worker that `state` admits by one of `invitations`."""
+    step = state.committed_step_count
+    revocation = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, "its invitation was revoked")
+    return [
+        EvictionDecision(worker.worker_id, invitations[worker.invitation_id] or revocation)
+        for worker in state.workers.values()
+        if worker.invitation_id in invitations and worker.worker_id not in state.evictions
+    ]
+
+
+def read_exclusions(path: Path) -> Exclusions:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=Exclusions)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise DeploymentError(f"cannot read {path}: {error}") from error
+
+
+def store_exclusions(run_directory: RunDirectory, state: LedgerState) -> None:
+    """Add the bans of `state` to the operator's directory."""
+    exclusions, stored = get_exclusions(state), _read_stored_invitations(run_directory)
+    if added := {key: item for key, item in exclusions.invitations.items() if key not in stored}:
+        path = run_directory.exclusions_directory / f"{secrets.token_hex(12)}.json"
+        write_json(path, msgspec.structs.replace(exclusions, invitations=added))
+
+
+def repeat_exclusions(run_directory: RunDirectory) -> tuple[int, int]:
+    """Apply the stored bans that a restored run lacks. Return (evictions, revocations)."""
+    if not (invitations := _read_stored_invitations(run_directory)):
+        return 0, 0
+    with open_ledger(run_directory) as ledger:
+        if ledger.state.length and not ledger.state.is_restored:
+            return 0, 0
+        unused_ids = sorted(invitations.keys() - ledger.state.used_invitation_ids)
+    for invitation_ids in split_invitation_ids(unused_ids):
+        call_leader(run_directory, RevokeInvitations(invitation_ids), Done)
+    # Read after the revocations, so that no worker joins unnoticed in between.
+    with open_ledger(run_directory) as ledger:
+        decisions = list_missing_evictions(ledger.get_current_state(), invitations)
+    for decision in decisions:
+        call_leader(run_directory, EvictWorker(decision.worker_id, decision.evidence.detail), Done)
+    return len(decisions), len(unused_ids)
+
+
+def _read_stored_invitations(run_directory: RunDirectory) -> dict[str, Evidence | None]:
+    paths = sorted(run_directory.exclusions_directory.glob("*.json"))
+    return {key: item for path in paths for key, item in read_exclusions(path).invitations.items()}

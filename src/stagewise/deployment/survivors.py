@@ -1,0 +1,134 @@
+"""Collects the evictions and revocations after a backup, from whatever remains of the run."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from stagewise.config import ClusterConfig
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.exclusions import Exclusions, get_exclusions, read_exclusions
+from stagewise.protocol.records import Evidence
+from stagewise.storage.entry import Entry, parse_entries
+from stagewise.storage.errors import StorageError
+from stagewise.storage.etcd_log import open_shared_log
+from stagewise.storage.files import iterate_entries, read_checkpoint
+from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.log import MAX_BATCH_COUNT, Log
+from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
+
+
+class SurvivingExclusions:
+    """The union of the bans in several sources. A damaged source gives what it can."""
+
+    def __init__(self, backup_state: LedgerState, copy_id: str) -> None:
+        self._state = backup_state
+        self._copy_ids = {backup_state.copy_id, copy_id}
+        self._evicted_ids: set[int] = set()
+        self._unknown_workers: dict[int, str] = {}
+        self._errors: list[str] = []
+        self.invitations: dict[str, Evidence | None] = {}
+
+    def list_warnings(self) -> list[str]:
+        return self._errors + [
+            f"worker {worker_id}, {name!r}, joined after the backup and was evicted. Its "
+            "invitation is unknown, so revoke it, or evict the worker if it rejoins."
+            for worker_id, name in self._unknown_workers.items()
+            if worker_id not in self._evicted_ids
+        ]
+
+    def read_directory(self, directory: Path, accepts_copies: bool = False) -> None:
+        """Read the ledgers, stored bans and event logs at any depth below `directory`.
+
+        Unless `accepts_copies`, those of a trial in another directory are ignored.
+        """
+        found = [self._read_ledger(path) for path in directory.rglob(LEDGER_FILE_NAME)]
+        for path in directory.rglob("exclusions/*.json"):
+            with self._report_error(path):
+                found.append(read_exclusions(path))
+        for log_directory in {path.parent for path in directory.rglob("events.jsonl*")}:
+            with self._report_error(log_directory):
+                found.append(self._read_event_logs(log_directory))
+        for item in found:
+            is_related = accepts_copies or item.copy_id in self._copy_ids
+            if item.run_id == self._state.run_id and is_related:
+                self._add_exclusions(item)
+
+    def read_etcd(self, cluster: ClusterConfig, external_id: str) -> None:
+        state = LedgerState()
+
+        async def read_log(log: Log) -> None:
+            try:
+                while batch := await log.read(state.length, MAX_BATCH_COUNT):
+                    _apply_entries(state, parse_entries(state.length, batch))
+            finally:
+                await log.close()
+
+        with self._report_error("etcd"):
+            if log := open_shared_log(cluster, external_id):
+                asyncio.run(read_log(log))
+        self._add_exclusions(self._get_exclusions(state))
+
+    def _add_exclusions(self, exclusions: Exclusions) -> None:
+        for invitation_id, evidence in exclusions.invitations.items():
+            self.invitations[invitation_id] = self.invitations.get(invitation_id) or evidence
+
+    def _get_exclusions(self, state: LedgerState) -> Exclusions:
+        if state.run_id == self._state.run_id:
+            self._evicted_ids.update(state.evictions)
+        return get_exclusions(state)
+
+    def _read_ledger(self, path: Path) -> Exclusions:
+        """Entries beyond the confirmed length count, because a node learns that length late."""
+        state = LedgerState()
+        with contextlib.closing(LedgerFile(path.parent, is_read_only=True)) as file:
+            with contextlib.suppress(OSError, StorageError):
+                state = read_checkpoint(file)
+            with self._report_error(path):
+                _apply_entries(state, iterate_entries(file, state.length, file.get_length()))
+        return self._get_exclusions(state)
+
+    def _read_event_logs(self, directory: Path) -> Exclusions:
+        """Events omit invitations, so they identify only the workers that the backup has."""
+        run_id, copy_id = self._state.run_id, self._state.copy_id
+        names = {worker.worker_id: worker.name for worker in self._state.workers.values()}
+        invitations: dict[str, Evidence | None] = {}
+        for event in _iterate_events(directory):
+            match event:
+                case {"event": "genesis", "run_id": run_id} if run_id != self._state.run_id:
+                    break
+                case {"event": "restore"}:
+                    copy_id = event.get("copy_id", "")
+                case {"event": "enrolment", "worker_id": worker_id, "name": name}:
+                    names[worker_id] = name
+                case {"event": "eviction", "worker_id": worker_id, "evidence": evidence}:
+                    worker = self._state.workers.get(worker_id)
+                    if worker and worker.name == names[worker_id]:
+                        invitations[worker.invitation_id] = msgspec.convert(evidence, Evidence)
+                    else:
+                        self._unknown_workers[worker_id] = names.get(worker_id, "")
+        return Exclusions(run_id, copy_id, invitations)
+
+    @contextlib.contextmanager
+    def _report_error(self, source: Path | str) -> Iterator[None]:
+        try:
+            yield
+        except (DeploymentError, OSError, StorageError, msgspec.ValidationError) as error:
+            self._errors.append(f"{source} may have further evictions or revocations: {error}")
+
+
+def _apply_entries(state: LedgerState, entries: Iterable[Entry]) -> None:
+    for entry in entries:
+        state.apply(entry.decode_record(), entry.hash)
+
+
+def _iterate_events(directory: Path) -> Iterator[dict[str, Any]]:
+    """Yield the intact events, oldest first. Rotation gives older files higher suffixes."""
+    for path in sorted(directory.glob("events.jsonl*"), reverse=True):
+        with path.open("rb") as file:
+            for line in file:
+                with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+                    yield msgspec.json.decode(line, type=dict[str, Any])
