@@ -14,7 +14,7 @@ from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import AttemptId, Evidence
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 MAX_NAME_LENGTH = 64
 MAX_DOWNLOAD_RATE = 2**31 - 1
 MAX_OWNER_WAIT_SECONDS = 1.0
@@ -292,9 +292,13 @@ class GradientSample(msgspec.Struct, frozen=True, array_like=True):
     """Little-endian uint32."""
     unit_exponents: bytes
     """For each index, the int8 base-2 logarithm of the magnitude of its block."""
+    row_unit_exponents: bytes = b""
+    """The same for each row of the stage's parameters. If set, the rows are projected too."""
+    seed: int = 0
+    """Selects the signs of the row projections, and the whole blocks."""
 
     def get_payload_size(self) -> int:
-        return len(self.indices) + len(self.unit_exponents)
+        return len(self.indices) + len(self.unit_exponents) + len(self.row_unit_exponents)
 
 
 class ChallengeUpload(Message, frozen=True):
@@ -313,9 +317,12 @@ class Claims(Message, frozen=True):
     """The reply to `ChallengeUpload`, as float32 values."""
 
     values: bytes
-    """At the coordinates of the sample after `extend_sample`."""
+    """At the coordinates of the sample after `extend_sample` and `append_peaks`, and then the
+    projection of each row."""
     projections: bytes
     """One row for each group."""
+    peak_columns: bytes = b""
+    """For each sampled block in ascending order, the uint8 column of its largest coordinate."""
 
 
 class Audit(Message, frozen=True):
@@ -329,6 +336,8 @@ class Audit(Message, frozen=True):
     projection_key: bytes
     perturbation_seed: int | None = None
     """If set, repeat them on perturbed weights too, once for each of `PERTURBATION_SIGNS`."""
+    returns_values: bool = False
+    """Measure the weight gradient by `arrange_values`, in place of its projections."""
 
     def get_payload_size(self) -> int:
         sample_size = self.gradient_sample.get_payload_size() if self.gradient_sample else 0
