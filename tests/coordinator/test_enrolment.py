@@ -15,7 +15,7 @@ def create_ledger():
 
 
 def enrol_workers(ledger, *applications):
-    identities = create_identities(applications, ledger, [0] * 4, random.Random(0))
+    identities = create_identities(applications, ledger, random.Random(0))
     ledger.apply(Enrolment(identities))
     return identities
 

@@ -6,7 +6,16 @@ import pytest
 from stagewise.config import ModelConfig
 from stagewise.coordinator.enrolment import create_identities, list_unpinned_workers
 from stagewise.coordinator.rebalancing import WorkerCensus, plan_moves
-from stagewise.protocol.records import Enrolment, Genesis, Rebalance, WorkerIdentity, WorkerMove
+from stagewise.protocol.records import (
+    Enrolment,
+    Eviction,
+    EvictionDecision,
+    Evidence,
+    Genesis,
+    Rebalance,
+    WorkerIdentity,
+    WorkerMove,
+)
 from stagewise.protocol.trusted import Application, StageReport, WorkerReport
 from stagewise.storage.errors import RecordError
 from tests.storage.records import create_state
@@ -87,12 +96,10 @@ def test_workers_of_a_loading_stage_are_not_replaced():
     assert not any(run.advance_time(10) for _ in range(20))
 
 
-def test_pinned_and_suspect_workers_stay():
-    pinned, suspect = Run(2, 6, is_pinned=True), Run(2, 6)
-    suspect.online = {key: WorkerReport(key, "active", 1e6, key != 7) for key in suspect.online}
-    for run, expected_ids in [(pinned, []), (suspect, [7])]:
-        run.remove_workers(range(6))
-        assert [move.worker_id for move in run.advance_time(100)] == expected_ids
+def test_pinned_workers_stay():
+    pinned = Run(2, 6, is_pinned=True)
+    pinned.remove_workers(range(6))
+    assert not pinned.advance_time(100)
     with pytest.raises(RecordError, match="pinned"):
         pinned.state.apply(Rebalance((WorkerMove(7, 0, b""),)))
 
@@ -108,18 +115,81 @@ def test_only_its_own_invitation_without_a_stage_unpins_a_worker():
 
 def test_speed_and_state_do_not_select_the_worker_that_moves():
     counts = Counter()
-    for seed in range(400):
+    for seed in range(4000):
         run = Run(3, 4)
         run.remove_workers(range(4))
         run.online[4] = WorkerReport(4, "shadow", 6e5)
         counts.update(move.worker_id for move in run.advance_time(100, seed))
-    assert all(70 < counts[worker_id] < 130 for worker_id in range(4, 12))
+    assert all(900 < counts[worker_id] < 1100 for worker_id in range(4, 12))
 
 
-def test_newcomer_joins_the_stage_with_the_slowest_workers():
-    run = Run(3, 8, is_pinned=True)
-    run.online |= {key: WorkerReport(key, "active", 1e5) for key in range(8, 12)}
-    run.advance_time(1)
-    applications, capacities = [Application(b"new", "new", None, "")], run.census.list_capacities()
-    (identity,) = create_identities(applications, run.state, capacities, random.Random(0))
-    assert (identity.stage_index, identity.is_pinned) == (1, False)
+@pytest.mark.parametrize(
+    "report", [None, WorkerReport(8, "offline", 1e6), WorkerReport(8, "shadow", 1e6, True)]
+)
+def test_absence_and_strikes_do_not_keep_a_worker_in_its_stage(report):
+    counts = Counter()
+    for seed in range(400):
+        run = Run(2, 8)
+        run.remove_workers([0, 1, 2, 3, 4, 8])
+        run.online |= {8: report} if report else {}
+        counts.update(move.worker_id for move in run.advance_time(100, seed))
+    assert all(70 < counts[worker_id] < 150 for worker_id in range(8, 16))
+
+
+@pytest.mark.parametrize("conduct", ["slow", "absent", "evicted"])
+def test_workers_cannot_direct_newcomers_to_their_stage(conduct):
+    run, evidence = Run(3, 8), Evidence("operator", 0, 0, 0.0, 0.0, "")
+    run.remove_workers(range(4))
+    if conduct == "slow":
+        run.online |= {key: WorkerReport(key, "active", 1e4) for key in range(4)}
+    if conduct == "evicted":
+        run.state.apply(Eviction(tuple(EvictionDecision(key, evidence) for key in range(4))))
+    applications = [Application(name.encode() * 3, name, None, "") for name in "abc"]
+    identities = create_identities(applications, run.state, random.Random(0))
+    assert sorted(identity.stage_index for identity in identities) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("reachable_count", [0, 3])
+def test_stage_that_workers_cannot_reach_drains_no_other(reachable_count):
+    run = Run(16, 30)
+    run.required_worker_count = 11
+    for _ in range(200):
+        run.remove_workers(run.state.eligible_worker_ids[0] - set(range(reachable_count)))
+        run.advance_time(100)
+    assert min(run.count_workers()[1:]) == 29
+
+
+def test_empty_stage_is_filled_as_its_new_workers_arrive():
+    run = Run(16, 30)
+    run.required_worker_count = 11
+    run.remove_workers(range(30))
+    run.advance_time(100)
+    while run.advance_time(1):
+        pass
+    assert min(run.count_workers()) == 28
+
+
+def test_faked_shortages_cannot_repeat_the_draw_without_limit():
+    run, move_count = Run(2, 30), 0
+    reports = dict(run.online)
+    for index in range(200):
+        run.online = dict(reports)
+        run.remove_workers(sorted(run.state.eligible_worker_ids[index % 2])[:10])
+        move_count += sum(move.worker_id in run.online for move in run.advance_time(100, index))
+    assert 0 < move_count <= 60
+
+
+def test_stage_below_the_mean_gives_its_spare_worker_to_a_stalled_one():
+    run = Run(3, 3)
+    run.online |= {key: WorkerReport(key, "active", 1e4) for key in (0, 1)}
+    run.remove_workers([3, 6, 7])
+    run.advance_time(100)
+    assert run.count_workers() == [2, 2, 2]
+
+
+def test_endless_download_does_not_keep_a_stage_stalled():
+    run = Run(2, 3)
+    run.remove_workers([3])
+    run.online[4] = WorkerReport(4, "downloading", None)
+    assert not run.advance_time(TIMEOUT_SECONDS - 1)
+    assert [move.stage_index for move in run.advance_time(2)] == [1]

@@ -1,6 +1,7 @@
 """Turns applications into identities, and draws each worker's stage. Pure."""
 
 import random
+from collections import Counter
 from collections.abc import Iterable
 
 from stagewise.protocol.records import WorkerIdentity
@@ -13,16 +14,16 @@ MAX_ENROLMENT_SIZE = 1024
 def create_identities(
     applications: Iterable[Application],
     ledger: LedgerState,
-    capacities: list[float],
     generator: random.Random,
 ) -> tuple[WorkerIdentity, ...]:
     """Return identities for the applications whose key and invitation are both unused.
 
     A worker cannot choose its stage. It gets the one that its invitation names, or else a random
-    one of those with the least live capacity.
+    one of those with the fewest workers. Slow, absent and evicted workers count too, or they could
+    direct their allies to their own stage.
     """
-    # Rounded, so that the draw is among several stages.
-    sizes = list(map(round, capacities))
+    counts = Counter(worker.stage_index for worker in ledger.workers.values())
+    sizes = [counts[index] for index in range(len(ledger.stages))]
     identities: dict[bytes, WorkerIdentity] = {}
     invitation_ids = set()
     # A restored run has an epoch that no lost history used, as an epoch or as a worker ID.

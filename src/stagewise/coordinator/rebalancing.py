@@ -6,6 +6,7 @@ The slowest stage sets the pace. journal/rebalancing.md has the measurements beh
 import random
 import statistics
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 from stagewise.protocol.records import WorkerMove
 from stagewise.protocol.trusted import StageReport, WorkerReport
@@ -25,7 +26,14 @@ class WorkerCensus:
     def __init__(self) -> None:
         self.weights: list[dict[int, float]] = []
         """By stage index and worker ID, the capacity of each worker that counts; at most 1."""
+        self.ready_ids: set[int] = set()
+        """The workers that have the weights, had them recently, or are expected to arrive."""
+        self.expected_ids: set[int] = set()
+        """The live workers that moved since the last commit, and have not connected again."""
+        self.move_count = 0
+        self._step_count = 0
         self._deadlines: dict[int, float] = {}
+        self._ready_deadlines: dict[int, float] = {}
         self._stage_indices: dict[int, int] = {}
         self._uplinks: dict[int, float] = {}
 
@@ -40,24 +48,40 @@ class WorkerCensus:
         timeout_seconds: float,
     ) -> None:
         arrival_seconds = timeout_seconds * (ARRIVAL_TIMEOUT_RATIO if self.weights else 1)
+        if ledger.committed_step_count != self._step_count:
+            self._step_count, self.expected_ids = ledger.committed_step_count, set()
         counted_ids = []
         for stage_index, report in enumerate(reports):
             worker_ids = sorted(ledger.eligible_worker_ids[stage_index])
             for worker_id in worker_ids:
                 if self._stage_indices.get(worker_id) != stage_index:
+                    self._expect_arrival(worker_id, now, arrival_seconds)
                     self._stage_indices[worker_id] = stage_index
-                    self._deadlines[worker_id] = now + arrival_seconds
                 # No worker can connect to a stage that is not loaded, so its absence means nothing.
-                elif not (report and report.is_loaded) and self._deadlines[worker_id] > now:
-                    self._deadlines[worker_id] = max(
-                        self._deadlines[worker_id], now + timeout_seconds
-                    )
+                elif not (report and report.is_loaded):
+                    for deadlines in (self._deadlines, self._ready_deadlines):
+                        if deadlines[worker_id] > now:
+                            deadlines[worker_id] = max(deadlines[worker_id], now + timeout_seconds)
             for worker in _list_online_workers(ledger, stage_index, report):
+                self.expected_ids.discard(worker.worker_id)
                 self._deadlines[worker.worker_id] = now + timeout_seconds
-                if worker.state != "downloading" and worker.uplink_bits_per_second:
-                    self._uplinks[worker.worker_id] = worker.uplink_bits_per_second
+                if worker.state != "downloading":
+                    self._ready_deadlines[worker.worker_id] = now + timeout_seconds
+                    if worker.uplink_bits_per_second:
+                        self._uplinks[worker.worker_id] = worker.uplink_bits_per_second
             counted_ids.append([key for key in worker_ids if self._deadlines[key] > now])
+        self.ready_ids = {
+            key for keys in counted_ids for key in keys if self._ready_deadlines[key] > now
+        }
         self.weights = self._weigh_workers(counted_ids)
+
+    def _expect_arrival(self, worker_id: int, now: float, arrival_seconds: float) -> None:
+        if worker_id in self._stage_indices:
+            if worker_id not in self.weights[self._stage_indices[worker_id]]:
+                return
+            self.expected_ids.add(worker_id)
+            self.move_count += 1
+        self._deadlines[worker_id] = self._ready_deadlines[worker_id] = now + arrival_seconds
 
     def _weigh_workers(self, stages: list[list[int]]) -> list[dict[int, float]]:
         uplinks = [self._uplinks[key] for keys in stages for key in keys if key in self._uplinks]
@@ -79,6 +103,30 @@ def compute_typical_uplink(reports: Sequence[StageReport | None]) -> float | Non
     return statistics.median_high(uplinks) if uplinks else None
 
 
+@dataclass
+class _StagePlan:
+    """One stage, with the moves that are planned so far."""
+
+    index: int
+    online: dict[int, WorkerReport]
+    usable_ids: set[int]
+    """The workers that have the weights."""
+    movable_ids: list[int]
+    capacity: float
+    live_count: int
+    ready_count: int
+    expected_count: int
+    min_count: int
+    """The stage stalls with fewer ready workers."""
+    safe_count: int
+    """This many include a quorum of honest workers."""
+    is_short: bool = False
+
+    @property
+    def is_stalled(self) -> bool:
+        return self.ready_count < self.min_count
+
+
 def plan_moves(
     ledger: LedgerState,
     reports: Sequence[StageReport | None],
@@ -88,40 +136,101 @@ def plan_moves(
 ) -> tuple[WorkerMove, ...]:
     """Fill each short stage from the largest ones, which keep `min_count` workers and a quorum.
 
-    A donor's workers are drawn uniformly, so neither a worker's speed nor its conduct selects it.
+    A donor's workers are drawn uniformly from all that are enrolled, until one has the weights.
+    No worker can therefore stay by being slow, absent or a suspect.
     """
-    capacities, counts = census.list_capacities(), list(map(len, census.weights))
-    threshold = SHORTAGE_FRACTION * statistics.fmean(capacities or [0.0])
-    min_counts = [max(min_count, item.required_worker_count if item else 0) for item in reports]
-    short = [
-        i for i, count in enumerate(counts) if count < min_counts[i] or capacities[i] < threshold
+    stages = [
+        _create_stage_plan(ledger, index, reports[index], census, min_count)
+        for index in range(len(census.weights))
     ]
-    if not short:
-        return ()
-    online = [_list_online_workers(ledger, *item) for item in enumerate(reports)]
-    candidates = {}
-    for stage_index, workers in enumerate(online):
-        movable = [
-            w for w in workers if not (w.is_suspect or ledger.workers[w.worker_id].is_pinned)
-        ]
-        spare_count = 0 if stage_index in short else max(len(workers) - min_counts[stage_index], 0)
-        candidates[stage_index] = generator.sample(movable, min(spare_count, len(movable)))
-    moves = []
-    while donors := [stage_index for stage_index in candidates if candidates[stage_index]]:
-        target = min(
-            short, key=lambda index: (counts[index] >= min_counts[index], capacities[index])
-        )
-        donor = max(generator.sample(donors, len(donors)), key=capacities.__getitem__)
-        # The donor must stay at least as large as the target, or the worker could move back.
-        if counts[target] >= min_counts[target] and capacities[donor] - capacities[target] < 2:
-            break
-        worker = candidates[donor].pop()
-        weight = census.weights[donor].get(worker.worker_id, 1.0)
-        capacities[donor] -= weight
-        capacities[target] += weight
-        counts[target] += 1
-        moves.append(WorkerMove(worker.worker_id, target, worker.record))
+    threshold = SHORTAGE_FRACTION * statistics.fmean(census.list_capacities() or [0.0])
+    for stage in stages:
+        stage.is_short = stage.is_stalled or stage.capacity < threshold
+    targets = [stage for stage in stages if stage.is_short]
+    # Workers can fake a shortage, so they could repeat the draw until it gives them a quorum.
+    remaining_count = len(ledger.workers) - census.move_count
+    moves: list[WorkerMove] = []
+    while targets:
+        target = min(targets, key=lambda stage: (not stage.is_stalled, stage.capacity))
+        donors = [stage for stage in stages if _can_donate(stage, target)]
+        is_allowed = target.is_stalled or remaining_count > 0
+        if not (donors and is_allowed and _can_receive(target, min_count)):
+            targets.remove(target)
+            continue
+        donor = max(generator.sample(donors, len(donors)), key=lambda stage: stage.capacity)
+        moves += _draw_moves(donor, target, census, generator)
+        remaining_count -= 1
     return tuple(moves)
+
+
+def _create_stage_plan(
+    ledger: LedgerState,
+    index: int,
+    report: StageReport | None,
+    census: WorkerCensus,
+    min_count: int,
+) -> _StagePlan:
+    eligible_ids, weights = ledger.eligible_worker_ids[index], census.weights[index]
+    online = {item.worker_id: item for item in _list_online_workers(ledger, index, report)}
+    quorum_size = report.required_worker_count if report else 0
+    return _StagePlan(
+        index=index,
+        online=online,
+        usable_ids={key for key, item in online.items() if item.state != "downloading"},
+        movable_ids=[key for key in sorted(eligible_ids) if not ledger.workers[key].is_pinned],
+        capacity=sum(weights.values()),
+        live_count=len(weights),
+        ready_count=len(census.ready_ids & eligible_ids),
+        expected_count=len(census.expected_ids & eligible_ids),
+        min_count=max(min_count, quorum_size),
+        safe_count=max(min_count, 2 * quorum_size - 1),
+    )
+
+
+def _can_donate(donor: _StagePlan, target: _StagePlan) -> bool:
+    if donor is target or donor.usable_ids.isdisjoint(donor.movable_ids):
+        return False
+    if target.is_stalled:
+        # A larger target waits only for its downloads.
+        return len(donor.usable_ids) > donor.min_count and donor.live_count >= target.live_count
+    # The donor must stay at least as large as the target, or the worker could move back.
+    is_larger = not donor.is_short and donor.capacity - target.capacity >= 2
+    return is_larger and len(donor.usable_ids) > donor.safe_count
+
+
+def _can_receive(target: _StagePlan, probe_count: int) -> bool:
+    """Workers may be unable to reach the stage, so most of those sent must arrive before more go.
+
+    Until then, `probe_count` go at a time, and at most as many as the stage needs to commit.
+    """
+    if target.expected_count < len(target.online):
+        return True
+    pending_count = target.ready_count - len(target.usable_ids)
+    limit = max(target.min_count, 2 * probe_count)
+    return pending_count < probe_count and target.expected_count < limit
+
+
+def _draw_moves(
+    donor: _StagePlan, target: _StagePlan, census: WorkerCensus, generator: random.Random
+) -> list[WorkerMove]:
+    """Move workers up to the first one that has the weights."""
+    moves = []
+    while True:
+        worker_id = donor.movable_ids.pop(generator.randrange(len(donor.movable_ids)))
+        report = donor.online.get(worker_id)
+        moves.append(WorkerMove(worker_id, target.index, report.record if report else b""))
+        if (
+            weight := census.weights[donor.index].get(worker_id, 1.0 if report else None)
+        ) is not None:
+            donor.capacity -= weight
+            donor.live_count -= 1
+            target.capacity += weight
+            target.live_count += 1
+            target.ready_count += 1
+            target.expected_count += 1
+        if worker_id in donor.usable_ids:
+            donor.usable_ids.remove(worker_id)
+            return moves
 
 
 def _list_online_workers(

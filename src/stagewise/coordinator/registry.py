@@ -52,8 +52,8 @@ class WorkerRegistry:
         self.has_due_moves = bool(self._plan_moves(config))
 
     async def enrol_workers(self, applications: list[Application]) -> None:
-        state, capacities = self._ledger.state, self._census.list_capacities()
-        if identities := create_identities(applications, state, capacities, self._generator):
+        state = self._ledger.state
+        if identities := create_identities(applications, state, self._generator):
             # A revocation may overtake this record. The other applicants are polled again.
             with contextlib.suppress(RecordError):
                 await self._ledger.append(Enrolment(identities))
