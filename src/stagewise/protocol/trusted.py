@@ -5,6 +5,7 @@
     coordinator -> stage    Prepare  -> Prepared        followed by a Commit record
     coordinator -> stage    Abort    -> Aborted         followed by a Refusal record
 
+The messages of `paths` come before each `Abort`, and after a `ReduceReport` that requests them.
 The flows of several attempts overlap. The other phases run for one attempt at a time, in order.
 Microbatches are identified by their index in the attempt.
 """
@@ -85,7 +86,7 @@ class Reduce(StageMessage, frozen=True):
 
 
 class ReduceReport(Message, frozen=True):
-    """The result of one round. The sums are valid only if `rejected` is empty."""
+    """The result of one round. The sums are valid only if it rejects and requests nothing."""
 
     rejected: list[int]
     """Microbatches whose share an audit did not confirm."""
@@ -99,6 +100,10 @@ class ReduceReport(Message, frozen=True):
     """By held-out microbatch that audits confirmed here, its loss. 0 except at the last stage."""
     scheduled_held_out: list[int] = msgspec.field(default_factory=list)
     """The planned held-out microbatches, up to the first for which the workers had no memory."""
+    requested_prefix_lengths: dict[int, int] = msgspec.field(default_factory=dict)
+    """By microbatch, the prefix of its path that must be confirmed before a worker is blamed."""
+    requested_source_count: int = 0
+    """How many admitted microbatches with a confirmed path the stage needs for shadow shares."""
 
 
 class Prepare(StageMessage, frozen=True):
@@ -123,7 +128,7 @@ class Abort(StageMessage, frozen=True):
 
     ledger_length: int
     clean: list[int]
-    """The microbatches that passed everywhere. Only they may enter a baseline."""
+    """The microbatches whose whole path audits have confirmed. Only they may enter a baseline."""
 
 
 class Aborted(Message, frozen=True):
