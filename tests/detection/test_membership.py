@@ -4,7 +4,6 @@ import pytest
 
 from stagewise.config import VerificationConfig
 from stagewise.detection.membership import (
-    MAX_ABSENT_COMMIT_COUNT,
     compute_quorum,
     count_members,
     update_members,
@@ -24,15 +23,21 @@ def test_min_live_workers_does_not_lower_the_quorum_of_a_dispute():
     assert (quorum.size, quorum.required_count) == (11, 2)
 
 
-def test_absent_worker_is_a_member_for_a_limited_number_of_commits():
+def test_colluders_do_not_become_a_quorum_while_the_others_stay_away():
     live_ids = set(range(12))
     members = update_members(None, WORKER_IDS, live_ids, live_ids, 0)
-    members = update_members(members, WORKER_IDS, live_ids, set(), MAX_ABSENT_COMMIT_COUNT - 1)
+    members = update_members(members, WORKER_IDS, live_ids, set(), 50_000)
     assert members.keys() == WORKER_IDS
-    assert (
-        update_members(members, WORKER_IDS, live_ids, set(), MAX_ABSENT_COMMIT_COUNT).keys()
-        == live_ids
-    )
+    for commit_count, expected_ids in [(999, WORKER_IDS), (1000, live_ids)]:
+        arguments = members, WORKER_IDS, live_ids, set(), commit_count
+        assert update_members(*arguments, forgets_absent=True).keys() == expected_ids
+
+
+def test_moved_worker_is_a_member_until_a_newcomer_replaces_it():
+    members = update_members(None, WORKER_IDS, WORKER_IDS, WORKER_IDS, 0)
+    for commit_count, ids in enumerate([set(range(12)), {*range(12), 30}], 1):
+        members = update_members(members, ids, ids, ids, commit_count)
+        assert count_members(members, ids) == 30 and ids <= members.keys()
 
 
 def test_turnover_does_not_change_the_member_count():
@@ -43,11 +48,11 @@ def test_turnover_does_not_change_the_member_count():
         assert count_members(members, eligible_ids) == 30
 
 
-def test_evicted_or_moved_worker_is_no_member():
+def test_evicted_worker_is_no_member():
     members = update_members(None, WORKER_IDS, WORKER_IDS, WORKER_IDS, 0)
     eligible_ids = WORKER_IDS - {0}
-    assert count_members(members, eligible_ids) == 29
-    assert update_members(members, eligible_ids, {1, 2}, {1, 2}, 1).keys() == eligible_ids
+    assert count_members(members, eligible_ids, {0}) == 29
+    assert update_members(members, eligible_ids, {1, 2}, {1, 2}, 1, {0}).keys() == eligible_ids
 
 
 def test_enrolment_without_weights_counts_only_before_the_first_commit():

@@ -145,13 +145,15 @@ def test_min_live_workers_replaces_the_quorum():
         assert_commits(harness, step_count=8)
 
 
-def test_gradual_departure_lowers_the_quorum(monkeypatch):
+def test_gradual_departure_gives_colluders_no_quorum(monkeypatch):
     monkeypatch.setattr(membership, "MAX_ABSENT_COMMIT_COUNT", 5)
     with create_harness(*NINE_WORKERS) as harness:
         harness.run_steps(3)
-        for live_count in (4, 2):
-            kill_workers(list_honest_workers(harness)[live_count:])
-            assert_commits(harness, step_count=8)
+        harness.add_attacks([f"{COLLUDERS},start_step=16"])
+        kill_workers(list_honest_workers(harness)[2:])
+        assert_commits(harness, step_count=8)
+        kill_workers(list_honest_workers(harness))
+        assert_stalled(harness, "3 of 9 members are live, and a step needs 4")
 
 
 def test_second_honest_worker_ends_the_stall_of_three_attackers_among_four():

@@ -1,16 +1,17 @@
 """The members of a stage, and the quorum that follows from their number. Pure.
 
-At most a third of the members are hostile, so every quorum includes an honest worker. An absent
-worker stays a member, or colluders would be a quorum as soon as the others disconnect.
+At most a third of the members are hostile, so every quorum includes an honest worker. An absent or
+moved worker stays a member until a newcomer replaces it, or colluders would become a quorum when
+the others leave.
 """
 
-from collections.abc import Mapping, Set
+from collections.abc import Container, Mapping, Set
 from typing import NamedTuple
 
 from stagewise.config import VerificationConfig
 
 MAX_ABSENT_COMMIT_COUNT = 1000
-"""Absence is counted in commits, so a stall of any duration removes no member."""
+"""Applies only while the operator vouches for the remaining workers with `min_live_workers`."""
 
 Members = Mapping[int, int]
 """By worker ID, the run's commit count when the worker last had the weights of a step."""
@@ -47,9 +48,13 @@ def _compute_size(worker_count: int) -> int:
     return max(2, worker_count // 3 + 1)
 
 
-def count_members(members: Members | None, eligible_ids: Set[int]) -> int:
+def count_members(
+    members: Members | None, eligible_ids: Set[int], evicted_ids: Container[int] = ()
+) -> int:
     """`members` is None before the first commit, when every enrolled worker is a member."""
-    return len(eligible_ids if members is None else eligible_ids & members.keys())
+    if members is None:
+        return len(eligible_ids)
+    return sum(worker_id not in evicted_ids for worker_id in members)
 
 
 def update_members(
@@ -58,6 +63,8 @@ def update_members(
     live_ids: Set[int],
     prompt_ids: Set[int],
     commit_count: int,
+    evicted_ids: Container[int] = (),
+    forgets_absent: bool = False,
 ) -> dict[int, int]:
     """Return the members after a commit.
 
@@ -71,11 +78,11 @@ def update_members(
     absent = sorted(
         (last_count, worker_id)
         for worker_id, last_count in members.items()
-        if worker_id in eligible_ids and worker_id not in present_ids
+        if worker_id not in evicted_ids and worker_id not in present_ids
     )
     retained = {
         worker_id: last_count
         for last_count, worker_id in absent[len(present_ids - members.keys()) :]
-        if commit_count - last_count < MAX_ABSENT_COMMIT_COUNT
+        if not forgets_absent or commit_count - last_count < MAX_ABSENT_COMMIT_COUNT
     }
     return retained | dict.fromkeys(sorted(present_ids), commit_count)

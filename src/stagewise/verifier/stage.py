@@ -164,7 +164,9 @@ class Stage:
         had_pending_strikes = bool(self.workers.pool.pending_strike_ids)
         self.workers.pool.adopt_records(ledger.worker_records, eligible_ids)
         self.workers.disconnect_ineligible(eligible_ids)
-        self.workers.pool.member_count = count_members(self._detector.state.members, eligible_ids)
+        self.workers.pool.member_count = count_members(
+            self._detector.state.members, eligible_ids, ledger.evictions
+        )
         self.workers.accepted_counts = ledger.accepted_microbatch_counts
         self.workers.audited_counts = ledger.audited_microbatch_counts
         for attempt_id in list(self._attempts):
@@ -222,6 +224,8 @@ class Stage:
             {link.worker_id for link in links},
             {link.worker_id for link in self.workers.pool.select_prompt_links(links)},
             ledger.committed_step_count + ledger.discarded_step_count,
+            ledger.evictions,
+            forgets_absent=self._config.verification.min_live_workers != "auto",
         )
 
     def _update_detector(self, attempt: OpenAttempt | None, clean: list[int]) -> bytes:
