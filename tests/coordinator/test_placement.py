@@ -127,3 +127,23 @@ def test_link_to_a_failed_verifier_excludes_no_other():
 def test_exclusions_leave_two_verifiers():
     links = [(first, second) for first in ALL for second in ALL if first != second]
     assert list(choose_excluded_verifiers(links, ALL)) == ALL[:2]
+
+
+SHARED_MACHINES = {"verifier-0": "machine-0", "verifier-1": "machine-0", "verifier-2": "machine-1"}
+
+
+def test_both_copies_are_never_on_one_machine():
+    names = list(SHARED_MACHINES)
+    initial = compute_placements(3, (), names, names, machines=SHARED_MACHINES)
+    small_disk = {"verifier-2": create_capacity(disk_gb=250)}
+    for placements in (
+        initial,
+        compute_placements(3, initial, names[:2], names[:2], machines=SHARED_MACHINES),
+        compute_placements(3, (), names, names, small_disk, machines=SHARED_MACHINES),
+    ):
+        assert all("verifier-2" in (item.owner, item.backup) for item in placements)
+
+
+def test_exclusion_leaves_two_machines():
+    links, candidates = [("verifier-2", "verifier-0")], list(SHARED_MACHINES)[::-1]
+    assert list(choose_excluded_verifiers(links, candidates, SHARED_MACHINES)) == ["verifier-0"]

@@ -1,6 +1,7 @@
 """Every small combination of replies, with one failed disk, gives the reported record or fails."""
 
 import asyncio
+import dataclasses
 import itertools
 
 import pytest
@@ -81,3 +82,23 @@ def test_run_file_without_the_added_verifiers_misses_no_reported_record(old_coun
             for reachable in itertools.product(*((disk, None) for disk in disks)):
                 length = read_length(runner, reachable, records, old_count)
                 assert length in (None, len(records)), reachable
+
+
+@pytest.mark.parametrize("hosts", ["ab", "aab", "abb", "aabb", "aabcd"])
+def test_old_disks_of_one_machine_hide_no_reported_record(hosts):
+    """The coordinator is on machine `a`."""
+    verifiers = tuple(f"{host}:{port}" for port, host in enumerate(hosts, 7410))
+    cluster = ClusterConfig(coordinators=("a:7400",), verifiers=verifiers)
+    names = [f"verifier-{index}" for index in range(len(hosts))]
+    old_names = tuple(name for name, host in zip(names, hosts, strict=True) if host == "a")
+    holders = {*names[: len(names) // 2], names[-1]}
+    coordinator = create_copy(RECORDS, "coordinator-0", *OLD)
+    copies = [dataclasses.replace(coordinator, colocated_verifiers=old_names)]
+    for name in names:
+        disk = OLD if name in old_names else CONFIRMED if name in holders else LAGGING
+        copies.append(create_copy(RECORDS, name, *disk))
+    with asyncio.Runner() as runner:
+        assert LedgerView(runner, cluster, copies, {}).get_current_state().length == len(RECORDS)
+        for reachable in itertools.product(*((copy, None) for copy in copies)):
+            ledger = LedgerView(runner, cluster, list(filter(None, reachable)), {})
+            assert ledger.describe_uncertainty() or ledger.state.length == len(RECORDS)

@@ -15,6 +15,7 @@ class BareMajoritySimulation(Simulation):
     """Stops a minority of the verifiers, and then restarts one of the others."""
 
     restarts_coordinators = False
+    stops_standby = True
 
     @property
     def is_stall_expected(self):
@@ -33,7 +34,9 @@ class BareMajoritySimulation(Simulation):
             await self.require_commits(2)
         for machine in (restarted, *self.cluster.coordinators * self.restarts_coordinators):
             self.injector.cut_power(machine)()
-        if self.is_stall_expected:
+        if self.is_stall_expected and self.stops_standby:
+            leader = self.timeline.leader
+            next(item for item in self.cluster.coordinators if item.name != leader).cut_power()
             await self._check_stall(restarted.name, minority[0].name)
             minority[0].start_process()
         await self.require_commits(2)
@@ -52,12 +55,16 @@ class BareMajoritySimulation(Simulation):
 
 
 @pytest.mark.parametrize("restarts_coordinators", [False, True])
-@pytest.mark.parametrize("is_stall_expected", [False, True])
-def test_restart_in_a_bare_majority(is_stall_expected, restarts_coordinators):
+@pytest.mark.parametrize(
+    ("is_stall_expected", "stops_standby"), [(False, False), (True, False), (True, True)]
+)
+def test_restart_in_a_bare_majority(is_stall_expected, stops_standby, restarts_coordinators):
+    """A layout that can stall does so only while a standby, which may have led, is silent."""
     seed = run_count = 0
     while run_count < SEED_COUNT:
         simulation, seed = BareMajoritySimulation(seed), seed + 1
         simulation.restarts_coordinators = restarts_coordinators
+        simulation.stops_standby = stops_standby
         has_minority = len(simulation.cluster.verifiers) > 2
         if has_minority and simulation.is_stall_expected == is_stall_expected:
             simulation.run()

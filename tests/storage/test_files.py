@@ -72,8 +72,8 @@ def test_full_file_is_an_os_error_and_keeps_its_entries(tmp_path):
 
 
 def test_newer_format_is_not_mistaken_for_damage():
-    content = b"\x02" + ENTRIES[0][33:]
-    with pytest.raises(FormatVersionError, match="format version 2"):
+    content = b"\x03" + ENTRIES[0][33:]
+    with pytest.raises(FormatVersionError, match="format version 3"):
         parse_entries(0, [blake3(content).digest() + content])
 
 

@@ -97,7 +97,8 @@ async def test_additions_under_random_faults_lose_no_confirmed_record(seed):
 async def test_three_of_four_stall_if_two_restart_and_one_of_those_is_empty(is_erased):
     cluster = await start_with_members(4, 4, 2)
     await cluster.check_convergence()
-    cluster.crash_node("verifier-1", "verifier-2", "verifier-3")
+    (standby,) = set(cluster.coordinators) - {cluster.leader}
+    cluster.crash_node(standby, "verifier-1", "verifier-2", "verifier-3")
     if is_erased:
         cluster.erase("verifier-2")
     cluster.start("verifier-1", "verifier-2")

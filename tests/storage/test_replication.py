@@ -131,7 +131,8 @@ async def test_empty_replacement_ends_the_wait_for_a_mirror_that_restarts_under_
     cluster.erase("verifier-0")
     await cluster.check_convergence()
     leader = cluster.leader
-    cluster.crash_node("verifier-1")
+    (standby,) = set(cluster.coordinators) - {leader}
+    cluster.crash_node(standby, "verifier-1")
     cluster.start("verifier-1")
     await cluster.assert_stalled(100)
     assert "verifier-0: connection refused" in get_stall_cause(cluster, leader)
@@ -381,7 +382,9 @@ async def test_scrub_repairs_an_entry_before_the_checkpoint(role):
     await cluster.check_convergence()
 
 
-async def inject_random_fault(cluster: VirtualCluster, erasable: list[str]) -> None:
+async def inject_random_fault(
+    cluster: VirtualCluster, erasable: list[str], rolls_back_etcd: bool = True
+) -> None:
     generator = cluster.random
     name, other = generator.choice(cluster.names), generator.choice([*cluster.names, "etcd"])
     match generator.randrange(12):
@@ -403,7 +406,7 @@ async def inject_random_fault(cluster: VirtualCluster, erasable: list[str]) -> N
             cluster.logs[name].is_full = True
         case 7:
             cluster.logs[generator.choice(erasable)].is_damaged = True
-        case 8 if cluster.etcd:
+        case 8 if cluster.etcd and rolls_back_etcd:
             del cluster.etcd.entries[generator.randint(0, len(cluster.etcd.entries)) :]
         case _:
             heal_cluster(cluster)

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 from stagewise.config import ClusterConfig, RunConfig
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import Enrolment
+from stagewise.protocol.topology import NodeLocation
 from stagewise.storage.errors import LeadershipLostError, LogDamagedError
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.ledger_state import LedgerState
@@ -65,6 +66,10 @@ class MemoryLog:
         if is_durable:
             await self._sync()
 
+    async def reload_from_disk(self) -> dict[str, bytes]:
+        await self._begin_operation()
+        return self.metadata | self.unsynced_metadata
+
     async def quarantine_file(self) -> None:
         self.entries, self.metadata, self.unsynced_metadata = [], {}, {}
         self.is_damaged = False
@@ -110,6 +115,10 @@ class VirtualCluster:
         self.nodes: dict[str, Ledger | LedgerMirror] = {}
         self.processes: dict[str, Process] = {}
         self.cut_links: set[tuple[str, str]] = set()
+        self.locations: dict[str, NodeLocation] = {}
+        """What each mirror reports after its next start."""
+        self.redirections: dict[tuple[str, str], str] = {}
+        """By (caller, name), the other process to which the caller's run file leads."""
         self.hashes: dict[int, str] = {}
         self.unchecked_names: set[str] = set()
         """Mirrors that a test has given a forged history."""
@@ -188,7 +197,8 @@ class VirtualCluster:
             self._loop.fail(AssertionError(f"two confirmed entries at index {state.length - 1}"))
 
     async def _run_mirror(self, name: str) -> None:
-        mirror = LedgerMirror(SimpleNamespace(random=self.random), self.config, self.logs[name])
+        host = SimpleNamespace(random=self.random)
+        mirror = LedgerMirror(host, self.config, self.logs[name], self.locations.get(name))
         await mirror.open()
         if name not in self.unchecked_names:
             mirror.on_change = lambda: self._observe_state(mirror.state)
@@ -233,6 +243,7 @@ class VirtualCluster:
         raise ConnectionError("the peer was silent")
 
     async def _call_mirror(self, source: str, target: str, request: Message) -> Message:
+        target = self.redirections.get((source, target), target)
         await self.transmit(source, target)
         if target not in self.nodes:
             raise ConnectionError("connection refused")

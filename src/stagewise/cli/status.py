@@ -69,6 +69,7 @@ def _format_overview(status: RunStatus) -> str:
         "leader": f"{status.leader or 'none'}, epoch {status.epoch}{since}",
         "steps": f"{bound}{status.committed_step_count} of {status.target_step_count} committed, "
         f"{status.refused_attempt_count} attempts refused",
+        "durability": _format_durability(status.verifier_machine_count),
         "loss": f"{status.recent_steps[-1].loss:.4f}" if status.recent_steps else "-",
         "held-out loss": _format_validation(status),
         "learning rate": f"{status.learning_rate:.2e}",
@@ -79,6 +80,12 @@ def _format_overview(status: RunStatus) -> str:
         "retained steps": ", ".join(map(str, status.retained_steps)) or "none",
     }
     return "\n".join(f"{label:<16}{value}" for label, value in rows.items())
+
+
+def _format_durability(machine_count: int | None) -> str:
+    if machine_count == 1:
+        return "all verifiers are on one machine, whose loss would lose the run"
+    return f"each step is on two of {machine_count} machines" if machine_count else "-"
 
 
 def _format_validation(status: RunStatus) -> str:

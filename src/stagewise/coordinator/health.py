@@ -37,7 +37,14 @@ class _VerifierHealth:
 class HealthMonitor:
     """Silence is counted in timer ticks, so a pause of the coordinator fails no verifier."""
 
-    def __init__(self, peers: Peers, verifiers: list[str], failover_seconds: float) -> None:
+    def __init__(
+        self,
+        peers: Peers,
+        verifiers: list[str],
+        failover_seconds: float,
+        machines: Mapping[str, str] | None = None,
+    ) -> None:
+        self._machines = machines
         self._peers = peers
         self._failover_seconds = failover_seconds
         self._timeout_seconds = failover_seconds
@@ -142,7 +149,9 @@ class HealthMonitor:
 
         candidates = [name for name in self._verifiers if self._find_machine_fault(name) is None]
         candidates.sort(key=get_exclusion_cost)
-        self._unreachable_peers = choose_excluded_verifiers(failed_links, candidates)
+        self._unreachable_peers = choose_excluded_verifiers(
+            failed_links, candidates, self._machines
+        )
 
     def _adopt_reported_silence(self) -> None:
         """A verifier that failed together with the previous leader needs no second timeout."""

@@ -7,7 +7,7 @@ from stagewise.config import RunConfig
 from stagewise.coordinator.attempt import Attempt
 from stagewise.coordinator.deferred_records import DeferredRecords
 from stagewise.coordinator.health import POLL_SECONDS, HealthMonitor
-from stagewise.coordinator.placement import PlacementPlan, place_stages
+from stagewise.coordinator.placement import PlacementPlan, can_keep_two_copies, place_stages
 from stagewise.coordinator.rebalancing import compute_typical_uplink
 from stagewise.coordinator.registry import WorkerRegistry
 from stagewise.coordinator.status import estimate_max_attempt_seconds, estimate_min_attempt_seconds
@@ -24,10 +24,11 @@ from stagewise.protocol.status import DIVERGENCE_PREFIX, RunState, Stall
 from stagewise.protocol.trusted import StageReport
 from stagewise.storage.footprint import estimate_current_footprints
 from stagewise.storage.ledger import Ledger
+from stagewise.storage.quorum import Quorum
 from stagewise.storage.settings import select_latest_config
 from stagewise.training.schedule import compute_depth
 from stagewise.transport.host import Host
-from stagewise.transport.peers import Peers, get_verifier_addresses, parse_address
+from stagewise.transport.peers import Peers
 
 logger = logging.getLogger(__name__)
 
@@ -51,11 +52,10 @@ class Leader:
         self._ledger = ledger
         self._peers = peers
         self._sampler = sampler
-        self._machines = {
-            name: parse_address(address)[0]
-            for name, address in get_verifier_addresses(config.cluster).items()
-        }
-        self._health = HealthMonitor(peers, list(self._machines), config.cluster.failover_seconds)
+        self._machines = Quorum(config.cluster, ledger.state.topology.locations).machines
+        self._health = HealthMonitor(
+            peers, list(self._machines), config.cluster.failover_seconds, self._machines
+        )
         self._refusal: Stall | None = None
         self._registry = WorkerRegistry(ledger, host.random, self._list_stage_reports)
         self._refusal_count = 0
@@ -196,8 +196,15 @@ class Leader:
         return stalls or [
             Stall(index, f"no second copy: {fault}")
             for index, placement in enumerate(placements)
-            if placement.backup and (fault := self._health.find_fault(placement.backup))
+            if (fault := self._find_backup_fault(placement))
         ]
+
+    def _find_backup_fault(self, placement: Placement) -> str | None:
+        if placement.backup is None:
+            return "no backup verifier is assigned" if len(self._machines) > 1 else None
+        if not can_keep_two_copies((placement.owner, placement.backup), self._machines):
+            return f"{placement.owner} and {placement.backup} share one machine"
+        return self._health.find_fault(placement.backup)
 
     def _add_shortages(self, stalls: list[Stall]) -> list[Stall]:
         shortages = self._plan_placements().shortages if stalls else {}

@@ -44,6 +44,7 @@ from stagewise.protocol.status import (
 from stagewise.storage.errors import LeadershipLostError, RecordError
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.log import LocalLog, Log
+from stagewise.storage.machines import Locator
 from stagewise.storage.settings import select_latest_config
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
@@ -70,6 +71,7 @@ class Coordinator:
         sampler: Sampler,
         local_log: LocalLog,
         shared_log: Log | None = None,
+        locator: Locator | None = None,
     ) -> None:
         self._host = host
         self._config = config
@@ -77,7 +79,7 @@ class Coordinator:
         self._sampler = sampler
         self._peers = Peers(host, config.cluster)
         self._ledger = Ledger(
-            host, config, name, self._peers, local_log, shared_log, sampler.version
+            host, config, name, self._peers, local_log, shared_log, sampler.version, locator
         )
         self._leader: Leader | None = None
 
@@ -137,8 +139,10 @@ class Coordinator:
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer_name == "operator":
             connection.handler = functools.partial(self._handle_operator, connection)
+        elif (connection.peer_name or "").startswith("coordinator-"):
+            connection.handler = self._ledger.handle_request
         else:
-            connection.close("a coordinator accepts only the operator's credentials")
+            connection.close("a coordinator accepts only the operator and other coordinators")
 
     def _handle_operator(
         self, connection: Connection, message: Message
@@ -174,7 +178,7 @@ class Coordinator:
         state = self._ledger.state
         epoch, previous_count = state.epoch, len(state.verifiers)
         if cause := await self._ledger.add_verifiers(verifiers):
-            raise RequestError("refused", f"{cause}. Start it, and repeat the command.")
+            raise RequestError("refused", cause)
         while len(state.verifiers) < len(verifiers):
             if state.epoch > epoch:
                 raise RequestError("refused", "the leader has changed. Repeat the command.")

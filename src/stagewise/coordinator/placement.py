@@ -17,7 +17,7 @@ class ClusterView:
     """What the leader knows of the verifiers."""
 
     machines: Mapping[str, str]
-    """The host of every verifier, in configured order."""
+    """The machine of every verifier, in configured order."""
     capacities: Mapping[str, Capacity | None]
     """Of the healthy verifiers. One with None keeps its stages, and gets no further one."""
     stable: Collection[str]
@@ -43,11 +43,21 @@ def place_stages(
     """
     names = list(cluster.machines)
     is_measured = bool(current) or None not in cluster.capacities.values()
-    if len(cluster.capacities) < min(2, len(names)) or not is_measured:
+    has_holders = len(cluster.capacities) == len(names) or can_keep_two_copies(
+        cluster.capacities, cluster.machines
+    )
+    if not has_holders or not is_measured:
         return PlacementPlan(tuple(current), {})
     default_owners = [names[index % len(names)] for index in range(len(footprints))]
     previous = current or [Placement(default_owner, None) for default_owner in default_owners]
     return _Planner(previous, footprints, cluster).create_plan(default_owners)
+
+
+def can_keep_two_copies(names: Collection[str], machines: Mapping[str, str]) -> bool:
+    """Two copies need two machines, unless all verifiers of the run share one."""
+    if len(set(machines.values())) > 1:
+        return len({machines.get(name) for name in names}) > 1
+    return len(set(names)) > 1
 
 
 class _Planner:
@@ -88,22 +98,25 @@ class _Planner:
             self._owners[stage_index] = owner
 
     def _choose_backup(self, stage_index: int) -> None:
-        """Prefer another machine, then a stable verifier, then the owner's nearest successor."""
+        """Require another machine. Prefer a stable verifier, then the owner's nearest successor."""
         cluster, names = self._cluster, list(self._cluster.machines)
         owner, previous = self._owners[stage_index], self._previous[stage_index]
         start = names.index(owner)
-        candidates = sorted(
-            (name for name in (*names[start + 1 :], *names[:start]) if name in cluster.capacities),
-            key=lambda name: (
-                cluster.machines[name] == cluster.machines[owner],
-                name not in cluster.stable and name != previous.backup,
-            ),
-        )
+        candidates = [
+            name
+            for name in (*names[start + 1 :], *names[:start])
+            if name in cluster.capacities and can_keep_two_copies((owner, name), cluster.machines)
+        ]
+        candidates.sort(key=lambda name: name not in cluster.stable and name != previous.backup)
         if backup := self._select_candidate(stage_index, candidates, self._find_holder_shortage):
             self._backups[stage_index] = backup
         elif candidates:
             holders = (previous.backup, previous.owner, candidates[0])
-            self._backups[stage_index] = next(name for name in holders if name not in (None, owner))
+            self._backups[stage_index] = next(
+                name
+                for name in filter(None, holders)
+                if can_keep_two_copies((owner, name), cluster.machines)
+            )
 
     def _select_candidate(
         self,
@@ -141,12 +154,14 @@ def _find_indices(holders: Sequence[str | None], name: str) -> list[int]:
 
 
 def choose_excluded_verifiers(
-    failed_links: Collection[tuple[str, str]], candidates: Sequence[str]
+    failed_links: Collection[tuple[str, str]],
+    candidates: Sequence[str],
+    machines: Mapping[str, str] | None = None,
 ) -> dict[str, str]:
     """Return the verifiers to leave out so that no failed link is used, each with one peer.
 
     The verifier with the most failed links goes first, and a tie goes to the earlier of
-    `candidates`. Two candidates always remain, because a stage needs two copies.
+    `candidates`. Two candidates on different `machines` remain, because a stage needs two copies.
     """
     excluded: dict[str, str] = {}
     while len(remaining := [name for name in candidates if name not in excluded]) > 2:
@@ -154,6 +169,13 @@ def choose_excluded_verifiers(
         if not links:
             break
         link_counts = Counter(name for link in links for name in link)
-        name = max(remaining, key=lambda name: link_counts[name])
+        removable = [
+            name
+            for name in remaining
+            if link_counts[name] and can_keep_two_copies({*remaining} - {name}, machines or {})
+        ]
+        if not removable:
+            break
+        name = max(removable, key=lambda name: link_counts[name])
         excluded[name] = next(peer for peer in remaining if frozenset((name, peer)) in links)
     return excluded

@@ -17,6 +17,7 @@ from stagewise.protocol.status import (
 )
 from stagewise.protocol.trusted import StageReport, WorkerReport
 from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.machines import group_by_machine
 from stagewise.training.schedule import compute_depth, compute_learning_rate
 
 OVERDUE_STEP_COUNT = 9
@@ -70,6 +71,7 @@ def create_run_status(
         ),
         step_seconds=step_seconds,
         validations=tuple(ledger.validations),
+        verifier_machine_count=len(set(group_by_machine(ledger.topology.locations))) or None,
         remaining_seconds=None if step_seconds is None else step_seconds * remaining_count,
     )
 

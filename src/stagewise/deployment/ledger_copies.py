@@ -18,12 +18,14 @@ from stagewise.protocol.storage import (
     MirrorStatus,
     ReadEntries,
 )
+from stagewise.protocol.topology import NodeLocation
 from stagewise.storage.entry import Entry, parse_entries
 from stagewise.storage.errors import LogDamagedError
 from stagewise.storage.files import iterate_entries, read_state
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import MAX_BATCH_COUNT
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
+from stagewise.storage.witnesses import COLOCATED_KEY, decode_colocated
 from stagewise.transport.peers import Peers
 
 REPLY_TIMEOUT_SECONDS = 5.0
@@ -42,6 +44,10 @@ class LedgerCopy:
     is_running: bool = False
     is_current: bool = False
     """A leader has accepted the running node, so its disk is not an old copy."""
+    location: NodeLocation | None = None
+    """Of a running verifier."""
+    colocated_verifiers: tuple[str, ...] | None = ()
+    """Of a coordinator. See `CoordinatorStatus`."""
 
     def get_position(self) -> tuple[int, int]:
         """Return (last epoch, length), by which an election ranks logs."""
@@ -93,7 +99,7 @@ async def _download_copy(peers: Peers, name: str) -> LedgerCopy:
     # An entry that arrived after the first reply was not reported before this command started.
     tail = await read_batch(state.length) if status.length > state.length else ()
     entries = parse_entries(state.length, tail)
-    return LedgerCopy(name, state, entries, read_batch, True, status.is_current)
+    return LedgerCopy(name, state, entries, read_batch, True, status.is_current, status.location)
 
 
 def _read_copy(directory: Path) -> LedgerCopy:
@@ -104,4 +110,5 @@ def _read_copy(directory: Path) -> LedgerCopy:
     state = read_state(directory)
     with closing(LedgerFile(directory, is_read_only=True)) as file:
         tail = list(iterate_entries(file, state.length, file.get_length()))
-    return LedgerCopy(directory.name, state, tail, read_batch)
+        colocated = decode_colocated(file.read_metadata(COLOCATED_KEY))
+    return LedgerCopy(directory.name, state, tail, read_batch, colocated_verifiers=colocated)

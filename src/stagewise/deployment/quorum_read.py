@@ -3,10 +3,10 @@
     with open_ledger(run_directory) as ledger:
         print(ledger.get_current_state().committed_step_count)
 
-A record is reported after a majority of the verifiers and the leader have stored it. The copies
-that a command reaches must include one of those holders, even if one disk is old or empty. A
-verifier learns of a confirmation later, and forgets it in a power loss, so the entries beyond its
-confirmed length count too.
+A record is reported after a quorum of the verifiers and the leader have stored it. The copies
+that a command reaches must include one of those holders, even if one machine's disks are old or
+empty. A verifier learns of a confirmation later, and forgets it in a power loss, so the entries
+beyond its confirmed length count too.
 """
 
 import asyncio
@@ -20,7 +20,7 @@ from stagewise.deployment.ledger_copies import LedgerCopy, collect_copies
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.storage.entry import Entry, parse_entries
 from stagewise.storage.ledger_state import LedgerState
-from stagewise.storage.quorum import Quorum
+from stagewise.storage.quorum import Quorum, has_moved
 from stagewise.transport.peers import Peers, get_coordinator_addresses, select_members
 from stagewise.transport.system import create_host
 
@@ -53,7 +53,8 @@ class LedgerView:
 
     @property
     def _quorum(self) -> Quorum:
-        return Quorum(select_members(self._cluster, self.state.verifiers))
+        members = select_members(self._cluster, self.state.verifiers)
+        return Quorum(members, self.state.topology.locations)
 
     def describe_uncertainty(self) -> str | None:
         """Return why `state` may lack a reported record, or None if it cannot."""
@@ -117,8 +118,7 @@ class LedgerView:
             if entry.previous_hash != self.state.head_hash:
                 continue
             holders = {copy.name for copy in self._copies if entry in copy.tail}
-            holder_count = len(holders.intersection(self._quorum.names))
-            if entry.index >= inferred_length and holder_count < self._quorum.majority:
+            if entry.index >= inferred_length and not self._quorum.can_confirm(holders):
                 return self._is_unreported(entry, holders)
             self.state.apply(entry.decode_record(), entry.hash)
             self._confirmed_tail.append(entry)
@@ -134,13 +134,36 @@ class LedgerView:
         return self._include_holder(witnesses)
 
     def _include_holder(self, copies: list[LedgerCopy]) -> bool:
-        """Return whether each reported record is in `copies`, even if one is from an old disk."""
-        members = [copy for copy in copies if copy.name in self._quorum.names]
-        if sum(copy.is_current for copy in members) >= self._quorum.read_count:
+        """Return whether each reported record is in `copies`, even if one machine's are old."""
+        quorum = self._quorum
+        current_names = {
+            copy.name
+            for copy in copies
+            if copy.is_current and not has_moved([quorum], copy.name, copy.location)
+        }
+        if not quorum.can_confirm(set(quorum.names) - current_names):
             return True
-        names = {copy.name for copy in copies if copy.state.length}
-        min_holder_count = self._quorum.majority - len(set(self._quorum.names) - names)
-        return min_holder_count + (self._coordinator_names <= names) >= 2
+        missing_names = set(quorum.names) - {copy.name for copy in copies if copy.state.length}
+        return not quorum.can_confirm(missing_names) and all(
+            self._include_leader(copies, domain)
+            for domain in quorum.list_failure_domains()
+            if quorum.can_confirm(missing_names | (domain - current_names))
+        )
+
+    def _include_leader(self, copies: list[LedgerCopy], failed_names: set[str]) -> bool:
+        """Return whether `copies` have each coordinator's log, unaffected by `failed_names`."""
+
+        def is_independent(copy: LedgerCopy) -> bool:
+            colocated = copy.colocated_verifiers
+            return not self._quorum.spans_machines or (
+                colocated is not None and failed_names.isdisjoint(colocated)
+            )
+
+        names = {copy.name for copy in copies if copy.state.length and is_independent(copy)}
+        return (
+            self._coordinator_names <= names
+            and len(self._coordinator_names) >= self.state.topology.coordinator_count
+        )
 
 
 def read_current_state(run_directory: RunDirectory) -> LedgerState:

@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import fcntl
 import logging
+import os
 import signal
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterator
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -15,9 +18,10 @@ from stagewise.dashboard.monitor import run_monitor
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.constraints import check_continuation, check_relations
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.location import SystemLocator, locate_node
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.deployment.run_update import check_verifier_addition
-from stagewise.files import write_json
+from stagewise.files import create_directory, write_json
 from stagewise.protocol.records import Genesis
 from stagewise.protocol.settings import apply_stored_settings, flatten_sections
 from stagewise.protocol.trusted import Capacity
@@ -78,11 +82,14 @@ async def serve_coordinator(
     _check_origin(run_directory, name, credentials.run_id, config)
     host = create_host(directory, credentials, link)
     async with contextlib.AsyncExitStack() as stack:
+        stack.enter_context(_lock_node_directory(directory))
         local_log = open_local_log(directory)
         stack.push_async_callback(local_log.close)
         if shared_log := open_shared_log(config.cluster, run_directory.read_external_id()):
             stack.push_async_callback(shared_log.close)
-        coordinator = Coordinator(host, config, name, sampler, local_log, shared_log)
+        location = locate_node(get_node_addresses(config.cluster)[name], listen_address)
+        locator = SystemLocator(location, shared_log)
+        coordinator = Coordinator(host, config, name, sampler, local_log, shared_log, locator)
         output_directory = run_directory.get_monitoring_directory(name)
         monitor = await stack.enter_async_context(
             run_monitor(
@@ -118,8 +125,10 @@ async def serve_verifier(
     # PyTorch and the kernels take seconds to load, and a coordinator needs neither.
     from stagewise.verifier.node import run_verifier
 
-    local_log = open_local_log(directory)
-    try:
+    async with contextlib.AsyncExitStack() as stack:
+        stack.enter_context(_lock_node_directory(directory))
+        local_log = open_local_log(directory)
+        stack.push_async_callback(local_log.close)
         await run_verifier(
             host,
             config,
@@ -128,9 +137,8 @@ async def serve_verifier(
             local_log,
             listen_address=listen_address,
             limits=limits,
+            location=locate_node(get_node_addresses(config.cluster)[name], listen_address),
         )
-    finally:
-        await local_log.close()
 
 
 def run_until_signal(node: Coroutine[Any, Any, None]) -> None:
@@ -144,6 +152,23 @@ def run_until_signal(node: Coroutine[Any, Any, None]) -> None:
             await task
 
     run_event_loop(run_node())
+
+
+@contextlib.contextmanager
+def _lock_node_directory(directory: Path) -> Iterator[None]:
+    """Exclude a second process. A lock file could not be created on a full or read-only disk."""
+    create_directory(directory)
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise DeploymentError(
+                f"another process already runs {directory.name} from {directory}. Stop it first."
+            ) from None
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def _load_node(run_directory: RunDirectory, name: str) -> tuple[RunConfig, Credentials]:

@@ -10,6 +10,7 @@ import msgspec
 
 from stagewise.config import ModelConfig, StorageConfig
 from stagewise.protocol.settings import SettingValues
+from stagewise.protocol.topology import Topology
 
 BlobId = str
 """`EXPIRY-HASH`: an attempt number and the BLAKE3 hash of the content.
@@ -147,6 +148,7 @@ class Epoch(Record, frozen=True):
     """The coordinator's data. It becomes the run's if it is the first of a higher revision."""
     verifiers: tuple[str, ...] = ()
     """The addresses of the verifiers whose majority confirms the records of this epoch."""
+    topology: Topology = Topology()
 
 
 class Settings(Record, frozen=True):

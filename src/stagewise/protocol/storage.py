@@ -2,6 +2,7 @@
 
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import BlobId
+from stagewise.protocol.topology import NodeLocation
 
 
 class GetMirrorStatus(Message, frozen=True):
@@ -13,6 +14,8 @@ class RequestPromise(Message, frozen=True):
 
     epoch: int
     coordinator: str
+    location_hash: str = ""
+    """Of the coordinator. It distinguishes two running copies of one bundle."""
 
 
 class MirrorStatus(Message, frozen=True):
@@ -31,6 +34,35 @@ class MirrorStatus(Message, frozen=True):
     length: int
     confirmed_length: int
     confirmed_hash: str
+    location: NodeLocation | None = None
+    leader_location_hash: str = ""
+    """Of `live_leader`. Empty until this incarnation has heard it."""
+
+    def follows_other(self, coordinator: str, location_hash: str) -> bool:
+        """Return whether the live leader is another process than the given one."""
+        return self.live_leader is not None and (
+            self.live_leader != coordinator or self.leader_location_hash not in ("", location_hash)
+        )
+
+
+class GetCoordinatorStatus(Message, frozen=True):
+    """Coordinator to coordinator. Changes nothing. The reply is `CoordinatorStatus`."""
+
+
+class CoordinatorStatus(Message, frozen=True):
+    """What one coordinator has confirmed, and whether it can have forgotten anything."""
+
+    location: NodeLocation
+    is_leading: bool
+    is_current: bool
+    """This process has won an election, or has seen a quorum follow another coordinator."""
+    colocated_verifiers: tuple[str, ...] | None
+    """Those on the machine of this disk when it was last current. None if it never was."""
+    candidacy_epoch: int
+    """The highest epoch for which it has requested promises."""
+    confirmed_epoch: int
+    confirmed_length: int
+    confirmed_hash: str
 
 
 class AppendEntries(Message, frozen=True):
@@ -46,6 +78,8 @@ class AppendEntries(Message, frozen=True):
     leader_length: int
     accepted_incarnation: int | None
     """This incarnation becomes current when it holds `leader_length` entries."""
+    location_hash: str = ""
+    """As in `RequestPromise`."""
 
 
 class AppendResult(Message, frozen=True):
@@ -55,6 +89,8 @@ class AppendResult(Message, frozen=True):
     incarnation: int
     is_voter: bool
     is_current: bool
+    location: NodeLocation | None = None
+    """Omitted once the leader has accepted this incarnation."""
 
 
 class ReadEntries(Message, frozen=True):

@@ -11,14 +11,17 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from itertools import pairwise
 
+import msgspec
+
 from stagewise.protocol.records import AnyRecord, Epoch
 from stagewise.storage.entry import Entry, check_link, decode_checked, encode_checked, parse_entries
 from stagewise.storage.errors import LedgerConflictError, LogDamagedError, RecordError
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import MAX_BATCH_BYTES, MAX_BATCH_COUNT, LocalLog
+from stagewise.storage.machines import Membership
 
 CHECKPOINT_INTERVAL = 256
-CHECKPOINT_KEY = "checkpoint-2"
+CHECKPOINT_KEY = "checkpoint-3"
 """Ends in the version of `LedgerState`. A node without this version replays its log."""
 CONFIRMED_LENGTH_KEY = "confirmed_length"
 SCRUB_BATCH_SECONDS = 0.25
@@ -59,12 +62,15 @@ class Chain:
         """The confirmed entries in the log. Less than `state.length` only during a refill."""
         return min(self.length, self.state.length)
 
-    def list_memberships(self) -> list[tuple[str, ...]]:
-        """Return the verifiers of the last confirmed `Epoch`, and of each later one."""
+    def list_memberships(self) -> list[Membership]:
+        """Return the membership of the last confirmed `Epoch`, and of each later one."""
         records = (entry.decode_record() for entry in self._unconfirmed)
-        later = [record.verifiers for record in records if isinstance(record, Epoch)]
+        memberships = [
+            Membership(self.state.verifiers, self.state.topology),
+            *(Membership(r.verifiers, r.topology) for r in records if isinstance(r, Epoch)),
+        ]
         # The first `Epoch` that names verifiers adds none.
-        return list(filter(None, (self.state.verifiers, *later))) or [()]
+        return [item for item in memberships if item.verifiers] or [Membership()]
 
     async def load(self) -> None:
         """Read the log, at start or after a write of unknown outcome. Reports no records."""
@@ -178,11 +184,22 @@ class Chain:
         start, stop = previous.index + 1 if previous else 0, self.confirmed_length
         if start >= stop or (self._next_scrub_time is not None and now < self._next_scrub_time):
             return
+        if start == 0:
+            await self._scrub_head()
         entries = await self._read_batch(start, stop)
         check_link(previous.hash if previous else "", entries[0])
         is_finished = start + len(entries) == stop
         self._scrubbed_entry = None if is_finished else entries[-1]
         self._next_scrub_time = now + (SCRUB_PASS_SECONDS if is_finished else SCRUB_BATCH_SECONDS)
+
+    async def _scrub_head(self) -> None:
+        """Check the metadata and the last entry as a restart would find them on the disk."""
+        head = self._head
+        for key, data in (await self.log.reload_from_disk()).items():
+            if data:
+                decode_checked(data, msgspec.Raw, f"the metadata {key!r}")
+        if head is not None and await self.log.read(head.index, 1) != [head.data]:
+            raise LogDamagedError(f"entry {head.index} is missing or differs from what was written")
 
     def _infer_confirmed_length(self) -> int:
         """`Genesis` needs no confirmation, and a leader appends only after a confirmation."""

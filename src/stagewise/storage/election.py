@@ -8,9 +8,11 @@ takeover is short and a coordinator with an unusable disk or etcd link deposes n
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
+
+from msgspec.structs import replace
 
 from stagewise.config import ClusterConfig
 from stagewise.protocol.base import Message, RequestError
@@ -21,17 +23,19 @@ from stagewise.protocol.storage import (
     ReadEntries,
     RequestPromise,
 )
+from stagewise.protocol.topology import NodeLocation, Topology
 from stagewise.storage.chain import Chain
-from stagewise.storage.entry import encode_checked, parse_entries
+from stagewise.storage.entry import parse_entries
 from stagewise.storage.errors import LedgerConflictError, LogDamagedError, StorageError
 from stagewise.storage.log import MAX_BATCH_COUNT, Log
+from stagewise.storage.machines import Membership, update_locations
 from stagewise.storage.mirror import STALE_EPOCH_CODE
-from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum, create_quorums
+from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum, create_quorums, has_moved
 from stagewise.storage.unused_epoch import draw_unused_epoch
+from stagewise.storage.witnesses import GRACE_FACTOR, Witnesses
 from stagewise.transport.host import Host
-from stagewise.transport.peers import Peers
+from stagewise.transport.peers import Peers, select_members
 
-CANDIDACY_KEY = "candidacy"
 REQUEST_TIMEOUT_FACTOR = 5
 """The timeout of a request, in units of `failover_seconds`. It is long for overloaded machines."""
 STRAGGLER_WAIT_FACTOR = 0.05
@@ -51,6 +55,9 @@ class ElectionResult:
     epoch: int
     incarnations: dict[str, int]
     """By name, the mirror incarnations that were running before the promises were requested."""
+    locations: dict[str, NodeLocation]
+    """By name, those that mirrors have reported."""
+    etcd_addresses: tuple[str, ...]
 
 
 class Election:
@@ -64,12 +71,18 @@ class Election:
         peers: Peers,
         chain: Chain,
         shared_log: Log | None,
+        witnesses: Witnesses,
+        locations: Mapping[str, NodeLocation],
     ) -> None:
+        """`locations` has, by name, those that mirrors reported in this node's last epoch."""
         self._host = host
         self._name = name
         self._peers = peers
         self._chain = chain
         self._shared_log = shared_log
+        self._witnesses = witnesses
+        self._locations = dict(locations)
+        self._location_hash = witnesses.location.compute_hash()
         self._cluster = cluster
         self._failover_seconds = cluster.failover_seconds
         self._grace_start_time: float | None = None
@@ -83,29 +96,58 @@ class Election:
         available = {
             name: status
             for name, status in statuses.items()
-            if status.live_leader in (None, self._name)
+            if not status.follows_other(self._name, self._location_hash)
         }
         if len(available) < len(statuses) and not self._is_certain(available):
             if not self._is_sufficient(available):
-                self._grace_start_time = None
+                await self._follow_leader(statuses)
                 return None
             errors |= dict.fromkeys(statuses.keys() - available, "follows another coordinator")
-        self._check_quorum(available, errors)
+        min_epoch = await self._check_quorum(available, errors)
         await self._synchronize_shared_log(may_truncate=False)
         await self._check_confirmed_heads(statuses)
+        await self._check_other_coordinators(available)
+        etcd_addresses = await self._witnesses.resolve_etcd_addresses()
         promised_epoch = max(status.promised_epoch for status in statuses.values())
-        epoch = max(promised_epoch, self._chain.last_epoch) + 1
+        epoch = max(promised_epoch + 1, self._chain.last_epoch + 1, min_epoch)
         if self._chain.state.needs_unused_epoch:
             epoch = draw_unused_epoch(epoch, self._host.get_unix_time(), self._host.random)
-        await self._chain.log.write_metadata(CANDIDACY_KEY, encode_checked(epoch), False)
+        await self._witnesses.record_candidacy(epoch)
         await self._collect_promises(epoch)
-        return ElectionResult(epoch, {name: item.incarnation for name, item in statuses.items()})
+        await self._witnesses.mark_current(self._get_quorums()[-1])
+        incarnations = {
+            name: status.incarnation
+            for name, status in statuses.items()
+            if status.location == self._locations.get(name)
+        }
+        return ElectionResult(epoch, incarnations, self._locations, etcd_addresses)
+
+    async def _follow_leader(self, statuses: dict[str, MirrorStatus]) -> None:
+        self._grace_start_time = None
+        self._locations = {name: item.location for name, item in statuses.items() if item.location}
+        followers = {
+            name: status
+            for name, status in statuses.items()
+            if status.follows_other(self._name, self._location_hash)
+        }
+        if any(status.live_leader == self._name for status in followers.values()):
+            raise ElectionBlockedError(
+                f"the verifiers follow another process that is named {self._name}. If two copies "
+                "of its bundle run, stop one"
+            )
+        current_names = [name for name, status in followers.items() if status.is_current]
+        quorums = self._get_quorums()
+        if all(quorum.can_confirm(current_names) for quorum in quorums):
+            await self._witnesses.mark_current(quorums[-1])
 
     async def _collect_promises(self, epoch: int) -> None:
-        promises, errors = await self._poll_mirrors(RequestPromise(epoch, self._name))
-        self._check_quorum(promises, errors)
+        request = RequestPromise(epoch, self._name, self._location_hash)
+        promises, errors = await self._poll_mirrors(request)
+        await self._check_quorum(promises, errors)
         await self._copy_best_mirror(promises)
-        self._check_quorum(promises, errors)  # The copied entries may have added verifiers.
+        # The copied entries may have added verifiers.
+        if await self._check_quorum(promises, errors) > epoch:
+            raise ElectionBlockedError(f"another coordinator has requested epoch {epoch} or later")
         await self._check_confirmed_heads(promises)
         await self._synchronize_shared_log(may_truncate=True)
         best_position = max(map(_get_position, promises.values()))
@@ -116,9 +158,24 @@ class Election:
         return self._chain.last_epoch, self._chain.length
 
     def _get_quorums(self) -> list[Quorum]:
-        return create_quorums(self._cluster, self._chain.list_memberships())
+        """Return the quorums of the log, and then one with the machines as they are reported."""
+        *earlier, last = self._chain.list_memberships()
+        cluster = select_members(self._cluster, last.verifiers)
+        topology = Topology(update_locations(last, cluster, self._locations))
+        return create_quorums(self._cluster, [*earlier, last, Membership(last.verifiers, topology)])
+
+    def _demote_moved_mirrors(self, statuses: dict[str, MirrorStatus]) -> dict[str, MirrorStatus]:
+        """A mirror that another process has replaced is like an old disk, whatever it reports."""
+        quorums = self._get_quorums()
+        return {
+            name: replace(item, is_current=False)
+            if has_moved(quorums, name, item.location)
+            else item
+            for name, item in statuses.items()
+        }
 
     def _is_certain(self, statuses: dict[str, MirrorStatus]) -> bool:
+        statuses = self._demote_moved_mirrors(statuses)
         return all(item.is_certain(item.select_replies(statuses)) for item in self._get_quorums())
 
     def _is_sufficient(self, statuses: dict[str, MirrorStatus]) -> bool:
@@ -126,21 +183,34 @@ class Election:
             item.is_sufficient(item.select_replies(statuses)) for item in self._get_quorums()
         )
 
-    def _check_quorum(self, statuses: dict[str, MirrorStatus], errors: dict[str, str]) -> None:
+    async def _check_other_coordinators(self, statuses: dict[str, MirrorStatus]) -> None:
+        """If the mirrors may have lost two disks, a coordinator can have the only complete log."""
+        quorum = self._get_quorums()[-1]
+        replies = quorum.select_replies(statuses)
+        if any(item.is_voter for item in replies.values()) and quorum.list_critical_sets(replies):
+            others = await self._witnesses.poll_coordinators()
+            if names := self._witnesses.find_newer_coordinators(others):
+                raise self._create_missing_records_error(names)
+
+    async def _check_quorum(self, statuses: dict[str, MirrorStatus], errors: dict[str, str]) -> int:
+        """Return the lowest epoch that cannot equal one whose promise a mirror has lost."""
         now = asyncio.get_running_loop().time()
         if self._is_certain(statuses):
-            return
-        quorum = self._get_quorums()[-1]
-        restarted_names = [name for name, status in statuses.items() if not status.is_current]
-        if not self._is_sufficient(statuses):
+            return 0
+        quorums, statuses = self._get_quorums(), self._demote_moved_mirrors(statuses)
+        if not all(quorum.can_confirm(statuses) for quorum in quorums):
             self._grace_start_time = None
         elif self._grace_start_time is None:
             self._grace_start_time = now
-        elif now - self._grace_start_time >= quorum.get_grace_seconds(restarted_names):
-            return
+        elif now - self._grace_start_time >= GRACE_FACTOR * self._failover_seconds:
+            others = await self._witnesses.poll_coordinators()
+            if await self._witnesses.rule_out_loss(quorums, statuses, others):
+                return max((status.candidacy_epoch + 1 for status in others.values()), default=0)
+        quorum = quorums[-1]
+        causes = (item.describe_uncertainty(item.select_replies(statuses)) for item in quorums)
         voter_count = sum(status.is_voter for status in statuses.values())
         missing = "; ".join(f"{name}: {errors[name]}" for name in quorum.names if name in errors)
-        cause = quorum.describe_uncertainty(statuses) or (
+        cause = next(filter(None, causes), None) or (
             f"waiting for ledger mirrors: {len(statuses)} of {len(quorum.names)} replied, "
             f"and {voter_count} of these hold the ledger"
         )
@@ -151,7 +221,7 @@ class Election:
     ) -> tuple[dict[str, MirrorStatus], dict[str, str]]:
         """Return the replies, and the error for every other mirror."""
         statuses: dict[str, MirrorStatus] = {}
-        self._peers.add_verifiers(self._chain.list_memberships()[-1])
+        self._peers.add_verifiers(self._chain.list_memberships()[-1].verifiers)
         names = self._get_quorums()[-1].names
         errors = dict.fromkeys(names, "no reply")
         refusing_names: list[str] = []
@@ -161,6 +231,8 @@ class Election:
             try:
                 statuses[name] = await self._peers.call(name, request, MirrorStatus, LEDGER_CHANNEL)
                 del errors[name]
+                if (location := statuses[name].location) is not None:
+                    self._locations[name] = location
             except (OSError, RequestError) as error:
                 errors[name] = str(error)
                 if isinstance(error, RequestError) and error.code == STALE_EPOCH_CODE:
@@ -249,10 +321,13 @@ class Election:
             if not await self._has_confirmed_head(name, status):
                 missing.append(name)
         if missing:
-            raise ElectionBlockedError(
-                f"the best reachable ledger has {self._chain.length} records, and lacks records "
-                f"that are confirmed on {', '.join(missing)}"
-            )
+            raise self._create_missing_records_error(missing)
+
+    def _create_missing_records_error(self, holder_names: list[str]) -> ElectionBlockedError:
+        return ElectionBlockedError(
+            f"the best reachable ledger has {self._chain.length} records, and lacks records "
+            f"that are confirmed on {', '.join(holder_names)}"
+        )
 
     async def _synchronize_shared_log(self, may_truncate: bool) -> None:
         """Adopt the shared log if it is the best, then make it equal to the local log.

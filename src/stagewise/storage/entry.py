@@ -14,7 +14,9 @@ from blake3 import blake3
 from stagewise.protocol.records import AnyRecord, Record
 from stagewise.storage.errors import FormatVersionError, LogDamagedError
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+MIN_FORMAT_VERSION = 1
+"""Version 2 only adds records and optional fields, so one decoder reads both."""
 HASH_BYTES = 32
 
 Value = TypeVar("Value")
@@ -61,7 +63,7 @@ def decode_checked(data: bytes, value_type: type[Value], description: str) -> Va
     content = memoryview(data)[HASH_BYTES:]
     if not content or blake3(content).digest() != data[:HASH_BYTES]:
         raise LogDamagedError(f"{description} does not match its hash")
-    if content[0] != FORMAT_VERSION:
+    if not MIN_FORMAT_VERSION <= content[0] <= FORMAT_VERSION:
         raise FormatVersionError(
             f"{description} has format version {content[0]}; this release reads {FORMAT_VERSION}"
         )

@@ -15,7 +15,6 @@ import msgspec
 
 from stagewise.config import ClusterConfig
 from stagewise.storage.errors import StorageError
-from stagewise.storage.log import Log
 
 MAX_TIMEOUT_DOUBLINGS = 3
 # A member without a leader then fails a request at once, instead of holding it until the timeout.
@@ -44,7 +43,16 @@ class _TransactionReply(msgspec.Struct):
     responses: list[_OperationReply] = []
 
 
-def open_shared_log(cluster: ClusterConfig, run_id: str) -> Log | None:
+class _Member(msgspec.Struct):
+    peer_urls: list[str] = msgspec.field(default_factory=list, name="peerURLs")
+    client_urls: list[str] = msgspec.field(default_factory=list, name="clientURLs")
+
+
+class _MemberListReply(msgspec.Struct):
+    members: list[_Member]
+
+
+def open_shared_log(cluster: ClusterConfig, run_id: str) -> "EtcdLog | None":
     """Return the etcd log of the run, or None without `cluster.etcd_endpoints`."""
     return EtcdLog(cluster, run_id) if cluster.etcd_endpoints else None
 
@@ -53,7 +61,7 @@ class EtcdLog:
     """A `Log`. An operation tries each endpoint once, starting with the last one that replied."""
 
     def __init__(self, cluster: ClusterConfig, run_id: str) -> None:
-        self._endpoints = [endpoint.rstrip("/") for endpoint in cluster.etcd_endpoints]
+        self.endpoints = [endpoint.rstrip("/") for endpoint in cluster.etcd_endpoints]
         self._prefix = f"stagewise/{run_id}/ledger/"
         self._ssl_context = _create_ssl_context(cluster)
         self._base_timeout_seconds = cluster.failover_seconds / 2
@@ -64,12 +72,12 @@ class EtcdLog:
     async def get_length(self) -> int:
         # Sorting for the last key would make etcd load every value.
         request = {**self._create_range(0), "count_only": True}
-        return (await self._post_request("range", request, _RangeReply)).count
+        return (await self._post_request("kv/range", request, _RangeReply)).count
 
     async def read(self, start: int, count: int) -> list[bytes]:
         request = self._create_range(start, start + count)
         return [
-            item.value for item in (await self._post_request("range", request, _RangeReply)).kvs
+            item.value for item in (await self._post_request("kv/range", request, _RangeReply)).kvs
         ]
 
     async def append(self, index: int, entries: Sequence[bytes]) -> bool:
@@ -84,7 +92,7 @@ class EtcdLog:
             ],
             "failure": [{"request_range": self._create_range(index, index + len(entries))}],
         }
-        reply = await self._post_request("txn", request, _TransactionReply)
+        reply = await self._post_request("kv/txn", request, _TransactionReply)
         ranges = [item.response_range for item in reply.responses if item.response_range]
         return reply.succeeded or [item.value for part in ranges for item in part.kvs] == [*entries]
 
@@ -94,7 +102,12 @@ class EtcdLog:
             "compare": [{"key": key, "target": "VALUE", "result": "EQUAL", "value": entry}],
             "success": [{"request_delete_range": self._create_range(index)}],
         }
-        await self._post_request("txn", request, _TransactionReply)
+        await self._post_request("kv/txn", request, _TransactionReply)
+
+    async def list_member_urls(self) -> list[str]:
+        """Return the URLs that the members of the cluster advertise."""
+        reply = await self._post_request("cluster/member/list", {}, _MemberListReply)
+        return [url for member in reply.members for url in (*member.peer_urls, *member.client_urls)]
 
     async def close(self) -> None:
         if self._session is not None:
@@ -113,15 +126,15 @@ class EtcdLog:
 
     async def _post_request(self, method: str, request: object, reply_type: type[Reply]) -> Reply:
         body, errors, has_timed_out = msgspec.json.encode(request), [], False
-        for _ in self._endpoints:
-            endpoint = self._endpoints[self._endpoint_index]
+        for _ in self.endpoints:
+            endpoint = self.endpoints[self._endpoint_index]
             try:
-                data = await self._post_to_endpoint(f"{endpoint}/v3/kv/{method}", body)
+                data = await self._post_to_endpoint(f"{endpoint}/v3/{method}", body)
                 reply = msgspec.json.decode(data, type=reply_type, strict=False)
             except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
                 has_timed_out |= isinstance(error, TimeoutError)
                 errors.append(f"{endpoint}: {str(error) or 'timeout'}")
-                self._endpoint_index = (self._endpoint_index + 1) % len(self._endpoints)
+                self._endpoint_index = (self._endpoint_index + 1) % len(self.endpoints)
             else:
                 self._timeout_doublings = 0
                 return reply

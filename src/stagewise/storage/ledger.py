@@ -16,17 +16,22 @@ from collections.abc import Callable, Sequence
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
 from stagewise.data.version import check_data_version
+from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.records import AnyRecord, DataVersion, Epoch, Genesis, Record
+from stagewise.protocol.storage import GetCoordinatorStatus
+from stagewise.protocol.topology import NodeLocation, Topology
 from stagewise.storage.chain import Chain
 from stagewise.storage.election import Election, ElectionBlockedError, ElectionResult
 from stagewise.storage.entry import create_entry
 from stagewise.storage.errors import LeadershipLostError, LogDamagedError, SettingsConflictError
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import LocalLog, Log
+from stagewise.storage.machines import ConfiguredLocator, Locator, Membership, update_locations
 from stagewise.storage.membership import find_new_members
 from stagewise.storage.quorum import create_quorums
 from stagewise.storage.replication import Replicator
 from stagewise.storage.settings import check_file_settings
+from stagewise.storage.witnesses import Witnesses
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers, select_members
 
@@ -48,6 +53,7 @@ class Ledger:
         local_log: LocalLog,
         shared_log: Log | None = None,
         data_version: DataVersion | None = None,
+        locator: Locator | None = None,
     ) -> None:
         self.on_record: Callable[[AnyRecord], None] = lambda record: None
         """Called for each record that is confirmed after the local log was loaded, on a standby
@@ -59,9 +65,12 @@ class Ledger:
         self._shared_log = shared_log
         self._data_version = data_version
         self._chain = Chain(local_log, lambda record: self.on_record(record))
+        locator = locator or ConfiguredLocator(config.cluster, name)
+        self._witnesses = Witnesses(config.cluster, name, peers, self._chain, shared_log, locator)
         self._replicator: Replicator | None = None
         self._election_stall_cause: str | None = None
         self._next_members: tuple[str, ...] = ()
+        self._next_locations: dict[str, NodeLocation] = {}
         self._genesis: Genesis | None = None
         self._is_loaded = False
         self._damage: LogDamagedError | None = None
@@ -81,6 +90,12 @@ class Ledger:
     def list_conflicts(self) -> tuple[str, ...]:
         """Describe each mirror whose confirmed records contradict those of this leader."""
         return self._replicator.list_conflicts() if self._replicator else ()
+
+    async def handle_request(self, message: Message) -> Message:
+        """Return the reply to another coordinator's `message`, or raise `RequestError`."""
+        if isinstance(message, GetCoordinatorStatus):
+            return self._witnesses.get_status()
+        raise RequestError("unexpected_message", f"a ledger cannot handle {type(message).__name__}")
 
     async def acquire_leadership(self) -> None:
         """Follow the ledger until this coordinator is elected and its `Epoch` is confirmed.
@@ -137,11 +152,11 @@ class Ledger:
 
         Return why the first of the others cannot be added.
         """
-        members, cause = await find_new_members(self._peers, self.state.verifiers, verifiers)
-        if len(members) > len(self.state.verifiers) and self._replicator is not None:
-            self._next_members = members
+        addition = await find_new_members(self._host, self._peers, self.state.verifiers, verifiers)
+        if len(addition.members) > len(self.state.verifiers) and self._replicator is not None:
+            self._next_members, self._next_locations = addition.members, addition.locations
             self._replicator.stop(LeadershipLostError("the next epoch adds verifiers"))
-        return cause
+        return addition.refusal
 
     async def _add_configured_verifiers(self) -> None:
         while await self.add_verifiers(self._config.cluster.verifiers):
@@ -149,15 +164,24 @@ class Ledger:
 
     async def _begin_epoch(self, election: ElectionResult) -> None:
         cluster, memberships = self._config.cluster, self._chain.list_memberships()
-        members = select_members(cluster, max(*memberships, self._next_members, key=len)).verifiers
-        quorums = create_quorums(cluster, [*memberships, members])
-        self._next_members = ()
-        self._peers.add_verifiers(members)
-        self._replicator = Replicator(
-            cluster, self._name, self._peers, self._chain, self._shared_log, election, quorums
+        members = select_members(
+            cluster, max(memberships[-1].verifiers, self._next_members, key=len)
         )
+        locations = update_locations(memberships[-1], members, election.locations)
+        topology = Topology(locations, len(cluster.coordinators), election.etcd_addresses)
+        quorums = create_quorums(cluster, [*memberships, Membership(members.verifiers, topology)])
+        self._next_members = ()
+        self._peers.add_verifiers(members.verifiers)
+        context = (cluster, self._name, self._peers, self._chain, self._shared_log)
+        self._replicator = Replicator(*context, election, quorums, self._witnesses)
         await self.append(
-            Epoch(election.epoch, self._name, data=self._data_version, verifiers=members)
+            Epoch(
+                election.epoch,
+                self._name,
+                data=self._data_version,
+                verifiers=members.verifiers,
+                topology=topology,
+            )
         )
 
     def _check_run_file(self) -> None:
@@ -175,12 +199,13 @@ class Ledger:
             self._replicator.stop(LeadershipLostError("it stepped down"))
             if isinstance(cause := self._replicator.stopped.result(), LogDamagedError):
                 self._damage = cause
+            self._next_locations |= self._replicator.new_locations
         self._replicator, self._is_loaded = None, False
 
     async def _wait_for_election(self) -> ElectionResult:
-        election = Election(
-            self._host, self._config.cluster, self._name, self._peers, self._chain, self._shared_log
-        )
+        context = (self._config.cluster, self._name, self._peers, self._chain, self._shared_log)
+        election = Election(self._host, *context, self._witnesses, self._next_locations)
+        self._next_locations = {}
         while True:
             try:
                 await self._load_chain()
@@ -206,6 +231,7 @@ class Ledger:
             self._damage = None
         if not self._is_loaded:
             await self._chain.load()
+            await self._witnesses.load_status()
             self._is_loaded = True
         if self._genesis is not None and not self.state.length:
             await self._chain.extend([create_entry(0, 0, "", self._genesis)])

@@ -40,6 +40,7 @@ from stagewise.protocol.records import (
 )
 from stagewise.protocol.settings import SettingValues, apply_stored_settings, hash_settings
 from stagewise.protocol.status import StepSummary
+from stagewise.protocol.topology import Topology
 from stagewise.storage.checkpoints import Cursor, select_retained_versions
 from stagewise.storage.record_rules import validate_record
 
@@ -82,6 +83,7 @@ class LedgerState(msgspec.Struct):
     leader: str | None = None
     verifiers: tuple[str, ...] = ()
     """Of the latest `Epoch`. If empty, the run file decides."""
+    topology: Topology = Topology()
     committed_step_count: int = 0
     attempt_count: int = 0
     is_paused: bool = False
@@ -233,6 +235,7 @@ class LedgerState(msgspec.Struct):
 
     def _apply_epoch(self, record: Epoch) -> None:
         self.epoch, self.leader, self.verifiers = record.epoch, record.coordinator, record.verifiers
+        self.topology = record.topology
         self.storage = record.storage or self.storage
         self.needs_unused_epoch = False
         if record.data and (self.data is None or record.data.revision > self.data.revision):

@@ -44,5 +44,8 @@ class LocalLog(Log, Protocol):
     async def write_metadata(self, key: str, value: bytes, is_durable: bool) -> None:
         """Set `key`. Unless `is_durable`, a power loss may restore an earlier value."""
 
+    async def reload_from_disk(self) -> dict[str, bytes]:
+        """Make later reads return what a restart would find, and return all metadata by key."""
+
     async def quarantine_file(self) -> None:
         """Continue with no entries and no metadata, and keep the damaged data for inspection."""

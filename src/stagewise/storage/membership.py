@@ -2,27 +2,79 @@
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import closing
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.storage import GetMirrorStatus, MirrorStatus
+from stagewise.protocol.topology import NodeLocation
 from stagewise.storage.quorum import LEDGER_CHANNEL
+from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers, get_verifier_addresses
 
 
+class Addition(NamedTuple):
+    """The members of the next epoch."""
+
+    members: tuple[str, ...]
+    locations: dict[str, NodeLocation]
+    """Those that the new members reported, by name."""
+    refusal: str | None = None
+    """Why `members` lacks a requested verifier, and the remedy."""
+
+
 async def find_new_members(
-    peers: Peers, members: tuple[str, ...], verifiers: Sequence[str]
-) -> tuple[tuple[str, ...], str | None]:
+    host: Host, peers: Peers, members: tuple[str, ...], verifiers: Sequence[str]
+) -> Addition:
     """Extend `members` with the further addresses of `verifiers`, up to the first silent one.
 
-    Also return the error of that one. As a member, it would count as a failed verifier.
+    As a member, that one would count as a failed verifier.
     """
     peers.add_verifiers((*members, *verifiers[len(members) :]))
+    if refusal := await _find_address_conflict(host, peers, verifiers):
+        return Addition(members, {}, refusal)
+    locations: dict[str, NodeLocation] = {}
     candidates = list(get_verifier_addresses(peers.cluster).items())[len(members) : len(verifiers)]
     for name, address in candidates:
         try:
-            async with asyncio.timeout(peers.cluster.failover_seconds):
-                await peers.call(name, GetMirrorStatus(), MirrorStatus, LEDGER_CHANNEL)
+            status = await _request_status(peers, name)
         except (OSError, RequestError) as error:
-            return members, f"{name} does not answer at {address}: {str(error) or 'timeout'}"
+            cause = f"{name} does not answer at {address}: {str(error) or 'timeout'}"
+            return Addition(members, locations, f"{cause}. Start it, and repeat the command.")
         members = (*members, address)
-    return members, None
+        if status.location is not None:
+            locations[name] = status.location
+    return Addition(members, locations)
+
+
+async def _find_address_conflict(host: Host, peers: Peers, verifiers: Sequence[str]) -> str | None:
+    """Describe an address of `verifiers` that does not lead to the same process as the leader's."""
+    requested = replace(peers.cluster, verifiers=tuple(verifiers))
+    own_addresses = get_verifier_addresses(peers.cluster)
+    for name, address in get_verifier_addresses(requested).items():
+        if address == own_addresses[name]:
+            continue
+        with closing(Peers(host, requested)) as requested_peers:
+            if not await _is_same_process(name, peers, requested_peers):
+                return (
+                    f"the run has {name} at {own_addresses[name]}, and cluster.verifiers in this "
+                    f"run file has it at {address}. Correct the run file, and append a further "
+                    "verifier with `stagewise init --add-verifier`. To change the address instead, "
+                    f"stop {name}, copy the run files, and restart the nodes."
+                )
+    return None
+
+
+async def _is_same_process(name: str, first: Peers, second: Peers) -> bool:
+    try:
+        statuses = [await _request_status(peers, name) for peers in (first, second)]
+    except (OSError, RequestError):
+        return False
+    return statuses[0].incarnation == statuses[1].incarnation
+
+
+async def _request_status(peers: Peers, name: str) -> MirrorStatus:
+    async with asyncio.timeout(peers.cluster.failover_seconds):
+        return await peers.call(name, GetMirrorStatus(), MirrorStatus, LEDGER_CHANNEL)

@@ -24,6 +24,7 @@ from stagewise.protocol.storage import (
     ReadEntries,
     RequestPromise,
 )
+from stagewise.protocol.topology import NodeLocation
 from stagewise.storage.chain import Chain
 from stagewise.storage.entry import decode_checked, encode_checked, parse_entries
 from stagewise.storage.errors import LedgerConflictError, LogDamagedError
@@ -48,10 +49,18 @@ class Promise(msgspec.Struct, frozen=True):
 class LedgerMirror:
     """Call `open`, then pass every message in `MIRROR_REQUESTS` to `handle_request`."""
 
-    def __init__(self, host: Host, config: RunConfig, local_log: LocalLog) -> None:
+    def __init__(
+        self,
+        host: Host,
+        config: RunConfig,
+        local_log: LocalLog,
+        location: NodeLocation | None = None,
+    ) -> None:
+        """Without a `location`, the host in the verifier's address identifies its machine."""
         self.on_change: Callable[[], None] = lambda: None
         """Called after `state` advances, and when the mirror becomes current."""
         self._host = host
+        self._location = location
         self._failover_seconds = config.cluster.failover_seconds
         self._chain = Chain(local_log, lambda record: None)
         self._promise = Promise()
@@ -60,6 +69,7 @@ class LedgerMirror:
         self._accepted_epoch = 0
         self._is_loaded = False
         self._leader: str | None = None
+        self._leader_location_hash = ""
         self._leader_contact_time = 0.0
         self._lock = asyncio.Lock()
         self._changed = asyncio.Event()
@@ -172,6 +182,8 @@ class LedgerMirror:
             length=self._chain.length,
             confirmed_length=self.state.length,
             confirmed_hash=self.state.head_hash,
+            location=self._location,
+            leader_location_hash=self._leader_location_hash,
         )
 
     def _check_epoch(self, epoch: int, min_epoch: int) -> None:
@@ -181,7 +193,7 @@ class LedgerMirror:
 
     async def _grant_promise(self, request: RequestPromise) -> MirrorStatus:
         self._check_epoch(request.epoch, self._promise.epoch + 1)
-        if self._get_live_leader() not in (None, request.coordinator):
+        if self._get_status().follows_other(request.coordinator, request.location_hash):
             raise RequestError("leader_is_live", f"{self._leader} still leads")
         await self._save_promise(
             Promise(request.epoch, request.coordinator, self._promise.is_voter)
@@ -206,10 +218,11 @@ class LedgerMirror:
                 self.error = None
         if not request.entries:  # No confirmation waits for this reply.
             await self._chain.scrub_when_due()
-        self._leader = request.coordinator
+        self._leader, self._leader_location_hash = request.coordinator, request.location_hash
         self._leader_contact_time = asyncio.get_running_loop().time()
+        location = None if request.accepted_incarnation == self._incarnation else self._location
         return AppendResult(
-            matched_length, self._incarnation, self._promise.is_voter, self._is_current
+            matched_length, self._incarnation, self._promise.is_voter, self._is_current, location
         )
 
     async def _become_current(self) -> None:

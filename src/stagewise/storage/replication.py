@@ -1,16 +1,20 @@
 """The leader's side of the ledger, for one epoch.
 
 An entry goes to the local log, the shared log and all mirrors concurrently. It is confirmed when
-the first two and a majority of current mirrors have synced it. One task a mirror sends entries,
+the first two and a quorum of current mirrors have synced it. One task a mirror sends entries,
 confirmations and heartbeats.
 
 A restarted mirror may have lost a promise to a newer leader along with its disk. It therefore
 becomes current only after a quorum has accepted messages of this epoch that were sent after the
 restart was seen: if a newer leader exists, that quorum includes a mirror that knows of it.
+
+An epoch counts each verifier at one location. A verifier that has moved needs a new epoch, and
+counts only after the others have stored its `Epoch`, because its predecessor may still run.
 """
 
 import asyncio
 import contextlib
+import copy
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 
@@ -18,14 +22,16 @@ from stagewise.config import ClusterConfig
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import Record
 from stagewise.protocol.storage import AppendEntries, AppendResult
+from stagewise.protocol.topology import NodeLocation
 from stagewise.storage.chain import Chain
 from stagewise.storage.election import ElectionResult
 from stagewise.storage.entry import Entry, create_entry
 from stagewise.storage.errors import LeadershipLostError, RecordError, StorageError
 from stagewise.storage.log import MAX_BATCH_BYTES, Log
 from stagewise.storage.mirror import STALE_EPOCH_CODE
-from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum
+from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum, create_quorums, has_moved
 from stagewise.storage.record_rules import validate_record
+from stagewise.storage.witnesses import GRACE_FACTOR, Witnesses
 from stagewise.transport.peers import Peers
 
 HEARTBEAT_FACTOR = 0.25
@@ -46,6 +52,8 @@ class _Follower:
     """The last incarnation seen."""
     is_accepted: bool
     """Whether `incarnation` may become current."""
+    min_peer_length: int
+    """A reply counts toward the acceptance only if its mirror has this many entries."""
     is_voter: bool = False
     is_current: bool = False
     matched_length: int = 0
@@ -72,17 +80,24 @@ class Replicator:
         shared_log: Log | None,
         election: ElectionResult,
         quorums: list[Quorum],
+        witnesses: Witnesses,
     ) -> None:
         """All `quorums` confirm the first record, and the last one confirms the others."""
         self._loop = asyncio.get_running_loop()
         self.stopped: asyncio.Future[Exception] = self._loop.create_future()
         """Resolves to the cause."""
+        self.new_locations: dict[str, NodeLocation] = {}
+        """By name, that of a verifier whose move has ended the epoch."""
         self._name = name
         self._peers = peers
         self._chain = chain
         self._shared_log = shared_log
         self._epoch = election.epoch
         self._quorums = quorums
+        self._elector_count = len(create_quorums(cluster, chain.list_memberships())[-1].names)
+        """Added verifiers elect no newer leader by themselves until their `Epoch` is confirmed."""
+        self._witnesses = witnesses
+        self._location_hash = witnesses.location.compute_hash()
         self._failover_seconds = cluster.failover_seconds
         self._has_standby = len(cluster.coordinators) > 1
         self._last_entry: Entry | None = None
@@ -94,19 +109,24 @@ class Replicator:
         self._work_available = asyncio.Event()
         self._reply_received = asyncio.Event()
         self._tasks: dict[asyncio.Task, None] = {}
+        locations = quorums[-1].locations
+        moved_names = [name for name in locations if has_moved(quorums, name, locations[name])]
         self._followers = [
             _Follower(
                 mirror_name,
                 next_index=chain.length,
                 reply_time=self._loop.time(),
                 incarnation=election.incarnations.get(mirror_name),
-                is_accepted=mirror_name in election.incarnations,
+                is_accepted=mirror_name in election.incarnations and mirror_name not in moved_names,
+                min_peer_length=chain.length + 1 if mirror_name in moved_names else 0,
             )
             for mirror_name in quorums[-1].names
         ]
         for follower in self._followers:
             self._start_task(self._run_follower(follower))
+        witnesses.is_leading = True
         self._start_task(self._scrub_log())
+        self._start_task(self._consult_witnesses())
         if self._has_standby:
             self._start_task(self._monitor_leadership())
 
@@ -132,6 +152,7 @@ class Replicator:
         """Cancel all tasks. Only the first call has an effect."""
         if not self.stopped.done():
             self.stopped.set_result(cause)
+            self._witnesses.is_leading = False
             for task in self._tasks:
                 task.cancel()
 
@@ -143,19 +164,21 @@ class Replicator:
 
     def _describe_shortage(self, quorum: Quorum) -> str | None:
         followers = self._get_members(quorum)
-        problems = [
-            f"{follower.name}: {problem}"
+        problems = {
+            follower.name: f"{follower.name}: {problem}"
             for follower in followers
             if (problem := self._describe_problem(follower))
-        ]
-        ready_count = len(followers) - len(problems)
-        if ready_count >= quorum.majority:
+        }
+        ready_names = set(quorum.names).difference(problems)
+        if quorum.can_confirm(ready_names):
             return None
-        cause = f"the ledger needs {quorum.majority} mirrors and has {ready_count}"
+        cause = f"the ledger needs {quorum.majority} mirrors and has {len(ready_names)}"
+        if len(ready_names) >= quorum.majority:
+            cause = "the ledger needs mirrors on two machines, and has them on only one"
         replies = {item.name: item for item in followers if not self._describe_failure(item)}
         if any(not item.is_accepted for item in replies.values()):
             cause = quorum.describe_uncertainty(replies) or cause
-        return f"{cause} ({'; '.join(problems)})"
+        return f"{cause} ({'; '.join(problems.values())})"
 
     def list_conflicts(self) -> tuple[str, ...]:
         return tuple(
@@ -210,6 +233,7 @@ class Replicator:
         while not self._has_majority(lambda item: item.has_entry(entry.index)):
             await self._reply_received.wait()
         del self._quorums[:-1]
+        self._elector_count = len(self._followers)
         await self._chain.confirm_durably(entry.index + 1)
         _notify_waiters(self._work_available)
         await self._chain.save_confirmation()
@@ -217,11 +241,12 @@ class Replicator:
     def _get_members(self, quorum: Quorum) -> list[_Follower]:
         return self._followers[: len(quorum.names)]
 
+    def _get_electing_quorums(self) -> list[Quorum]:
+        return [quorum for quorum in self._quorums if len(quorum.names) <= self._elector_count]
+
     def _has_majority(self, condition: Callable[[_Follower], bool]) -> bool:
-        return all(
-            sum(map(condition, self._get_members(quorum))) >= quorum.majority
-            for quorum in self._quorums
-        )
+        names = {follower.name for follower in self._followers if condition(follower)}
+        return all(quorum.can_confirm(names) for quorum in self._quorums)
 
     async def _append_to_shared_log(self, log: Log, entry: Entry) -> None:
         self._shared_append_time = self._loop.time()
@@ -240,6 +265,28 @@ class Replicator:
         while True:
             await asyncio.sleep(HEARTBEAT_FACTOR * self._failover_seconds)
             await self._chain.scrub_when_due()
+
+    async def _consult_witnesses(self) -> None:
+        """Accept each restarted mirror for which the other mirrors' replies remain too few."""
+        while True:
+            await asyncio.sleep(HEARTBEAT_FACTOR * self._failover_seconds)
+            max_time = self._loop.time() - GRACE_FACTOR * self._failover_seconds
+            for follower in self._followers:
+                is_pending = follower.incarnation is not None and not follower.is_accepted
+                if is_pending and follower.error is None and follower.restart_time <= max_time:
+                    await self._accept_with_witnesses(follower)
+
+    async def _accept_with_witnesses(self, follower: _Follower) -> None:
+        incarnation, quorums = follower.incarnation, self._get_electing_quorums()
+        replies = copy.deepcopy(self._select_later_replies(follower))
+        others = await self._witnesses.poll_coordinators()
+        for name, status in others.items():
+            if max(status.candidacy_epoch, status.confirmed_epoch) > self._epoch:
+                raise LeadershipLostError(f"{name} knows of a later epoch")
+        is_safe = await self._witnesses.rule_out_loss(quorums, replies, others)
+        if is_safe and follower.incarnation == incarnation:
+            follower.is_accepted = True
+            _notify_waiters(self._work_available)
 
     async def _monitor_leadership(self) -> None:
         def has_replied(follower: _Follower) -> bool:
@@ -303,37 +350,48 @@ class Replicator:
             confirmed_length=self._chain.state.length,
             leader_length=self._get_length(),
             accepted_incarnation=follower.incarnation if follower.is_accepted else None,
+            location_hash=self._location_hash,
         )
 
     def _process_result(self, follower: _Follower, result: AppendResult, round_number: int) -> None:
-        follower.next_index = follower.matched_length = result.matched_length
-        follower.is_voter, follower.is_current = result.is_voter, result.is_current
-        follower.acknowledged_round, follower.has_conflict = round_number, False
-        follower.reply_time, follower.error = self._loop.time(), None
         if result.incarnation != follower.incarnation:
+            self._check_location(follower.name, result.location)
             self._round += 1
-            follower.incarnation, follower.is_accepted = result.incarnation, result.is_current
+            follower.incarnation = result.incarnation
+            follower.is_accepted = result.is_current and not follower.min_peer_length
             follower.restart_round, follower.restart_time = self._round, self._loop.time()
             _notify_waiters(self._work_available)
+        follower.next_index = follower.matched_length = result.matched_length
+        follower.is_voter = result.is_voter
+        follower.is_current = result.is_current and follower.is_accepted
+        follower.acknowledged_round, follower.has_conflict = round_number, False
+        follower.reply_time, follower.error = self._loop.time(), None
         for other in self._followers:
-            if not other.is_accepted and all(
-                self._can_accept(other, item) for item in self._quorums
-            ):
+            if not other.is_accepted and self._can_accept(other):
                 other.is_accepted = True
                 _notify_waiters(self._work_available)
         _notify_waiters(self._reply_received)
 
-    def _can_accept(self, follower: _Follower, quorum: Quorum) -> bool:
+    def _check_location(self, name: str, location: NodeLocation | None) -> None:
+        if location is not None and location != self._quorums[-1].locations[name]:
+            self.new_locations[name] = location
+            raise LeadershipLostError(f"the next epoch records that {name} has rebooted or moved")
+
+    def _select_later_replies(self, follower: _Follower) -> dict[str, _Follower]:
+        """Return, by name, the mirrors that have followed this epoch since `follower` restarted."""
+        return {
+            other.name: other
+            for other in self._followers
+            if other.acknowledged_round >= follower.restart_round
+            and other.matched_length >= follower.min_peer_length
+        }
+
+    def _can_accept(self, follower: _Follower) -> bool:
         if follower.incarnation is None:
             return False
-        replies = [
-            other
-            for other in self._get_members(quorum)
-            if other.acknowledged_round >= follower.restart_round
-        ]
-        if self._loop.time() - follower.restart_time >= quorum.get_grace_seconds():
-            return quorum.is_sufficient(replies)
-        return quorum.is_certain(replies)
+        replies = self._select_later_replies(follower)
+        quorums = self._get_electing_quorums()
+        return all(quorum.is_certain(quorum.select_replies(replies)) for quorum in quorums)
 
 
 def _notify_waiters(event: asyncio.Event) -> None:

@@ -7,9 +7,10 @@ the epoch promise and a recent `LedgerState`. `storage.entry` defines the encodi
 import asyncio
 import os
 import sqlite3
+import sys
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import TypeVar
 
@@ -31,6 +32,13 @@ CREATE TABLE IF NOT EXISTS entries (entry_index INTEGER PRIMARY KEY, data BLOB N
 CREATE TABLE IF NOT EXISTS metadata (key TEXT PRIMARY KEY, value BLOB NOT NULL);
 COMMIT;
 """
+# The checkpoint blocks appends while it waits for readers, so its timeout is short.
+_FLUSH_SCRIPT = """
+PRAGMA busy_timeout = 250;
+PRAGMA wal_checkpoint(TRUNCATE);
+PRAGMA busy_timeout = 5000;
+PRAGMA shrink_memory;
+"""
 
 Result = TypeVar("Result")
 
@@ -42,7 +50,8 @@ class LedgerFile:
         self.path = Path(directory).absolute() / LEDGER_FILE_NAME
         self._is_read_only = is_read_only
         self._connection: sqlite3.Connection | None = None
-        self._inode = 0
+        self._descriptors: dict[Path, int] = {}
+        """Of the file and its WAL. Closing one before the connection would drop SQLite's locks."""
 
     def get_length(self) -> int:
         with self._use_connection() as connection:
@@ -74,6 +83,19 @@ class LedgerFile:
         with self._begin_write(is_durable) as connection:
             connection.execute("INSERT OR REPLACE INTO metadata VALUES (?, ?)", (key, value))
 
+    def reload_from_disk(self) -> dict[str, bytes]:
+        with self._use_connection() as connection:
+            self._check_inodes()
+            # SQLite checks WAL frames only in a recovery, which drops all after a damaged one.
+            connection.executescript(_FLUSH_SCRIPT)
+            if sys.platform == "linux":
+                for descriptor in self._descriptors.values():
+                    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+            # Only a new connection parses the header and the schema again.
+            with closing(sqlite3.connect(_create_read_only_uri(self.path), uri=True)) as reader:
+                query = "SELECT key, CAST(value AS BLOB) FROM metadata ORDER BY key"
+                return dict(reader.execute(query))
+
     def find_difference(self, reference_path: Path, length: int) -> int | None:
         """Return the first index below `length` at which this file differs from a complete one.
 
@@ -103,6 +125,8 @@ class LedgerFile:
         if self._connection is not None:
             self._connection.close()
             self._connection = None
+        while self._descriptors:
+            os.close(self._descriptors.popitem()[1])
 
     @contextmanager
     def _use_connection(self) -> Iterator[sqlite3.Connection]:
@@ -136,18 +160,23 @@ class LedgerFile:
         connection = sqlite3.connect(self.path)
         try:
             connection.executescript(_SCHEMA)
+            for path in (self.path, Path(f"{self.path.resolve()}-wal")):
+                self._descriptors[path] = os.open(path, os.O_RDONLY)
         except BaseException:
             connection.close()
             raise
-        self._inode = self.path.stat().st_ino
         return connection
+
+    def _check_inodes(self) -> None:
+        """SQLite would continue to write to an unlinked file and report success."""
+        for path, descriptor in self._descriptors.items():
+            if not path.exists() or not os.path.samestat(path.stat(), os.fstat(descriptor)):
+                raise LogDamagedError(f"{path} was deleted or replaced while it was open")
 
     @contextmanager
     def _begin_write(self, is_durable: bool) -> Iterator[sqlite3.Connection]:
         with self._use_connection() as connection:
-            # SQLite would continue to write to an unlinked file and report success.
-            if not self.path.exists() or self.path.stat().st_ino != self._inode:
-                raise LogDamagedError(f"{self.path} was deleted or replaced while it was open")
+            self._check_inodes()
             connection.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
             with connection:
                 connection.execute("BEGIN IMMEDIATE")
@@ -197,6 +226,9 @@ class SqliteLog:
 
     async def write_metadata(self, key: str, value: bytes, is_durable: bool) -> None:
         await self._run_in_thread(self._file.write_metadata, key, value, is_durable)
+
+    async def reload_from_disk(self) -> dict[str, bytes]:
+        return await self._run_in_thread(self._file.reload_from_disk)
 
     async def quarantine_file(self) -> None:
         await self._run_in_thread(self._file.quarantine_file)

@@ -63,9 +63,15 @@ class Peers:
 
     def add_verifiers(self, verifiers: Sequence[str]) -> None:
         """Learn the addresses at the indices that the run file lacks."""
-        if len(verifiers) >= len(self.cluster.verifiers):
-            self.cluster = extend_cluster(self._file_cluster, verifiers)
-            self._addresses = get_node_addresses(self.cluster)
+        cluster = extend_cluster(self._file_cluster, verifiers)
+        cluster = extend_cluster(cluster, self.cluster.verifiers)
+        if cluster == self.cluster:
+            return
+        previous_addresses = self._addresses
+        self.cluster, self._addresses = cluster, get_node_addresses(cluster)
+        for name, address in previous_addresses.items():
+            if address != self._addresses[name]:
+                self.disconnect(name)
 
     async def call(
         self, name: str, request: Message, reply_type: type[Reply], channel: str = "control"

@@ -11,6 +11,7 @@ from stagewise.protocol.export import ExportWeights
 from stagewise.protocol.records import Placement
 from stagewise.protocol.storage import BLOB_REQUESTS, MIRROR_REQUESTS
 from stagewise.protocol.strikes import PendingStrikes, WatchStrikes
+from stagewise.protocol.topology import NodeLocation
 from stagewise.protocol.trusted import (
     Abort,
     Capacity,
@@ -57,9 +58,10 @@ async def run_verifier(
     *,
     listen_address: str | None = None,
     limits: ResourceLimits = NO_LIMITS,
+    location: NodeLocation | None = None,
 ) -> None:
     """Run until cancelled. `listen_address` defaults to the address in `config.cluster`."""
-    verifier = Verifier(host, config, name, run_secret, local_log, limits)
+    verifier = Verifier(host, config, name, run_secret, local_log, limits, location)
     await verifier.run(listen_address or get_node_addresses(config.cluster)[name])
 
 
@@ -74,13 +76,14 @@ class Verifier:
         run_secret: bytes,
         local_log: LocalLog,
         limits: ResourceLimits = NO_LIMITS,
+        location: NodeLocation | None = None,
     ) -> None:
         self._host = host
         self._config = config
         self._name = name
         self._run_secret = run_secret
         self._peers = Peers(host, config.cluster)
-        self._mirror = LedgerMirror(host, config, local_log)
+        self._mirror = LedgerMirror(host, config, local_log, location)
         self._blobs = BlobStore(host, self._peers, name, config)
         self._stages: dict[int, HostedStage] = {}
         self._stage_tasks: dict[int, asyncio.Task[None]] = {}

@@ -239,6 +239,9 @@ class FakeLocalLog(_DiskClient):
             key, lambda log: replace(log, metadata={**log.metadata, key: value}), is_durable
         )
 
+    async def reload_from_disk(self) -> dict[str, bytes]:
+        return dict((await self._run_operation(self._get_image)).metadata)
+
     async def quarantine_file(self) -> None:
         await self._run_operation(lambda: setattr(self._disk, "log_versions", [LogImage()]))
 

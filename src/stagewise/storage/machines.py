@@ -1,0 +1,89 @@
+"""Decides which nodes share a machine, and therefore fail together."""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple, Protocol
+from urllib.parse import urlsplit
+
+from msgspec.structs import replace
+
+from stagewise.config import ClusterConfig
+from stagewise.protocol.topology import NodeLocation, Topology
+from stagewise.transport.peers import get_node_addresses, get_verifier_addresses
+
+
+class Membership(NamedTuple):
+    """The verifiers and the topology of one `Epoch`. If they are empty, the run file decides."""
+
+    verifiers: tuple[str, ...] = ()
+    topology: Topology = Topology()
+
+
+class Locator(Protocol):
+    """Finds the machines of a coordinator and of etcd."""
+
+    @property
+    def location(self) -> NodeLocation: ...
+
+    async def resolve_etcd_addresses(self) -> tuple[str, ...]:
+        """Return the `NodeLocation.ip_addresses` of all etcd members, or raise `OSError`."""
+
+
+class ConfiguredLocator:
+    """A `Locator` for a network in which each machine has exactly one name."""
+
+    def __init__(self, cluster: ClusterConfig, name: str) -> None:
+        self.location = infer_location(get_node_addresses(cluster)[name])
+        self._endpoints = cluster.etcd_endpoints
+
+    async def resolve_etcd_addresses(self) -> tuple[str, ...]:
+        return tuple(urlsplit(endpoint).hostname or endpoint for endpoint in self._endpoints)
+
+
+def infer_location(address: str) -> NodeLocation:
+    """Return the location of a node that has reported none, from its `host:port` address."""
+    host = address.rsplit(":", 1)[0]
+    return NodeLocation((host,), (host,))
+
+
+def group_by_machine(locations: Sequence[NodeLocation]) -> list[int]:
+    """Return for each of `locations` the index of the first one on the same machine."""
+    groups = list(range(len(locations)))
+    for index, location in enumerate(locations):
+        merged = {groups[i] for i in range(index) if location.shares_machine(locations[i])}
+        merged.add(index)
+        groups = [min(merged) if group in merged else group for group in groups]
+    return groups
+
+
+def update_locations(
+    previous: Membership, cluster: ClusterConfig, reported: Mapping[str, NodeLocation]
+) -> tuple[NodeLocation, ...]:
+    """Return the location of each verifier of `cluster`, given those `reported` by name.
+
+    A reboot changes the IDs of a machine. A silent verifier therefore takes the IDs from one that
+    shared its machine, unless the host in the address of either has changed.
+    """
+    names = list(get_verifier_addresses(cluster))
+    inferred = list(map(infer_location, cluster.verifiers))
+    previous_inferred = [*map(infer_location, previous.verifiers)]
+    previous_inferred += inferred[len(previous_inferred) :]
+    recorded = [*previous.topology.locations, *inferred[len(previous.topology.locations) :]]
+    groups = {
+        name: group
+        for index, (name, group) in enumerate(zip(names, group_by_machine(recorded), strict=True))
+        if inferred[index] == previous_inferred[index]
+    }
+
+    def locate_verifier(name: str, location: NodeLocation) -> NodeLocation:
+        if name in reported:
+            return reported[name]
+        colocated = [
+            reported[other]
+            for other, group in groups.items()
+            if other in reported and group == groups.get(name)
+        ]
+        if not colocated or any(map(location.shares_machine, colocated)):
+            return location
+        return replace(colocated[0], listen_address="")
+
+    return tuple(map(locate_verifier, names, recorded))

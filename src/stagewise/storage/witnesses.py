@@ -1,0 +1,204 @@
+"""Uses the coordinators and etcd to rule out a lost record when the mirrors' replies cannot.
+
+The leader and etcd store each record before it is confirmed. So etcd, or all coordinators
+together, are a *witness* for a set of mirrors, provided that they held the ledger at the time, and
+share no machine with those mirrors. A run file proves neither. Each `Epoch` therefore records
+etcd's machines, and a coordinator records on its own disk that it has been current, and where.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Mapping, Sequence
+
+from stagewise.config import ClusterConfig
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.storage import CoordinatorStatus, GetCoordinatorStatus
+from stagewise.storage.chain import Chain
+from stagewise.storage.entry import decode_checked, encode_checked
+from stagewise.storage.log import Log
+from stagewise.storage.machines import Locator
+from stagewise.storage.quorum import LEDGER_CHANNEL, MirrorReply, Quorum
+from stagewise.transport.peers import Peers, get_coordinator_addresses
+
+CANDIDACY_KEY = "candidacy"
+COLOCATED_KEY = "colocated_verifiers"
+GRACE_FACTOR = 2
+"""The wait for more mirrors before a witness replaces them, in units of `failover_seconds`."""
+
+
+def decode_colocated(data: bytes | None) -> tuple[str, ...] | None:
+    """Decode the value of `COLOCATED_KEY`. See `CoordinatorStatus.colocated_verifiers`."""
+    return decode_checked(data, tuple[str, ...], "the colocated verifiers") if data else None
+
+
+class Witnesses:
+    """One coordinator's own status, and its access to the other coordinators and etcd."""
+
+    def __init__(
+        self,
+        cluster: ClusterConfig,
+        name: str,
+        peers: Peers,
+        chain: Chain,
+        shared_log: Log | None,
+        locator: Locator,
+    ) -> None:
+        self.location = locator.location
+        self.is_leading = False
+        self._cluster = cluster
+        self._name = name
+        self._peers = peers
+        self._chain = chain
+        self._shared_log = shared_log
+        self._locator = locator
+        self._is_current = False
+        self._candidacy_epoch = 0
+        self._colocated: tuple[str, ...] | None = None
+
+    async def load_status(self) -> None:
+        """Read the stored status. It is absent from a new or discarded log."""
+        self._colocated = decode_colocated(await self._chain.log.read_metadata(COLOCATED_KEY))
+        self._is_current &= self._colocated is not None
+        if data := await self._chain.log.read_metadata(CANDIDACY_KEY):
+            epoch = decode_checked(data, int, "the candidacy")
+            self._candidacy_epoch = max(self._candidacy_epoch, epoch)
+
+    async def record_candidacy(self, epoch: int) -> None:
+        self._candidacy_epoch = max(self._candidacy_epoch, epoch)
+        data = encode_checked(self._candidacy_epoch)
+        await self._chain.log.write_metadata(CANDIDACY_KEY, data, True)
+
+    async def mark_current(self, quorum: Quorum) -> None:
+        """Record that this coordinator has won an election, or that a quorum follows another."""
+        colocated = tuple(sorted(quorum.select_colocated(self.location.shares_machine)))
+        if colocated != self._colocated:
+            await self._chain.log.write_metadata(COLOCATED_KEY, encode_checked(colocated), True)
+        self._colocated, self._is_current = colocated, True
+
+    def get_status(self) -> CoordinatorStatus:
+        return CoordinatorStatus(
+            location=self.location,
+            is_leading=self.is_leading,
+            is_current=self._is_current,
+            colocated_verifiers=self._colocated,
+            candidacy_epoch=self._candidacy_epoch,
+            confirmed_epoch=self._chain.state.epoch,
+            confirmed_length=self._chain.state.length,
+            confirmed_hash=self._chain.state.head_hash,
+        )
+
+    async def poll_coordinators(self) -> dict[str, CoordinatorStatus]:
+        """Return the status of each other coordinator that replies, by name."""
+        statuses = {}
+
+        async def poll_coordinator(name: str) -> None:
+            with contextlib.suppress(OSError, RequestError):
+                async with asyncio.timeout(self._cluster.failover_seconds):
+                    statuses[name] = await self._peers.call(
+                        name, GetCoordinatorStatus(), CoordinatorStatus, LEDGER_CHANNEL
+                    )
+
+        names = [name for name in get_coordinator_addresses(self._cluster) if name != self._name]
+        await asyncio.gather(*map(poll_coordinator, names))
+        return statuses
+
+    async def resolve_etcd_addresses(self) -> tuple[str, ...]:
+        """Return the value for `Topology.etcd_addresses`."""
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(self._cluster.failover_seconds):
+                return await self._locator.resolve_etcd_addresses()
+        return ()
+
+    async def rule_out_loss(
+        self,
+        quorums: Sequence[Quorum],
+        replies: Mapping[str, MirrorReply],
+        others: Mapping[str, CoordinatorStatus],
+    ) -> bool:
+        """Return whether the local log has every confirmed record, whatever `replies` have lost.
+
+        `others` is the result of a `poll_coordinators` that began after `replies` arrived.
+        """
+        if not all(quorum.can_confirm(replies) for quorum in quorums):
+            return False
+        coordinators = [self.get_status(), *others.values()]
+        dependencies = []  # For each witness, the mirrors that fail together with it.
+        if self._include_every_leader(others):
+            if all(status.is_current for status in coordinators):
+                return True
+            dependencies.append(_find_coordinator_dependencies(quorums, coordinators))
+        # With an empty mirror, an old witness is a second fault, but not an improbable one.
+        if not all(quorum.is_sufficient(quorum.select_replies(replies)) for quorum in quorums):
+            return False
+        if (names := await self._find_etcd_dependencies(quorums, coordinators)) is not None:
+            dependencies.append(names)
+        return all(
+            any(map(critical_set.isdisjoint, dependencies))
+            for quorum in quorums
+            if not quorum.is_certain(members := quorum.select_replies(replies))
+            for critical_set in quorum.list_critical_sets(members)
+        )
+
+    def find_newer_coordinators(self, others: Mapping[str, CoordinatorStatus]) -> list[str]:
+        """Return those of `others` that have confirmed records after the end of the local log."""
+        position = self._chain.last_epoch, self._chain.length
+        return [
+            name
+            for name, status in others.items()
+            if (status.confirmed_epoch, status.confirmed_length) > position
+        ]
+
+    def _include_every_leader(self, others: Mapping[str, CoordinatorStatus]) -> bool:
+        """Return whether no coordinator can have confirmed a record that the local log lacks."""
+        counts = [item.topology.coordinator_count for item in self._chain.list_memberships()]
+        return (
+            len(others) + 1 >= max(len(self._cluster.coordinators), *counts)
+            and self._colocated is not None
+            and not self.find_newer_coordinators(others)
+            and all(
+                status.colocated_verifiers is not None and not status.is_leading
+                for status in others.values()
+            )
+        )
+
+    async def _find_etcd_dependencies(
+        self, quorums: Sequence[Quorum], coordinators: Sequence[CoordinatorStatus]
+    ) -> set[str] | None:
+        """Return the verifiers that fail together with etcd, or None if etcd is no witness."""
+        recorded = [item.topology.etcd_addresses for item in self._chain.list_memberships()]
+        if not all(recorded) or not await self._has_etcd_confirmed_head():
+            return None
+        if not (resolved := await self.resolve_etcd_addresses()):
+            return None
+        addresses = set(resolved).union(*recorded)
+        names: set[str] = set()
+        for quorum in quorums:
+            names |= quorum.select_colocated(
+                lambda location: not addresses.isdisjoint(location.ip_addresses)
+            )
+        # A machine on which a current coordinator still runs has not restarted from another disk.
+        for status in coordinators:
+            if status.is_current:
+                names -= quorums[-1].select_colocated(status.location.shares_machine)
+        return names
+
+    async def _has_etcd_confirmed_head(self) -> bool:
+        if self._shared_log is None or not self._chain.confirmed_length:
+            return False
+        head = await self._chain.read_entry(self._chain.confirmed_length - 1)
+        with contextlib.suppress(OSError):
+            return await self._shared_log.read(head.index, 1) == [head.data]
+        return False
+
+
+def _find_coordinator_dependencies(
+    quorums: Sequence[Quorum], coordinators: Sequence[CoordinatorStatus]
+) -> set[str]:
+    """Return the verifiers that share or shared a machine with a restarted coordinator's disk."""
+    names: set[str] = set()
+    for status in coordinators:
+        if not status.is_current:
+            names.update(status.colocated_verifiers or ())
+            for quorum in quorums:
+                names |= quorum.select_colocated(status.location.shares_machine)
+    return names
