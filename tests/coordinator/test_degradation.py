@@ -11,6 +11,7 @@ from stagewise.protocol.status import StageStatus
         ([2, 2, 2], 2, []),
         ([30, 28, 31], 200, []),
         ([4, 2, 4], 4, ["stage 1 has 2 of 4 workers online, and needs 2 to commit"]),
+        ([4, 0, 4], 4, ["stage 1 has 0 of 4 workers online, and needs 2 to commit"]),
         ([30, 9, 28], 30, ["stage 1 has 9 of 30 workers online, and the median stage has 28"]),
     ],
 )

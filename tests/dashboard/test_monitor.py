@@ -6,6 +6,7 @@ import threading
 from unittest import mock
 
 import pytest
+from tensorboard.backend.event_processing import plugin_event_accumulator
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 from tensorboard.util.tensor_util import make_ndarray
 
@@ -204,3 +205,11 @@ def test_event_log_recovers_from_a_truncation_at_any_offset(tmp_path):
         publish_records(tmp_path, records, start=2, dashboard=False)
         positions = [get_position(event) for event in read_events(path)]
         assert positions == [(0, 0), (1, 0), (1, 1), (1, 2), (2, 0)]
+
+
+def test_tensorboard_shows_no_deleted_or_repeated_step(tmp_path):
+    records = [*map(create_commit, range(4)), Rollback(2, 0.0)]
+    for _ in range(2):
+        publish_records(tmp_path, records, tensorboard=True)
+    reader = plugin_event_accumulator.EventAccumulator(str(tmp_path / "tensorboard"))
+    assert [event.step for event in reader.Reload().Tensors("train/loss")] == [0, 1]

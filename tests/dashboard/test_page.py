@@ -8,6 +8,7 @@ import msgspec
 import pytest
 from playwright.async_api import async_playwright, expect
 
+from stagewise.dashboard.history import LossCurve, LossPoint
 from stagewise.dashboard.server import serve_dashboard
 from stagewise.protocol.status import Stall
 from tests.dashboard.statuses import EVIDENCE, create_status
@@ -120,5 +121,19 @@ def test_page_gets_the_final_status_of_a_coordinator_that_exits_at_once():
             await expect(page.locator("#run-state")).to_have_text("finished")
             await expect(page.locator(".summary-value").first).to_have_text("1,000")
             await expect(page.locator("#notices")).to_be_empty()
+
+    asyncio.run(check_page())
+
+
+def test_page_of_a_paused_run_after_a_long_rollback():
+    status = create_status(state="paused", recent_steps=(), discarded_step_count=351)
+    curve = LossCurve(points=(LossPoint(0, 1, 5.0), LossPoint(49, 1, 3.0)))
+
+    async def check_page():
+        server = serve_dashboard(lambda: status, "127.0.0.1:0", lambda: curve)
+        async with server as url, open_page(url) as page:
+            await expect(page.locator("#run-details")).to_contain_text("351 steps rolled back")
+            await expect(page.locator("#loss-chart .point").first).to_contain_text("held-out loss")
+            await expect(page.locator("#worker-legend")).not_to_contain_text("training")
 
     asyncio.run(check_page())

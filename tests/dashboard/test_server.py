@@ -106,3 +106,17 @@ def test_idle_connection_is_closed(monkeypatch, sent):
             return reader.at_eof()
 
     assert asyncio.run(read_until_closed())
+
+
+def test_rollback_lowers_no_counter_and_keeps_the_time_of_progress():
+    def read_counters(status):
+        families = text_string_to_metric_families(send_request(status, "metrics")[1])
+        return [family.samples for family in families if family.type == "counter"]
+
+    rolled_back = create_status(step_count=0, discarded_step_count=50, leader_unix_time=7.0)
+    assert read_counters(rolled_back) == read_counters(create_status(step_count=50))
+    assert read_metrics(rolled_back)["stagewise_last_commit_timestamp_seconds",] == 7
+
+
+def test_coordinator_that_cannot_be_elected_is_no_leader():
+    assert read_metrics(create_status(is_current=False))["stagewise_leader",] == 0

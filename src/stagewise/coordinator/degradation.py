@@ -16,7 +16,8 @@ def find_worker_shortages(
         stages, eligible_counts, required_counts, strict=False
     ):
         live_count = stage.live_worker_count
-        if stage.stall_cause is not None or live_count in (0, eligible_count):
+        # A stage that is not loaded has no `min_count`.
+        if not min_count or stage.stall_cause is not None or live_count == eligible_count:
             continue
         shortage = f"stage {stage.stage_index} has {live_count} of {eligible_count} workers online"
         if live_count <= min_count:

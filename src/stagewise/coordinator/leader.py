@@ -8,6 +8,7 @@ from stagewise.coordinator.attempt import Attempt
 from stagewise.coordinator.deferred_records import DeferredRecords
 from stagewise.coordinator.health import POLL_SECONDS, HealthMonitor
 from stagewise.coordinator.placement import PlacementPlan, can_keep_two_copies, place_stages
+from stagewise.coordinator.public_text import hide_private_text
 from stagewise.coordinator.rebalancing import compute_typical_uplink
 from stagewise.coordinator.registry import WorkerRegistry
 from stagewise.coordinator.status import estimate_max_attempt_seconds, estimate_min_attempt_seconds
@@ -251,4 +252,4 @@ class Leader:
             return ""
         stall = self.find_stalls()[0]
         location = "the run" if stall.stage_index is None else f"stage {stall.stage_index}"
-        return f"waiting for {location}: {stall.cause}"
+        return f"waiting for {location}: {hide_private_text(stall.cause, self._peers.cluster)}"

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.leader import Leader
+from stagewise.coordinator.public_text import create_public_status
 from stagewise.coordinator.rollback import check_checkpoint_copies
 from stagewise.coordinator.status import create_run_status
 from stagewise.data.errors import DataError
@@ -135,6 +136,11 @@ class Coordinator:
         status = create_run_status(state, config, run_state, unix_time, stalls, reports)
         warnings = (*self._ledger.list_conflicts(), *leader.list_faults(), *status.warnings)
         return replace(status, warnings=warnings, leader_unix_time=leader.start_unix_time)
+
+    def get_public_status(self) -> RunStatus | None:
+        """Return the status for the dashboard, without addresses, credentials and paths."""
+        status = self.get_status()
+        return status and create_public_status(status, self._peers.cluster)
 
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer_name == "operator":

@@ -72,7 +72,9 @@ def create_run_status(
         step_seconds=step_seconds,
         validations=tuple(ledger.validations),
         verifier_machine_count=len(set(group_by_machine(ledger.topology.locations))) or None,
-        remaining_seconds=None if step_seconds is None else step_seconds * remaining_count,
+        remaining_seconds=None
+        if step_seconds is None or run_state == "diverged"
+        else step_seconds * remaining_count,
     )
 
 

@@ -23,8 +23,11 @@ def render_metrics(status: RunStatus | None, dropped_event_counts: Mapping[str, 
         ["output"],
         {(name,): count for name, count in dropped_event_counts.items()},
     )
-    metrics = [_create_gauge("leader", "1 if this coordinator leads.", status is not None), dropped]
+    is_leader = status is not None and status.is_current
+    metrics = [_create_gauge("leader", "1 if this coordinator leads.", is_leader), dropped]
     if status is not None:
+        if is_leader:  # Another coordinator's ledger can be empty, so its counters would fall.
+            metrics += _collect_counters(status)
         metrics += [*_collect_run(status), *_collect_stages(status), *_collect_last_step(status)]
         metrics += _collect_validation(status)
     return generate_latest(_FixedCollector(metrics))
@@ -45,13 +48,11 @@ def _collect_run(status: RunStatus) -> Iterator[Metric]:
     )
     yield _create_gauge("target_steps", "The step count of the full run.", status.target_step_count)
     yield _create_gauge("epoch", "The leadership epoch.", status.epoch)
-    evicted_count = sum(worker.state == "evicted" for worker in status.workers)
-    for name, description, value in (
-        ("committed_steps", "Committed steps.", status.committed_step_count),
-        ("refused_attempts", "Attempts that ended without a commit.", status.refused_attempt_count),
-        ("evictions", "Evicted workers.", evicted_count),
-    ):
-        yield _create_family(CounterMetricFamily, name, description, [], {(): value})
+    description = "The steps that the model has. A rollback lowers it."
+    yield _create_gauge("committed_steps_total", description, status.committed_step_count)
+    times = [step.unix_time for step in status.recent_steps[-1:]] or [status.leader_unix_time or 0]
+    description = "Time of the last commit or, if none is known, of the leader's start."
+    yield _create_gauge("last_commit_timestamp_seconds", description, times[0])
     for name, description, optional_value in (
         ("goodput", "Recently committed microbatches per second.", status.goodput),
         ("learning_rate", "The learning rate of the current step.", status.learning_rate),
@@ -61,6 +62,24 @@ def _collect_run(status: RunStatus) -> Iterator[Metric]:
     ):
         if optional_value is not None:
             yield _create_gauge(name, description, optional_value)
+
+
+def _collect_counters(status: RunStatus) -> Iterator[Metric]:
+    commit_count = status.committed_step_count + status.discarded_step_count
+    evicted_count = sum(worker.state == "evicted" for worker in status.workers)
+    for name, description, value in (
+        ("commits", "Commits, including those that a rollback deleted.", commit_count),
+        ("refused_attempts", "Attempts that ended without a commit.", status.refused_attempt_count),
+        ("evictions", "Evicted workers.", evicted_count),
+    ):
+        yield _create_family(CounterMetricFamily, name, description, [], {(): value})
+    yield _create_family(
+        CounterMetricFamily,
+        "audits",
+        "Repetitions of committed microbatches, including those that a rollback deleted.",
+        ["stage"],
+        {(str(stage.stage_index),): stage.audit_count for stage in status.stages},
+    )
 
 
 def _collect_stages(status: RunStatus) -> Iterator[Metric]:
@@ -76,13 +95,6 @@ def _collect_stages(status: RunStatus) -> Iterator[Metric]:
             for i in indices
             for state in typing.get_args(WorkerState)
         },
-    )
-    yield _create_family(
-        CounterMetricFamily,
-        "audits",
-        "Microbatches of committed steps that a second worker repeated.",
-        ["stage"],
-        {(str(stage.stage_index),): stage.audit_count for stage in status.stages},
     )
     stalled_indices = {stall.stage_index for stall in status.stalls}
     yield _create_family(
@@ -100,7 +112,6 @@ def _collect_last_step(status: RunStatus) -> Iterator[Metric]:
     step = status.recent_steps[-1]
     yield _create_gauge("loss", "The training loss of the last step.", step.loss)
     yield _create_gauge("admitted_microbatches", "Admitted in the last step.", step.admitted_count)
-    yield _create_gauge("last_commit_timestamp_seconds", "Time of the last commit.", step.unix_time)
     yield _create_family(
         GaugeMetricFamily,
         "phase_seconds",

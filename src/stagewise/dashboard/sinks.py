@@ -140,15 +140,32 @@ def _recover_event_log(path: Path) -> Position:
 @contextlib.contextmanager
 def open_tensorboard(directory: Path) -> Iterator[WriteEvent]:
     """Writes the scalars of each commit to an event file in `directory`."""
-    from tensorboard.summary import Writer
+    from tensorboard.compat.proto import event_pb2
+    from tensorboard.plugins.scalar.summary_v2 import scalar_pb
+    from tensorboard.summary.writer.event_file_writer import EventFileWriter
+
+    next_step = None
+
+    def discard_steps(first_step: int, unix_time: float) -> None:
+        """TensorBoard hides the earlier points from the step of a session's start."""
+        start = event_pb2.SessionLog(status=event_pb2.SessionLog.START)
+        writer.add_event(event_pb2.Event(wall_time=unix_time, step=first_step, session_log=start))
 
     def write_event(event: Event) -> None:
-        if event["event"] == "commit":
+        nonlocal next_step
+        if event["event"] == "rollback":
+            discard_steps(event["step_count"], event["unix_time"])
+        elif event["event"] == "commit":
+            step, unix_time = event["step"], event["unix_time"]
+            if step != next_step:  # A refilled ledger repeats its commits.
+                discard_steps(step, unix_time)
             for tag, value in get_scalars(event).items():
-                writer.add_scalar(tag, value, event["step"], wall_time=event["unix_time"])
-            writer.flush()
+                summary = scalar_pb(tag, value)
+                writer.add_event(event_pb2.Event(wall_time=unix_time, step=step, summary=summary))
+            next_step = step + 1
+        writer.flush()
 
-    with contextlib.closing(Writer(str(directory))) as writer:
+    with contextlib.closing(EventFileWriter(str(directory))) as writer:
         yield write_event
 
 

@@ -98,7 +98,7 @@ async def serve_coordinator(
                 name,
                 output_directory,
                 directory,
-                coordinator.get_status,
+                coordinator.get_public_status,
             )
         )
         await coordinator.run(

@@ -57,20 +57,25 @@ function drawChart(container, points, { label, minValue, maxValue, describePoint
       createSvgElement("title", {}, `Step ${formatCount(point.step)}: ${describePoint(point)}`),
     ),
   );
-  const children = [...valueAxis, ...stepAxis, ...drawMarks(getX, getY), ...hoverTargets];
+  const marks = drawMarks(getX, getY);
+  // Appending an element again moves it, so marks with a title end up above the hover targets.
+  const titledMarks = marks.filter((mark) => mark.querySelector("title"));
+  const children = [...valueAxis, ...stepAxis, ...marks, ...hoverTargets, ...titledMarks];
   container.replaceChildren(
     createSvgElement("svg", { role: "img", "aria-label": label }, ...children),
   );
 }
 
 // `markers` are the points of a second, sparse series.
-export function drawLineChart(container, points, { label, color, minValue, markers = [] }) {
+export function drawLineChart(container, points, settings) {
+  const { label, color, minValue, markers = [], markerLabel } = settings;
+  const describeValue = (name, value) => `${name.toLowerCase()} ${formatNumber(value, 4)}`;
   const values = [...points, ...markers].map((point) => point.values[0]);
   const options = {
     label,
     minValue: minValue ?? Math.min(...values),
     maxValue: Math.max(...values),
-    describePoint: (point) => formatNumber(point.values[0], 4),
+    describePoint: (point) => describeValue(label, point.values[0]),
   };
   drawChart(container, points, options, (getX, getY) => {
     const coordinates = points.map((point) => [getX(point.step), getY(point.values[0])]);
@@ -80,7 +85,11 @@ export function drawLineChart(container, points, { label, color, minValue, marke
       createSvgElement("path", { class: "line", d, style: { stroke: color } }),
       createSvgElement("circle", { cx, cy, r: 3, style: { fill: color } }),
       ...markers.map(({ step, values: [value] }) =>
-        createSvgElement("circle", { class: "point", cx: getX(step), cy: getY(value), r: 3 }),
+        createSvgElement(
+          "circle",
+          { class: "point", cx: getX(step), cy: getY(value), r: 3 },
+          createSvgElement("title", {}, `Step ${formatCount(step)}: ${describeValue(markerLabel, value)}`),
+        ),
       ),
     ];
   });

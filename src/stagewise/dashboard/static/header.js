@@ -40,7 +40,9 @@ function describeStatus({ state, stalls, warnings, committed_step_count: stepCou
 
 // `reply` is null if the last request failed. `displayed` is the reply that the panels show.
 function describeState(reply, displayed) {
-  if (displayed?.status.state === "finished") return { state: "finished", notices: [] };
+  if (displayed?.status.state === "finished" && displayed.is_closing) {
+    return { state: "finished", notices: [] };
+  }
   if (reply && reply === displayed && !reply.is_closing) return describeStatus(reply.status);
   const age = displayed ? [`The panels show the run at ${formatTime(displayed.unix_time)}.`] : [];
   const describeOutage = (state, heading, ...lines) => ({
@@ -70,6 +72,9 @@ function formatDetails({ status, unix_time }, isLive) {
     `run ${status.run_id}`,
     `${status.leader ?? "no leader"}, epoch ${status.epoch}`,
   ];
+  if (status.discarded_step_count) {
+    details.push(`${formatCount(status.discarded_step_count)} steps rolled back`);
+  }
   const commitTime = status.recent_steps.at(-1)?.unix_time;
   if (commitTime !== undefined) {
     const age = formatDuration(Math.max(1, Math.round(unix_time - commitTime)));

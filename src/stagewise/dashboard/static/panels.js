@@ -12,7 +12,7 @@ import {
   getElement,
   updateChildren,
 } from "./elements.js";
-import { WORKER_STATES } from "./workers.js";
+import { WORKER_STATES, getStateLabel } from "./workers.js";
 
 const OVERDUE_RATIO = 2;
 const SERIES_COLOR_COUNT = 7;
@@ -70,11 +70,11 @@ export function renderSummary(status) {
   updateChildren("summary", panels);
 }
 
-function createStage(stage, workers, stallCause) {
+function createStage(stage, workers, stallCause, runState) {
   const markers = workers.map(({ worker_id, name, state }) =>
     createElement("i", {
       class: `marker ${state}`,
-      title: `Worker ${worker_id}, ${WORKER_STATES[state].label}: ${name}`,
+      title: `Worker ${worker_id}, ${getStateLabel(state, runState)}: ${name}`,
       "data-worker-id": worker_id,
     }),
   );
@@ -108,15 +108,15 @@ export function renderStages(status) {
   const stages = status.stages.map((stage) => {
     const isInStage = (item) => item.stage_index === stage.stage_index;
     const stallCause = stage.stall_cause ?? status.stalls.find(isInStage)?.cause;
-    return createStage(stage, status.workers.filter(isInStage), stallCause);
+    return createStage(stage, status.workers.filter(isInStage), stallCause, status.state);
   });
   updateChildren("stages", stages);
   const auditCount = sumValues(status.stages.map((stage) => stage.audit_count));
   getElement("audit-count").textContent = `${formatCount(auditCount)} audits`;
-  const legend = Object.entries(WORKER_STATES).map(([state, { label, description }]) =>
+  const legend = Object.entries(WORKER_STATES).map(([state, { description }]) =>
     createLabelledMarker(
       { class: `marker ${state}` },
-      `${countWorkers(status, state)} ${label}`,
+      `${countWorkers(status, state)} ${getStateLabel(state, status.state)}`,
       description,
     ),
   );
@@ -126,7 +126,7 @@ export function renderStages(status) {
 export function renderLossChart({ status, loss_curve }) {
   const recentPoints = status.recent_steps.map(({ step, loss }) => ({ step, values: [loss] }));
   const curvePoints = loss_curve.points.map(([step, , loss]) => ({ step, values: [loss] }));
-  const isCurveLonger = curvePoints[0]?.step < recentPoints[0]?.step;
+  const isCurveLonger = curvePoints[0]?.step < (recentPoints[0]?.step ?? Infinity);
   const points =
     getElement("loss-range").value === "all" && isCurveLonger ? curvePoints : recentPoints;
   const markers = status.validations
@@ -134,6 +134,7 @@ export function renderLossChart({ status, loss_curve }) {
     .map(({ step_count, loss }) => ({ step: step_count, values: [loss] }));
   drawLineChart(getElement("loss-chart"), points, {
     markers,
+    markerLabel: "Held-out loss",
     label: "Training loss",
     color: "var(--accent)",
   });
@@ -174,7 +175,7 @@ export function renderTimeCharts(reply) {
     const otherSeconds = Math.max(0, (intervalSeconds.get(step) ?? 0) - sumValues(values));
     return { step, values: [...values, otherSeconds] };
   });
-  drawStackedChart(getElement("phase-chart"), points, { label: "Step time", series });
+  drawStackedChart(getElement("phase-chart"), points, { label: "Step latency", series });
   const totals = series.map((_, index) => sumValues(points.map((point) => point.values[index])));
   const legend = series.map(({ name, color }, index) => {
     const percentage = Math.round((100 * totals[index]) / (sumValues(totals) || 1));

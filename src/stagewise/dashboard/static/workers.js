@@ -20,6 +20,12 @@ export const WORKER_STATES = {
   evicted: { label: "evicted", description: "It is banned for the rest of the run" },
 };
 
+// In a run that does not train, a connected worker waits.
+export function getStateLabel(state, runState) {
+  const { label } = WORKER_STATES[state];
+  return runState === "training" ? label : label.replace("training", "waiting");
+}
+
 // A narrow screen has no header row, and shows `label` in the cell.
 function createNumberCell(label, content) {
   return createElement("td", { class: "number", "data-label": label }, content);
@@ -71,8 +77,9 @@ export function renderEvictions({ status, eviction_texts }) {
   );
 }
 
-function createVolunteerRow(worker) {
-  const { label, description } = WORKER_STATES[worker.state];
+function createVolunteerRow(worker, runState) {
+  const { description } = WORKER_STATES[worker.state];
+  const label = getStateLabel(worker.state, runState);
   const state = createLabelledMarker({ class: `marker ${worker.state}` }, label, description);
   return createElement(
     "tr",
@@ -88,14 +95,14 @@ function createVolunteerRow(worker) {
 }
 
 // An ID is exact, so that `67` does not also select the name `gpu-670`.
-function filterWorkers(workers, query) {
+function filterWorkers({ workers, state: runState }, query) {
   const idText = query.match(/^(?:worker\s*)?#?(\d+)$/)?.[1];
   const identified = workers.filter((worker) => worker.worker_id === Number(idText));
   if (identified.length) return identified;
   return workers.filter(
     ({ name, state }) =>
       query === state ||
-      ` ${WORKER_STATES[state].label} `.includes(` ${query} `) ||
+      ` ${getStateLabel(state, runState)} `.includes(` ${query} `) ||
       name.toLowerCase().includes(query),
   );
 }
@@ -104,10 +111,12 @@ export function renderVolunteers(status) {
   const query = getElement("worker-filter").value.trim().toLowerCase();
   const countCredits = (worker) =>
     worker.accepted_microbatch_count + worker.audited_microbatch_count;
-  const workers = filterWorkers(status.workers, query).sort(
+  const workers = filterWorkers(status, query).sort(
     (left, right) => countCredits(right) - countCredits(left),
   );
-  const rows = workers.slice(0, MAX_VOLUNTEER_ROW_COUNT).map(createVolunteerRow);
+  const rows = workers
+    .slice(0, MAX_VOLUNTEER_ROW_COUNT)
+    .map((worker) => createVolunteerRow(worker, status.state));
   if (workers.length > rows.length) {
     rows.push(
       createMessageRow(`${formatCount(workers.length - rows.length)} more. Use the filter.`),

@@ -1,0 +1,47 @@
+"""Removes addresses, credentials and paths from texts for volunteers and the dashboard. Pure.
+
+Causes and warnings quote the errors of libraries and other nodes, so they are filtered where they
+leave the trusted nodes, not where they are written.
+"""
+
+import re
+
+from msgspec.structs import replace
+
+from stagewise.config import ClusterConfig
+from stagewise.protocol.status import RunStatus
+from stagewise.transport.peers import get_node_addresses, parse_address
+
+REPLACEMENT = "[hidden]"
+_PRIVATE_PATTERNS = (
+    r"\w+://\S+",
+    r"\b\d{1,3}(\.\d{1,3}){3}(:\d+)?",
+    r"\[?(?<![\w:])(?=[0-9a-f:]*::|([0-9a-f]+:){7})[0-9a-f:]{3,}(%\w+)?(\]:\d+|\])?",
+    r"\b[a-z][\w.-]*:\d{2,5}\b",
+    r"(?<=')/[^']*(?=')",
+    r"(?<![\w/])/[^\s,;:)]+",
+)
+
+
+def hide_private_text(text: str, cluster: ClusterConfig) -> str:
+    hosts = {parse_address(address)[0] for address in get_node_addresses(cluster).values()}
+    hosts |= {re.sub(r".*(://|@)|[:/].*", "", endpoint) for endpoint in cluster.etcd_endpoints}
+    # A host may have the name of its node, which the text needs.
+    names = sorted(hosts - {"", *get_node_addresses(cluster)}, reverse=True)
+    host_patterns = [rf"(?<![\w-]){re.escape(name)}(?![\w-])" for name in names]
+    return re.sub("|".join((*_PRIVATE_PATTERNS, *host_patterns)), REPLACEMENT, text, flags=re.I)
+
+
+def create_public_status(status: RunStatus, cluster: ClusterConfig) -> RunStatus:
+    def hide_text(text: str) -> str:
+        return hide_private_text(text, cluster)
+
+    return replace(
+        status,
+        stalls=tuple(replace(stall, cause=hide_text(stall.cause)) for stall in status.stalls),
+        stages=tuple(
+            replace(stage, stall_cause=stage.stall_cause and hide_text(stage.stall_cause))
+            for stage in status.stages
+        ),
+        warnings=tuple(map(hide_text, status.warnings)),
+    )

@@ -1,0 +1,48 @@
+import json
+import urllib.request
+
+import pytest
+
+from stagewise.config import ClusterConfig
+from stagewise.coordinator.public_text import hide_private_text
+from tests.deployment.machines import Machines, wait_until
+
+CLUSTER = ClusterConfig(
+    verifiers=("v0.example.org:7410", "verifier-1:7410"),
+    etcd_endpoints=("http://user:password@ledger.example.org:2379",),
+)
+
+
+@pytest.mark.parametrize(
+    "secret",
+    [
+        *CLUSTER.etcd_endpoints,
+        *("ledger.example.org", "V0.example.org", "added.example.org:7410"),
+        *("192.0.2.7", "192.0.2.7:7410", "[2001:db8::7]:7410", "2001:db8::7", "/srv/run/blobs"),
+    ],
+)
+def test_secret_is_hidden(secret):
+    assert hide_private_text(f"verifier-1 at {secret} failed", CLUSTER) == (
+        "verifier-1 at [hidden] failed"
+    )
+
+
+def test_ordinary_cause_is_unchanged():
+    cause = "stage 3: 2 of 6 at 1.5 Mbit/s since 12:30:05. Lower verification.min_live_workers"
+    assert hide_private_text(cause, CLUSTER) == cause
+
+
+def test_dashboard_names_a_stopped_verifier_without_its_address(tmp_path):
+    settings = "monitoring.dashboard=true", "monitoring.dashboard_address=127.0.0.1:0"
+    with Machines(tmp_path, 2, *settings) as machines:
+        machines.start_nodes("coordinator-0")
+        url_file = tmp_path / "coordinator-0/logs/coordinator-0/dashboard.url"
+        wait_until(url_file.exists)
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+        def fetch_stalled_status():
+            with opener.open(url_file.read_text().strip() + "api/status") as response:
+                text = json.dumps(json.load(response))
+            return "cannot connect to verifier-1" in text and text
+
+        assert machines.verifier_addresses[1] not in wait_until(fetch_stalled_status)
