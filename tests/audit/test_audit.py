@@ -273,12 +273,16 @@ def test_contributions_lists_the_steps_of_a_worker(run):
 
 def test_launcher_of_one_machine_among_several_has_no_missing_blobs(run):
     shutil.rmtree(run.path / "nodes" / "verifier-1")
-    for path in run.find_copies(run.commit.routes):
-        path.unlink()
+    (path,) = run.find_copies(run.commit.routes)
+    content = path.read_bytes()
+    path.unlink()
     run.assert_audit(1, "no verifier has an intact copy")
     nodes = json.loads((run.path / "nodes.json").read_text())
     local_nodes = [node for node in nodes if node["name"] != "verifier-1"]
     (run.path / "nodes.json").write_text(json.dumps(local_nodes))
+    output = invoke_command("audit", run.path, expected_status=1)
+    assert "verifier-0 lacks" in output and "no verifier has" not in output
+    path.write_bytes(content)
     run.assert_audit(0, "The audit passed")
 
 

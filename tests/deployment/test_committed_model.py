@@ -88,7 +88,7 @@ def test_export_of_a_byte_model_generates_text(directory):
 
 def test_step_that_is_not_retained_lists_the_available_ones(directory):
     output = invoke_command("evaluate", directory / "run", "--step", 3, expected_status=1)
-    assert f"step 3 is not retained. Available steps: {CHECKPOINT_STEP}, " in output
+    assert f"step 3 is not retained. Available steps: 0, {CHECKPOINT_STEP}, " in output
 
 
 def test_damaged_copy_is_skipped_and_a_lost_blob_is_reported(directory, tmp_path):

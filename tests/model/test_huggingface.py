@@ -14,12 +14,14 @@ import transformers
 
 from stagewise.config import ModelConfig
 from stagewise.deployment.run_file import load_config
+from stagewise.files import replace_file
 from stagewise.model.errors import CheckpointError
 from stagewise.model.export import export_model, read_inherited_config
 from stagewise.model.huggingface import SUPPORTED_VALUES, load_checkpoint_weights, read_model_config
 from stagewise.model.layout import create_layout
 from stagewise.model.parity import check_parity
 from stagewise.model.reference import compute_token_losses
+from stagewise.model.repository import find_model_file
 
 SAMPLES = torch.randint(50, (2, 17), generator=torch.Generator().manual_seed(0))
 # Of the 4 frequencies, one is unscaled, one is interpolated and two are scaled.
@@ -203,6 +205,7 @@ def test_export_never_overwrites_and_a_failure_leaves_nothing(tmp_path, checkpoi
         ({"rope_scaling": {"type": "linear", "factor": 2.0}}, "rope_type = 'linear'"),
         ({"rope_parameters": {"rope_type": "yarn", "factor": 2.0}}, "rope_type = 'yarn'"),
         ({"rope_parameters": {"rope_type": "llama3"}}, "missing or invalid"),
+        ({"per_layer_config": {"3": {"skip": ["mlp"]}}}, "per_layer_config"),
         ({"head_dim": 16}, "head_dim = 16"),
         ({"quantization_config": {"bits": 4}}, "quantization_config"),
         ({"sliding_window": 8}, "sliding_window = 8"),
@@ -278,3 +281,26 @@ def test_failed_download_names_the_file_and_the_cause(monkeypatch, error):
     monkeypatch.setattr("huggingface_hub.hf_hub_download", mock.Mock(side_effect=error))
     with pytest.raises(CheckpointError, match=rf"its config\.json .* {type(error).__name__}"):
         read_model_config("example/absent")
+
+
+def test_setting_that_acts_only_in_the_last_layer_is_refused(checkpoint, monkeypatch):
+    layer_type = transformers.models.llama.modeling_llama.LlamaDecoderLayer
+    initialize_layer = layer_type.__init__
+
+    def initialize_with_other_scaling(layer, config, layer_idx):
+        initialize_layer(layer, config, layer_idx)
+        layer.self_attn.scaling *= 4 if layer_idx == 3 else 1
+
+    monkeypatch.setattr(layer_type, "__init__", initialize_with_other_scaling)
+    with pytest.raises(CheckpointError, match="token losses differ"):
+        check_parity(import_checkpoint(checkpoint)[0])
+
+
+def test_all_files_of_a_hub_model_come_from_one_commit(tmp_path, monkeypatch):
+    repository, commit = tmp_path / "models--example--model", "a" * 40
+    replace_file(repository / "refs" / "main", commit.encode())
+    replace_file(repository / "snapshots" / commit / "config.json", b"{}")
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(tmp_path))
+    monkeypatch.setattr("huggingface_hub.hf_hub_download", download := mock.Mock(return_value="a"))
+    find_model_file("example/model", "model.safetensors")
+    download.assert_called_once_with("example/model", "model.safetensors", revision=commit)

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import os
 import random
 import tracemalloc
 from types import SimpleNamespace
@@ -11,7 +12,7 @@ import pytest
 from stagewise.config import ClusterConfig, RunConfig
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.storage import ReadBlobChunk, StoreBlobs
-from stagewise.storage import blobs
+from stagewise.storage import blob_download, blob_progress, blobs
 from stagewise.storage.blob_id import get_blob_path
 from stagewise.storage.blobs import BlobStore, create_blob_id
 from stagewise.storage.errors import BlobUnavailableError
@@ -195,5 +196,55 @@ def test_large_blob_is_written_and_copied_in_bounded_memory(run_with_nodes, monk
         finally:
             tracemalloc.stop()
         assert len(read_blob(backup.directory, blob_id)) == 32 * 2**20
+
+    run_with_nodes(run_test)
+
+
+def delay_reads(node, wait_before_read):
+    read_file = node.host.disk.read_file
+
+    async def read_after_delay(name, offset, size):
+        await wait_before_read(offset)
+        return await read_file(name, offset, size)
+
+    node.host.disk.read_file = read_after_delay
+
+
+def test_source_that_hangs_during_a_download_is_replaced(run_with_nodes, monkeypatch):
+    monkeypatch.setattr(blob_download, "CHUNK_TIMEOUT_SECONDS", 2.0)
+    blob_id, data = create_blob(20 * CHUNK_BYTES)
+
+    async def run_test(owner, backup, other):
+        await owner.store.replicate_blobs({blob_id: data}, [], "verifier-1")
+        delay_reads(owner, lambda offset: asyncio.sleep(3600 if offset == CHUNK_BYTES else 0))
+        assert await other.store.fetch_blob(blob_id, "verifier-0") == data
+
+    run_with_nodes(run_test)
+
+
+def test_hung_backup_times_out_and_a_slow_one_does_not(run_with_nodes, monkeypatch):
+    monkeypatch.setattr(blob_progress, "PROGRESS_TIMEOUT_SECONDS", 2.0)
+    blob_id, data = create_blob(20 * CHUNK_BYTES)
+
+    async def run_test(owner, backup, other):
+        await owner.store.replicate_blobs({blob_id: data}, [], "verifier-1")
+        backup.store = backup.create_store()
+        delay_reads(backup, lambda offset: asyncio.sleep(0.15))
+        await owner.store.replicate_blobs({}, [blob_id], "verifier-1")
+        backup.host.disk.write_files = lambda files: asyncio.sleep(3600)
+        with pytest.raises(TimeoutError, match="verifier-1 made no progress"):
+            await owner.store.replicate_blobs(dict([create_blob(10)]), [], "verifier-1")
+
+    run_with_nodes(run_test)
+
+
+def test_scrub_finds_damage_that_the_page_cache_hides(run_with_nodes, monkeypatch):
+    blob_id, data = create_blob(5000)
+
+    async def run_test(owner, backup, other):
+        await owner.store.replicate_blobs({blob_id: data}, [], None)
+        monkeypatch.setattr(os, "posix_fadvise", lambda *_: damage_blob(owner, blob_id))
+        await owner.store.scrub_blobs()
+        assert not (owner.directory / get_blob_path(blob_id)).exists()
 
     run_with_nodes(run_test)

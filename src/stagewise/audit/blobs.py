@@ -18,12 +18,14 @@ from stagewise.codecs.errors import CodecError
 from stagewise.model.layout import create_layout
 from stagewise.protocol.records import BlobId
 from stagewise.storage.blob_id import BLOB_DIRECTORY, is_blob_id
+from stagewise.storage.blobs import CHUNK_BYTES
 from stagewise.storage.errors import LogDamagedError, RecordError
 from stagewise.storage.files import iterate_entries, read_checkpoint
 from stagewise.storage.ledger_state import LedgerState, StoredStage
 from stagewise.storage.sqlite_log import LedgerFile
 from stagewise.training.snapshot import rebuild_state
 from stagewise.training.state import StateError
+from stagewise.transport.disk import drop_page_cache
 
 MAX_REBUILD_ATTEMPTS = 5
 
@@ -48,13 +50,13 @@ class BlobAudit:
                 with suppress(FileNotFoundError):
                     byte_count += path.stat().st_size
                     file_count += 1
-                    if not path.name.endswith(blake3().update_mmap(path).hexdigest()):
+                    if damage := _find_damage(path):
                         self._damaged_paths.add(path)
-                        self._report.violations.append(f"{path} does not match its hash")
+                        self._report.violations.append(f"{path} {damage}")
         self._report.checks.append(f"files: {file_count} blobs, {byte_count / 1e6:.1f} MB")
 
     def check_presence(self, state: LedgerState) -> None:
-        """Check that every live blob exists, and that each holder has the current ones."""
+        """Check that every live blob exists, and that each holder has those of its stages."""
         missing = {
             blob_id: stage_index
             for stage_index in range(len(state.stages))
@@ -64,18 +66,21 @@ class BlobAudit:
         unreplicated = [
             (directory.name, stage_index, blob_id)
             for directory in self._directories
-            for stage_index, stage in enumerate(state.stages)
-            if stage is not None and directory.name in state.holders[stage_index]
-            for blob_id in (stage.snapshot, *stage.updates)
+            for stage_index, placement in enumerate(state.placements)
+            if directory.name in placement.holders
+            for blob_id in state.get_stage_blobs(stage_index)
             if not (directory / BLOB_DIRECTORY / blob_id).exists()
         ]
-        live = self._read_latest_state(state).get_live_blobs()
+        latest = self._read_latest_state(state)
+        live = latest.get_live_blobs()
         for blob_id, stage_index in missing.items():
             if self._is_complete and blob_id in live:
                 self._report.violations.append(
                     f"stage {stage_index}: no verifier has an intact copy of blob {blob_id}"
                 )
         for name, stage_index in sorted({item[:2] for item in unreplicated if item[2] in live}):
+            if name not in latest.placements[stage_index].holders:
+                continue
             findings = self._report.warnings if self._is_complete else self._report.violations
             findings.append(f"stage {stage_index}: {name} lacks a part of the committed state")
 
@@ -98,7 +103,7 @@ class BlobAudit:
 
     def check_weights(self, state: LedgerState) -> None:
         """Rebuild each stage from its snapshot and updates, and compare it with the ledger."""
-        if state.committed_step_count == 0:
+        if not any(state.stages):
             return
         skipped = [
             index for index in range(len(state.stages)) if not self._check_stage(state, index)
@@ -152,6 +157,21 @@ class BlobAudit:
                         latest.apply(entry.decode_record(), entry.hash)
                     state = latest
         return state
+
+
+def _find_damage(path: Path) -> str | None:
+    """Hash the file as the device has it. A memory map would turn a read error into SIGBUS."""
+    drop_page_cache(path)
+    hasher = blake3()
+    try:
+        with path.open("rb") as file:
+            while chunk := file.read(CHUNK_BYTES):
+                hasher.update(chunk)
+    except FileNotFoundError:
+        return None
+    except OSError as error:
+        return f"is unreadable: {error}"
+    return None if path.name.endswith(hasher.hexdigest()) else "does not match its hash"
 
 
 def _find_weight_violation(

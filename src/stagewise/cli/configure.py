@@ -38,7 +38,7 @@ def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
     Verifiers that `stagewise init --add-verifier` appended must be running, and join the run.
     """
     stored = run_directory.read_config()
-    config = load_config(overrides=overrides, base=stored)
+    config = load_config(overrides=overrides, base=stored, is_started=True)
     check_continuation(stored, config)
     _check_node_settings(stored, config)
     recorded = call_leader(run_directory, GetStatus(), RunStatus).settings

@@ -12,13 +12,19 @@ from rich.table import Table
 from stagewise.cli.formatting import create_console
 from stagewise.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, override_option
 from stagewise.config import RunConfig
+from stagewise.deployment.checkpoint_metadata import (
+    find_checkpoint_metadata,
+    has_started,
+    replace_checkpoint,
+    store_checkpoint_metadata,
+)
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.provisioning import provision_bundles
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_file import load_config
 from stagewise.deployment.run_update import prepare_update
 from stagewise.deployment.settings import format_value
-from stagewise.model.huggingface import has_tied_embeddings
+from stagewise.model.huggingface import check_checkpoint_weights, has_tied_embeddings
 
 NEW_DIRECTORY = click.Path(file_okay=False, path_type=Path)
 FIRST_PORTS = {"coordinators": 7400, "verifiers": 7410}
@@ -96,20 +102,27 @@ def command(
     base = _read_base_config(run_directory)
     if from_run:
         base = _export_initial_weights(RunDirectory(from_run), from_step, run_directory)
-    config = load_config(run_file, preset, overrides, base)
+    is_started = has_started(run_directory)
+    config = load_config(run_file, preset, overrides, base, is_started)
     if added_verifiers:
         hosts["verifiers"] = (*(hosts["verifiers"] or config.cluster.verifiers), *added_verifiers)
     for key, arguments in hosts.items():
         if arguments or not getattr(config.cluster, key):
             addresses = _complete_addresses(arguments or LOOPBACK_HOSTS[key], FIRST_PORTS[key])
             config = load_config(
-                overrides=[f"cluster.{key}={format_value(addresses)}"], base=config
+                overrides=[f"cluster.{key}={format_value(addresses)}"],
+                base=config,
+                is_started=is_started,
             )
     config = prepare_update(run_directory, config)
-    sampler = check_data(config)
+    metadata_location = find_checkpoint_metadata(run_directory, config)
+    if config.model.checkpoint and not is_started:
+        check_checkpoint_weights(config.model)
+    sampler = check_data(replace_checkpoint(config, metadata_location))
     run_id = provision_bundles(run_directory, config).run_id
+    store_checkpoint_metadata(run_directory, metadata_location)
     click.echo(f"Wrote {run_directory.run_file} and the bundles of run {run_id}.\n")
-    if config.model.checkpoint and has_tied_embeddings(config.model.checkpoint):
+    if metadata_location and has_tied_embeddings(metadata_location):
         added_count = config.model.vocabulary_size * config.model.hidden_size
         click.echo(
             "The checkpoint's embedding and output head are tied. They start equal and train "
@@ -191,7 +204,7 @@ def _format_next_steps(run_directory: RunDirectory, config: RunConfig) -> str:
     lines.append(f"  `stagewise init {directory}` again.")
     lines.append(f"- Copy each directory in {bundles} to its machine. Each holds the run's secret.")
     lines += [f"- Each coordinator must have {source.path}" for source in config.data.sources]
-    if config.model.checkpoint:
+    if config.model.checkpoint and run_directory.new_run_marker.exists():
         lines.append(f"- Each verifier must have access to {config.model.checkpoint}")
     lines.append("- Run `stagewise coordinator BUNDLE` or `stagewise verifier BUNDLE` there.")
     if run_directory.new_run_marker.exists():

@@ -73,7 +73,7 @@ def command(
     overrides += tuple(
         f"{SHORTHAND_KEYS[name]}={value}" for name, value in shorthands.items() if value is not None
     )
-    config = load_config(run_file, preset, overrides, base=existing)
+    config = load_config(run_file, preset, overrides, base=existing, is_started=True)
     # For `module:Class` adversaries. The nodes inherit the path.
     sys.path.append(str(Path.cwd()))
     for signal_number in STOP_SIGNALS:

@@ -45,6 +45,6 @@ def pass_run_directory(function: Callable[..., None]) -> Callable[..., None]:
 
 step_option = click.option(
     "--step",
-    type=click.IntRange(min=1),
+    type=click.IntRange(min=0),
     help="Use the retained checkpoint after this many committed steps. Default: the last commit.",
 )

@@ -28,7 +28,8 @@ def command(run_directory: RunDirectory, step_count: int | None, is_confirmed: b
     Settings, enrolments, evictions and strikes stay as they are now.
     """
     status, leader_context = _find_run(run_directory)
-    earlier = [step for step in (0, *status.retained_steps) if step < status.committed_step_count]
+    retained = (0, *status.retained_steps) if status.retains_initial_step else status.retained_steps
+    earlier = [step for step in retained if step < status.committed_step_count]
     listing = f"Retained earlier steps: {', '.join(map(str, earlier)) or 'none'}"
     if step_count is None:
         click.echo(listing)

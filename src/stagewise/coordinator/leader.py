@@ -5,8 +5,10 @@ import logging
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.attempt import Attempt
+from stagewise.coordinator.copies import list_missing_copies
 from stagewise.coordinator.deferred_records import DeferredRecords
 from stagewise.coordinator.health import POLL_SECONDS, HealthMonitor
+from stagewise.coordinator.initialization import create_initialization, find_checkpoint_conflicts
 from stagewise.coordinator.placement import PlacementPlan, can_keep_two_copies, place_stages
 from stagewise.coordinator.public_text import hide_private_text
 from stagewise.coordinator.rebalancing import compute_typical_uplink
@@ -101,8 +103,10 @@ class Leader:
         return stalls or ([stall] if stall else [])
 
     def list_faults(self) -> list[str]:
-        """Return the faults of the verifiers, including those whose stages have moved."""
-        return list(filter(None, map(self._health.find_fault, self._machines)))
+        """Return the faults of the verifiers, also after their stages moved, and missing copies."""
+        faults = filter(None, map(self._health.find_fault, self._machines))
+        reports = {name: self._health.get_report(name) for name in self._machines}
+        return [*faults, *list_missing_copies(self._ledger.state, reports.get)]
 
     def get_stage_report(self, stage_index: int) -> StageReport | None:
         placements = self._ledger.state.placements
@@ -145,6 +149,9 @@ class Leader:
                 self._config = self._ledger.state.resolve_config(self._config)
                 self._required_ledger_length = self._ledger.state.length
                 continue
+            if record := create_initialization(self._ledger.state, self._list_stage_reports()):
+                await self._ledger.append(record)
+                continue
             if (placements := self._find_new_placements()) is None:
                 if not self._registry.has_due_moves:
                     return
@@ -159,6 +166,8 @@ class Leader:
         """A record that changes what attempts depend on waits until none is open."""
         if self.deferred_records or self._find_new_placements():
             return not self._window
+        if create_initialization(self._ledger.state, self._list_stage_reports()):
+            return True
         if self._registry.has_due_moves:
             # The reports must include the strikes of the last attempt.
             return not self._window and self._has_current_reports(self._ledger.state.length)
@@ -192,6 +201,8 @@ class Leader:
         placements = self._ledger.state.placements
         if not placements:
             return [Stall(None, "waiting for the verifiers")]
+        if conflicts := find_checkpoint_conflicts(self._ledger.state, self._list_stage_reports()):
+            return conflicts
         causes = [self._find_stall_cause(index, item) for index, item in enumerate(placements)]
         stalls = [Stall(index, cause) for index, cause in enumerate(causes) if cause is not None]
         return stalls or [

@@ -64,6 +64,7 @@ def create_run_status(
         recent_steps=tuple(ledger.recent_steps),
         settings=ledger.settings,
         retained_steps=tuple(ledger.checkpoints),
+        retains_initial_step=ledger.retains_initial_step,
         discarded_step_count=ledger.discarded_step_count,
         warnings=() if run_state in ("starting", "finished") else tuple(shortages),
         learning_rate=compute_learning_rate(
@@ -124,7 +125,7 @@ def _create_stage_status(
         stage_index=stage_index,
         owner=placement.owner if placement else None,
         backup=placement.backup if placement else None,
-        weights_hash=stored.weights_hash if stored else None,
+        weights_hash=stored.weights_hash if stored and stored.version else None,
         live_worker_count=sum(state not in ("offline", "evicted") for state in states),
         active_worker_count=states.count("active"),
         stall_cause=stall_cause,

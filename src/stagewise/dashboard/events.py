@@ -9,6 +9,7 @@ from stagewise.protocol.records import (
     Commit,
     Enrolment,
     Eviction,
+    Initialization,
     InvitationBinding,
     Rebalance,
     Record,
@@ -80,6 +81,8 @@ def _get_record_fields(record: Record) -> list[dict[str, Any]]:
                 {"worker_id": w.worker_id, "stage_index": w.stage_index, "name": w.name}
                 for w in record.workers
             ]
+        case Initialization():
+            return [{"weights_hashes": [stage.weights_hash for stage in record.stages]}]
         case InvitationBinding():
             return [{"worker_id": worker_id} for worker_id in record.worker_ids.values()]
         case Revocation():

@@ -6,6 +6,7 @@ credentials/operator/  the run's secret
 ledger.sqlite          every record up to the step: data cursor, enrolments and evictions
 blobs/                 the weights, optimizer state and detector state of every stage
 invitations/           the IDs of the invitations
+checkpoint-metadata/   the configuration and the tokenizer of `model.checkpoint`
 launcher/              `local` only: the record of who attacks
 """
 
@@ -25,6 +26,7 @@ import msgspec
 
 from stagewise.config import ClusterConfig
 from stagewise.deployment.blob_transfer import transfer_blobs
+from stagewise.deployment.checkpoint_metadata import METADATA_DIRECTORY_NAME
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.exclusions import list_missing_evictions, split_invitation_ids
 from stagewise.deployment.provisioning import update_run_files
@@ -40,11 +42,12 @@ from stagewise.files import (
     sync_tree,
     write_json,
 )
+from stagewise.model.metadata import decode_checkpoint_metadata, write_checkpoint_metadata
 from stagewise.protocol.records import BlobId, Eviction, Pause, Record, Restore, Revocation
 from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import Entry, create_entry, encode_checked
 from stagewise.storage.errors import BlobUnavailableError, LogDamagedError
-from stagewise.storage.files import iterate_entries, read_state
+from stagewise.storage.files import iterate_entries, read_blob, read_state
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import MAX_BATCH_COUNT
 from stagewise.storage.settings import select_latest_config
@@ -240,7 +243,9 @@ def _copy_run_files(
     credentials = source.load_any_credentials()
     for name in (OPERATOR_NAME, *node_names):
         credentials.issue_credentials(name).save(output.get_credentials_directory(name))
-    for directory in filter(Path.exists, (source.invitations_directory, source.launcher_directory)):
+    metadata_directory = source.path / METADATA_DIRECTORY_NAME
+    directories = (source.invitations_directory, source.launcher_directory, metadata_directory)
+    for directory in filter(Path.exists, directories):
         shutil.copytree(directory, output.path / directory.name)
         sync_tree(output.path / directory.name)
     replace_file(output.run_file, run_file_content)
@@ -249,6 +254,9 @@ def _copy_run_files(
 def _update_run_file(backup: RunDirectory) -> None:
     """A node's run file lacks the settings and verifiers of each later `configure`."""
     state = read_state(backup.path)
+    if state.checkpoint_metadata and (data := read_blob(backup.path, state.checkpoint_metadata)):
+        files = decode_checkpoint_metadata(data)
+        write_checkpoint_metadata(backup.path / METADATA_DIRECTORY_NAME, files)
     config = select_latest_config(state.settings, backup.read_config())
     cluster = extend_cluster(config.cluster, state.verifiers)
     update_run_files(backup, msgspec.structs.replace(config, cluster=cluster))

@@ -6,19 +6,15 @@ import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
+from stagewise.deployment.blob_lease import lease_blobs
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.files import create_directory, sync_descriptor, sync_directory
-from stagewise.protocol.base import Done, RequestError
 from stagewise.protocol.records import BlobId
-from stagewise.protocol.storage import LeaseBlobs
 from stagewise.storage.blob_id import get_blob_path
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.errors import BlobUnavailableError
 from stagewise.transport.peers import Peers
 from stagewise.transport.system import create_host
-
-LEASE_SECONDS = 60.0
-LEASE_RENEWAL_SECONDS = 10.0
 
 
 async def transfer_blobs(
@@ -39,16 +35,6 @@ async def transfer_blobs(
     peers.add_verifiers(verifier_addresses)
     store = BlobStore(host, peers, OPERATOR_NAME, config)
 
-    async def lease_blobs(name: str) -> None:
-        with contextlib.suppress(OSError, RequestError):
-            async with asyncio.timeout(LEASE_RENEWAL_SECONDS):
-                await peers.call(name, LeaseBlobs(tuple(blob_ids), LEASE_SECONDS), Done)
-
-    async def renew_leases() -> None:
-        while True:
-            await asyncio.sleep(LEASE_RENEWAL_SECONDS)
-            await asyncio.gather(*map(lease_blobs, running_names))
-
     async def transfer_blob(blob_id: BlobId) -> None:
         """The store checks a copied file, and downloads one that is missing or damaged."""
         path = get_blob_path(blob_id)
@@ -58,13 +44,11 @@ async def transfer_blobs(
                 return await store.replicate_blobs({}, [blob_id], None)
         return await store.replicate_blobs({}, [blob_id], None)
 
-    renewal = asyncio.create_task(renew_leases())
     try:
-        await asyncio.gather(*map(lease_blobs, running_names))
-        for blob_id in blob_ids:
-            await transfer_blob(blob_id)
+        async with lease_blobs(peers, running_names, blob_ids):
+            for blob_id in blob_ids:
+                await transfer_blob(blob_id)
     finally:
-        renewal.cancel()
         peers.close()
 
 

@@ -24,6 +24,11 @@ from stagewise.data.checks import find_run_tokenizer
 from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
 from stagewise.data.tokenizer import Tokenizer
+from stagewise.deployment.checkpoint_metadata import (
+    METADATA_DIRECTORY_NAME,
+    fetch_checkpoint_metadata,
+    resolve_checkpoint,
+)
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
@@ -36,7 +41,9 @@ from stagewise.deployment.weight_sources import (
 from stagewise.model.errors import CheckpointError
 from stagewise.model.export import export_model, read_inherited_config
 from stagewise.model.layout import create_layout
+from stagewise.model.metadata import write_checkpoint_metadata
 from stagewise.model.reference import VALIDATION_BATCH_TOKENS, run_stage
+from stagewise.storage.errors import BlobUnavailableError
 
 DEFAULT_SAMPLE_COUNT = 256
 STAGING_ATTEMPT_COUNT = 5
@@ -49,7 +56,9 @@ class CommittedModel:
     """The master weights after `step` committed steps."""
 
     def __init__(self, config: RunConfig, weights: StagedWeights) -> None:
-        self.config = msgspec.structs.replace(config, model=weights.model)
+        checkpoint = config.model.checkpoint or weights.model.checkpoint
+        model = msgspec.structs.replace(weights.model, checkpoint=checkpoint)
+        self.config = msgspec.structs.replace(config, model=model)
         self.step = weights.stages[0].version
         self._weights = weights
 
@@ -123,7 +132,7 @@ class CommittedModel:
             extra_files={**files, PROVENANCE_FILE_NAME: json.dumps(provenance, indent=2).encode()},
         )
 
-    # The weights stay exportable after the initial checkpoint or the corpus has been deleted.
+    # The weights stay exportable after files outside the run have been deleted.
 
     def _find_tokenizer(self) -> Tokenizer | None:
         try:
@@ -139,7 +148,13 @@ class CommittedModel:
         try:
             return read_inherited_config(self.config.model)
         except CheckpointError as error:
-            logger.warning("The export lacks the context length of model.checkpoint (%s).", error)
+            logger.warning(
+                "This run began before release 0.5.0 and has no copy of the config.json of "
+                "model.checkpoint (%s). The export is a Llama model for up to "
+                "model.sequence_length tokens. To inherit the context length and any sliding "
+                "window, set model.checkpoint in run.toml to a directory with that file.",
+                error,
+            )
             return {}
 
 
@@ -160,6 +175,9 @@ def open_committed_model(
             except StageUnavailableError:
                 if remaining_count == 0:
                     raise
+        # The verifiers' metadata takes precedence over the run directory's.
+        for directory in (run_directory, RunDirectory(Path(staging))):
+            config = resolve_checkpoint(directory, config)
         yield CommittedModel(config, weights)
 
 
@@ -171,8 +189,17 @@ def _fetch_weights(
         if step is None or step > step_count or ledger.conflict:
             ledger.get_current_state(f"Or pass --step {step_count}." if step_count else "")
     try:
-        return link_weights(run_directory, ledger.state, step, staging)
+        weights = link_weights(
+            run_directory, ledger.state, step, staging, is_running=bool(ledger.running_names)
+        )
     except StageUnavailableError:
         if not ledger.running_names:
             raise
-    return asyncio.run(download_weights(run_directory, config, ledger, step, staging))
+        weights = asyncio.run(download_weights(run_directory, config, ledger, step, staging))
+    try:
+        files = fetch_checkpoint_metadata(run_directory, ledger)
+        write_checkpoint_metadata(staging / METADATA_DIRECTORY_NAME, files)
+    except BlobUnavailableError:
+        if not (run_directory.path / METADATA_DIRECTORY_NAME).is_dir():
+            raise
+    return weights

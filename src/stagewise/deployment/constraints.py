@@ -41,6 +41,8 @@ def check_continuation(existing: RunConfig, requested: RunConfig) -> None:
     """Refuse a configuration that cannot continue a run that started with `existing`."""
     existing_values = flatten_config(existing)
     for key, value in flatten_config(requested).items():
+        if key == "model.checkpoint" and value and existing_values[key]:
+            continue  # It may move. The other keys of `model` fix its shape.
         if key.startswith(FIXED_KEY_PREFIXES) and value != existing_values[key]:
             raise SettingError(
                 key,

@@ -34,8 +34,12 @@ def load_config(
     preset: str | None = None,
     overrides: Sequence[str] = (),
     base: RunConfig | None = None,
+    is_started: bool = False,
 ) -> RunConfig:
-    """Return the checked configuration, with absolute paths and the complete model shape."""
+    """Return the checked configuration, with absolute paths and the complete model shape.
+
+    `is_started` states that `base` is of a run that has started, whose checkpoint may be gone.
+    """
     explicit = read_settings(path) if path else {}
     for override in overrides:
         explicit = _merge_settings(explicit, _resolve_paths(parse_override(override), Path.cwd()))
@@ -44,12 +48,14 @@ def load_config(
         settings = _merge_settings(settings, read_settings(PRESET_DIRECTORY / f"{preset}.toml"))
     settings = _merge_settings(settings, explicit)
     config = convert_settings(settings)
+    is_known = base and is_started and base.model.checkpoint == config.model.checkpoint
+    known_model = base.model if base and is_known else None
     if config.model.checkpoint:
         config = convert_settings(_merge_settings(CHECKPOINT_DEFAULTS, settings))
-        model = _apply_checkpoint_shape(config.model, set(explicit.get("model", ())))
+        model = _apply_checkpoint_shape(config.model, set(explicit.get("model", ())), known_model)
         config = msgspec.structs.replace(config, model=model)
     check_relations(config)
-    if config.model.checkpoint:
+    if config.model.checkpoint and known_model is None:
         from stagewise.model.parity import check_parity
 
         check_parity(config.model)
@@ -155,14 +161,19 @@ def _resolve_paths(settings: Settings, base_directory: Path) -> Settings:
     return settings
 
 
-def _apply_checkpoint_shape(model: ModelConfig, explicit_keys: set[str]) -> ModelConfig:
-    """Fill in the shape. An explicit key that contradicts the checkpoint is refused."""
-    from stagewise.model.huggingface import check_checkpoint, read_model_config
+def _apply_checkpoint_shape(
+    model: ModelConfig, explicit_keys: set[str], known_model: ModelConfig | None
+) -> ModelConfig:
+    """Fill in the shape. An explicit key that contradicts a new checkpoint is refused."""
+    from stagewise.model.huggingface import CONFIG_KEYS, check_checkpoint, read_model_config
 
+    implicit_keys = CONFIG_KEYS.keys() - explicit_keys
+    if known_model is not None:
+        shape = {key: getattr(known_model, key) for key in implicit_keys}
+        return msgspec.structs.replace(model, **shape)
     try:
         shape = read_model_config(str(model.checkpoint))
-        implicit = {key: value for key, value in shape.items() if key not in explicit_keys}
-        model = msgspec.structs.replace(model, **implicit)
+        model = msgspec.structs.replace(model, **{key: shape[key] for key in implicit_keys})
         check_checkpoint(model)
     except CheckpointError as error:
         raise SettingError("model.checkpoint", model.checkpoint, str(error)) from error

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
 from stagewise.data.version import check_data_version
+from stagewise.deployment.checkpoint_metadata import resolve_checkpoint
 from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import detect_start
 from stagewise.deployment.errors import DeploymentError
@@ -28,7 +29,9 @@ def prepare_update(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
         previous = _remove_pending_verifiers(bundle, previous)
     try:
         check_continuation(previous, config)
-        _check_data_change(previous, config)
+        _check_data_change(
+            *(resolve_checkpoint(run_directory, item) for item in (previous, config))
+        )
     except (DeploymentError, DataError):
         if detect_start(run_directory):
             raise

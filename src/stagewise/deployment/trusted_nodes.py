@@ -16,6 +16,7 @@ from stagewise.config import RunConfig
 from stagewise.coordinator.node import Coordinator
 from stagewise.dashboard.monitor import run_monitor
 from stagewise.data.sampler import Sampler
+from stagewise.deployment.checkpoint_metadata import resolve_checkpoint
 from stagewise.deployment.constraints import check_continuation, check_relations
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.location import SystemLocator, locate_node
@@ -78,7 +79,7 @@ async def serve_coordinator(
     """Run until cancelled."""
     config, credentials = _load_node(run_directory, name)
     directory = run_directory.get_node_directory(name)
-    sampler = Sampler(config)
+    sampler = Sampler(resolve_checkpoint(run_directory, config))
     _check_origin(run_directory, name, credentials.run_id, config)
     host = create_host(directory, credentials, link)
     async with contextlib.AsyncExitStack() as stack:

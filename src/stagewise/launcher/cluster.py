@@ -26,6 +26,11 @@ from stagewise.dashboard.monitor import URL_FILE_NAME
 from stagewise.data.checks import check_data
 from stagewise.data.sampler import Sampler
 from stagewise.data.version import check_data_version
+from stagewise.deployment.checkpoint_metadata import (
+    find_checkpoint_metadata,
+    replace_checkpoint,
+    store_checkpoint_metadata,
+)
 from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import NoLeaderError, call_leader
 from stagewise.deployment.errors import DeploymentError
@@ -40,6 +45,7 @@ from stagewise.launcher.messages import NodeExited, NodeSpec, Role
 from stagewise.launcher.resources import lock_run_directory, reserve_addresses
 from stagewise.launcher.supervisor import Supervisor
 from stagewise.launcher.topology import create_node_specs, get_verifier_count
+from stagewise.model.huggingface import check_checkpoint_weights
 from stagewise.protocol.settings import get_shared_settings
 from stagewise.protocol.status import GetStatus, RunStatus
 from stagewise.storage.files import flush_ledger
@@ -198,18 +204,23 @@ class LocalCluster:
         self.config = replace(
             config, cluster=cluster, scheduling=scheduling, verification=verification
         )
+        metadata_location = find_checkpoint_metadata(run_directory, config)
+        data_config = replace_checkpoint(config, metadata_location)
         if existing:
             check_continuation(existing, self.config)
             _, state = read_longest_ledger(run_directory)
-            check_data_version(state.data, Sampler(config).version)
+            check_data_version(state.data, Sampler(data_config).version)
             if len(cluster.verifiers) > len(existing.cluster.verifiers):
                 check_verifier_addition(state, len(existing.cluster.verifiers))
             predecessors = (get_shared_settings(existing), state.settings)
             self.config = assign_revision(self.config, *predecessors)
         if existing is None or existing.data != config.data:
-            check_data(config)
+            check_data(data_config)
+        if existing is None and config.model.checkpoint:
+            check_checkpoint_weights(config.model)
         plan = extend_attack_plan(read_attack_plan(run_directory), self._attacks, config)
         credentials = provision_run(run_directory, self.config)
+        store_checkpoint_metadata(run_directory, metadata_location)
         write_attack_plan(run_directory, plan)
         run_directory.nodes_file.unlink(missing_ok=True)
         run_directory.summary_file.unlink(missing_ok=True)

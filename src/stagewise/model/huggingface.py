@@ -23,7 +23,12 @@ import safetensors
 from stagewise.config import ModelConfig
 from stagewise.model.errors import CheckpointError
 from stagewise.model.layout import EMBEDDING_NAME, HEAD_NAME, StageLayout, create_layout
-from stagewise.model.repository import find_model_file, read_model_json
+from stagewise.model.repository import (
+    compute_model_fingerprint,
+    find_model_file,
+    has_hub_file,
+    read_model_json,
+)
 
 if TYPE_CHECKING:
     from torch import Tensor
@@ -61,6 +66,7 @@ SUPPORTED_VALUES: dict[str, tuple[Any, ...]] = {
     "partial_rotary_factor": (None, 1.0),
     "quantization_config": (None,),
     "transformers_weights": (None,),
+    "per_layer_config": (None, {}),
 }
 WEIGHTS_FILE_NAME = "model.safetensors"
 INDEX_FILE_NAME = "model.safetensors.index.json"
@@ -86,7 +92,8 @@ def _parse_checkpoint_config(checkpoint: str) -> PreTrainedConfig:
     # The copy is plain UTF-8. `transformers` refuses a file with a byte-order mark.
     with tempfile.TemporaryDirectory() as directory:
         stored = read_model_json(checkpoint, path.name) or {}
-        _check_supported_values(checkpoint, {"model_type": stored.get("model_type")})
+        keys = ("model_type", "per_layer_config")
+        _check_supported_values(checkpoint, {key: stored.get(key) for key in keys})
         Path(directory, path.name).write_text(json.dumps(stored))
         try:
             config = transformers.AutoConfig.from_pretrained(directory, trust_remote_code=False)
@@ -132,11 +139,37 @@ def get_checkpoint_fields(model: ModelConfig) -> dict[str, Any]:
     return fields | {"key_value_head_count": model.key_value_head_count or model.head_count}
 
 
+def check_checkpoint_weights(model: ModelConfig) -> None:
+    """Raises `CheckpointError` for unusable weight files. It downloads no weights from the hub."""
+    checkpoint = str(model.checkpoint)
+    if Path(checkpoint).expanduser().is_dir():
+        for index in range(model.stage_count):
+            for _ in _read_tensors(create_layout(model, index)):
+                pass
+    elif not any(has_hub_file(checkpoint, name) for name in (WEIGHTS_FILE_NAME, INDEX_FILE_NAME)):
+        raise _create_missing_weights_error(checkpoint, WEIGHTS_FILE_NAME)
+
+
 def load_checkpoint_weights(layout: StageLayout) -> Tensor:
     """Returns the stage's flat float32 weights from `layout.model.checkpoint`."""
     import torch
 
     check_checkpoint(layout.model)
+    flat = torch.empty(layout.parameter_count, dtype=torch.float32)
+    views = layout.split(flat)
+    for name, tensor in _read_tensors(layout):
+        if not views[name].copy_(tensor).isfinite().all():
+            raise CheckpointError(f"{layout.model.checkpoint}: {name} contains NaN or infinity")
+    return flat
+
+
+def compute_checkpoint_fingerprint(checkpoint: str) -> str:
+    """Returns a value that is equal on two machines only if they read the same weights."""
+    load_checkpoint_config(checkpoint)  # For a hub model, this selects the commit.
+    return compute_model_fingerprint(checkpoint, set(_read_tensor_file_names(checkpoint).values()))
+
+
+def _read_tensors(layout: StageLayout) -> Iterator[tuple[str, Tensor]]:
     checkpoint = str(layout.model.checkpoint)
     file_names = _read_tensor_file_names(checkpoint)
     # A file stores a tied matrix under either name, or under both.
@@ -145,19 +178,23 @@ def load_checkpoint_weights(layout: StageLayout) -> Tensor:
     _check_tensor_names(
         layout.model, set(file_names) | (tied_names if stored_tied_names else set())
     )
-    flat = torch.empty(layout.parameter_count, dtype=torch.float32)
-    for name, view in layout.split(flat).items():
+    for name, shape in layout.shapes.items():
         stored_name = name if name in file_names else min(stored_tied_names)
         with _open_weights_file(checkpoint, file_names[stored_name]) as file:
             tensor = file.get_tensor(stored_name)
-        if tensor.shape != view.shape or not tensor.is_floating_point():
+        if tuple(tensor.shape) != tuple(shape) or not tensor.is_floating_point():
             raise CheckpointError(
                 f"{checkpoint}: {stored_name} is {tensor.dtype} of shape {tuple(tensor.shape)}, "
-                f"expected floating point of shape {tuple(view.shape)}"
+                f"expected floating point of shape {tuple(shape)}"
             )
-        if not view.copy_(tensor).isfinite().all():
-            raise CheckpointError(f"{checkpoint}: {stored_name} contains NaN or infinity")
-    return flat
+        yield name, tensor
+
+
+def _create_missing_weights_error(checkpoint: str, file_name: str) -> CheckpointError:
+    return CheckpointError(
+        f"{checkpoint} has no {file_name}. Only safetensors weights are read: convert other "
+        "formats with save_pretrained() of transformers."
+    )
 
 
 def _read_settings(checkpoint: str) -> dict[str, Any]:
@@ -221,10 +258,7 @@ def _check_tensor_names(model: ModelConfig, stored_names: set[str]) -> None:
 def _open_weights_file(checkpoint: str, file_name: str) -> Iterator[Any]:
     path = find_model_file(checkpoint, file_name)
     if path is None:
-        raise CheckpointError(
-            f"{checkpoint} has no {file_name}. Only safetensors weights are read: convert other "
-            "formats with save_pretrained() of transformers."
-        )
+        raise _create_missing_weights_error(checkpoint, file_name)
     try:
         with safetensors.safe_open(path, framework="pt") as file:
             yield file

@@ -1,8 +1,9 @@
 """Checks that the stage model computes the same function as `transformers` for a checkpoint.
 
 A list of unsupported keys cannot be complete: `config.json` may hold any key, and releases of
-`transformers` add new ones, such as `is_causal`. Both implementations therefore run a narrow,
-shallow model with random weights and all other settings of the checkpoint.
+`transformers` add new ones, such as `is_causal`. Both implementations therefore run a narrow
+model with random weights and all other settings of the checkpoint: two layers on a long sequence,
+and all layers on a short one.
 """
 
 import copy
@@ -18,15 +19,22 @@ from stagewise.model.layout import create_layout
 from stagewise.model.reference import compute_token_losses
 
 MAX_TOKEN_COUNT = 4096
+SHALLOW_LAYER_COUNT = 2
+FULL_DEPTH_TOKEN_COUNT = 256
 LOSS_TOLERANCE = 0.01
 """In nats, for each token. Rounding causes differences of about 1e-5."""
 
 
-@torch.no_grad()
 def check_parity(model: ModelConfig) -> None:
     """Raises `CheckpointError` if the token losses of the two implementations differ."""
+    _compare_losses(model, SHALLOW_LAYER_COUNT, MAX_TOKEN_COUNT)
+    _compare_losses(model, model.layer_count, FULL_DEPTH_TOKEN_COUNT)
+
+
+@torch.no_grad()
+def _compare_losses(model: ModelConfig, layer_count: int, max_token_count: int) -> None:
     sizes = {
-        "layer_count": 2,
+        "layer_count": layer_count,
         "hidden_size": 2 * model.hidden_size // model.head_count,
         "intermediate_size": 32,
         "head_count": 2,
@@ -44,7 +52,7 @@ def check_parity(model: ModelConfig) -> None:
     for parameter in original.parameters():
         if parameter.ndim == 2:
             parameter.normal_(std=parameter.shape[1] ** -0.5, generator=generator)
-    sample_shape = (1, min(model.sequence_length, MAX_TOKEN_COUNT) + 1)
+    sample_shape = (1, min(model.sequence_length, max_token_count) + 1)
     samples = torch.randint(reduced.vocabulary_size, sample_shape, generator=generator)
     logits = original(samples[:, :-1], use_cache=False)[0]
     expected = torch.nn.functional.cross_entropy(logits.mT, samples[:, 1:], reduction="none")

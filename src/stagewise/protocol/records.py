@@ -87,6 +87,23 @@ class Placement(msgspec.Struct, frozen=True):
     backup: str | None
     """None only in a run that is configured with a single verifier."""
 
+    @property
+    def holders(self) -> tuple[str, ...]:
+        return (self.owner, self.backup) if self.backup else (self.owner,)
+
+
+class InitialStage(msgspec.Struct, frozen=True):
+    """The state of one stage before the first step."""
+
+    weights_hash: str
+    replica_hash: str
+    snapshot: BlobId
+    holders: tuple[str, ...]
+    checkpoint_fingerprint: str = ""
+    """Identifies the revision of `model.checkpoint` that the verifier read."""
+    checkpoint_metadata: BlobId | None = None
+    """For stage 0, the encoded configuration and tokenizer files of `model.checkpoint`."""
+
 
 class StageCommit(msgspec.Struct, frozen=True):
     """The state of one stage after a committed step."""
@@ -220,6 +237,12 @@ class Assignment(Record, frozen=True):
     placements: tuple[Placement, ...]
 
 
+class Initialization(Record, frozen=True):
+    """The stages have stored step 0, so no node reads `model.checkpoint` again."""
+
+    stages: tuple[InitialStage, ...]
+
+
 class Pause(Record, frozen=True):
     """The operator paused or resumed the run."""
 
@@ -300,6 +323,7 @@ AnyRecord = (
     | Enrolment
     | Eviction
     | Assignment
+    | Initialization
     | Pause
     | Commit
     | Refusal

@@ -101,6 +101,8 @@ class RunStatus(Message, frozen=True):
     """When `leader` took the lead. None if the status does not come from it."""
     validations: tuple[Validation, ...] = ()
     """Oldest first. Those of a long run are subsampled."""
+    retains_initial_step: bool = True
+    """Whether a rollback can return to step 0."""
     verifier_machine_count: int | None = None
     """With 1, the loss of that machine loses the run. None until an epoch has recorded it."""
 

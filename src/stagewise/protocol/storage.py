@@ -142,12 +142,26 @@ class BlobChunk(Message, frozen=True):
         return len(self.data)
 
 
+class GetBlobProgress(Message, frozen=True):
+    """To a verifier that handles a long request for `blob_ids`. The reply is `BlobProgress`."""
+
+    blob_ids: tuple[BlobId, ...]
+
+
+class BlobProgress(Message, frozen=True):
+    """`chunk_count` changes whenever the verifier checks, downloads or writes one of the chunks."""
+
+    chunk_count: int
+
+
 class LeaseBlobs(Message, frozen=True):
     """Operator to verifier: delete none of `blob_ids` for `seconds`. The reply is `Done`."""
 
     blob_ids: tuple[BlobId, ...]
     seconds: float
+    lease_id: str = ""
+    """A later request with the same ID replaces this one."""
 
 
 MIRROR_REQUESTS = (GetMirrorStatus, RequestPromise, AppendEntries, ReadEntries, GetLedgerState)
-BLOB_REQUESTS = (StoreBlobs, ReadBlobChunk, LeaseBlobs)
+BLOB_REQUESTS = (StoreBlobs, ReadBlobChunk, GetBlobProgress, LeaseBlobs)

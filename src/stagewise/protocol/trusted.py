@@ -15,7 +15,14 @@ import enum
 import msgspec
 
 from stagewise.protocol.base import Message
-from stagewise.protocol.records import AttemptId, BlobId, EvictionDecision, Hop, StageCommit
+from stagewise.protocol.records import (
+    AttemptId,
+    BlobId,
+    EvictionDecision,
+    Hop,
+    InitialStage,
+    StageCommit,
+)
 from stagewise.protocol.status import WorkerState
 
 
@@ -180,6 +187,8 @@ class StageReport(msgspec.Struct, frozen=True):
     is_loaded: bool = False
     required_worker_count: int = 0
     """The stage stalls with fewer live workers."""
+    initial: InitialStage | None = None
+    """The stored state of step 0, until the ledger has it."""
 
 
 class Capacity(msgspec.Struct, frozen=True):
@@ -190,6 +199,8 @@ class Capacity(msgspec.Struct, frozen=True):
     free_disk_bytes: int
     stored_bytes: dict[int, int]
     """By stage index, the size of the live blobs that the disk already has."""
+    missing_blobs: dict[int, list[BlobId]] = msgspec.field(default_factory=dict)
+    """By index of a stage that the verifier holds, the live blobs that the disk lacks."""
 
 
 class VerifierReport(Message, frozen=True):

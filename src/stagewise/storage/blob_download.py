@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections import deque
+from collections import Counter, deque
 from collections.abc import AsyncGenerator, Iterable
 from itertools import count
 
@@ -13,25 +13,41 @@ from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import BlobId
 from stagewise.protocol.storage import BlobChunk, ReadBlobChunk
 from stagewise.storage.blob_id import get_blob_path
+from stagewise.storage.blob_progress import (
+    PROGRESS_TIMEOUT_SECONDS,
+    cancel_tasks,
+    wait_with_progress,
+)
 from stagewise.storage.errors import BlobUnavailableError
+from stagewise.transport.connection import MIN_BYTES_PER_TICK
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers, get_verifier_addresses
 
 CHUNK_WINDOW = 8
 """Chunk requests in flight: 32 MiB fills 10 Gbit/s at a round trip of 27 ms."""
+CHUNK_TIMEOUT_SECONDS = PROGRESS_TIMEOUT_SECONDS / 3
+"""A receiver replaces a hung source before the receiver itself counts as hung."""
 
 
 class BlobDownloader:
     """A file appears only if its content has the hash in its name."""
 
     def __init__(
-        self, host: Host, peers: Peers, name: str, cluster: ClusterConfig, chunk_bytes: int
+        self,
+        host: Host,
+        peers: Peers,
+        name: str,
+        cluster: ClusterConfig,
+        chunk_bytes: int,
+        progress: Counter[BlobId],
     ) -> None:
         self._host = host
         self._peers = peers
         self._name = name
         self._failover_seconds = cluster.failover_seconds
         self._chunk_bytes = chunk_bytes
+        self._pending_counts: Counter[str] = Counter()
+        self._progress = progress
 
     async def download_blob(self, blob_id: BlobId, source: str | None) -> None:
         """Try `source`, and then all verifiers at once, so that no silent one delays the copy.
@@ -57,8 +73,31 @@ class BlobDownloader:
         raise BlobUnavailableError(f"no reachable verifier has an intact copy of blob {blob_id}")
 
     def _request_chunk(self, name: str, blob_id: BlobId, offset: int) -> asyncio.Task[BlobChunk]:
-        request = ReadBlobChunk(blob_id, offset)
-        return asyncio.create_task(self._peers.call(name, request, BlobChunk, "blob-chunks"))
+        return asyncio.create_task(self._fetch_chunk(name, ReadBlobChunk(blob_id, offset)))
+
+    async def _fetch_chunk(self, name: str, request: ReadBlobChunk) -> BlobChunk:
+        """Raises `TimeoutError` if neither this reply nor those before it are arriving."""
+        connection = await self._peers.get_connection(name, "blob-chunks")
+        # Later requests can overtake this one, but their replies must not hide a hung read.
+        ahead_bytes = (self._pending_counts[name] + 2 * CHUNK_WINDOW) * self._chunk_bytes
+        counted_bytes = connection.received_byte_count
+        max_bytes = counted_bytes + ahead_bytes
+
+        async def get_progress() -> int:
+            nonlocal counted_bytes
+            if min(connection.received_byte_count, max_bytes) >= counted_bytes + MIN_BYTES_PER_TICK:
+                counted_bytes = connection.received_byte_count
+                self._progress[request.blob_id] += 1
+            return counted_bytes
+
+        self._pending_counts[name] += 1
+        try:
+            reply = connection.call(request, BlobChunk)
+            return await wait_with_progress(
+                reply, get_progress, "a download", CHUNK_TIMEOUT_SECONDS
+            )
+        finally:
+            self._pending_counts[name] -= 1
 
     async def _receive_chunks(
         self, name: str, blob_id: BlobId, first_request: asyncio.Task[BlobChunk]
@@ -72,6 +111,7 @@ class BlobDownloader:
                 while not is_last and len(window) < CHUNK_WINDOW:
                     window.append(self._request_chunk(name, blob_id, next(offsets)))
                 hasher.update(chunk)  # A thread would first wait behind the checks of a step.
+                self._progress[blob_id] += 1
                 yield chunk
         except (OSError, RequestError) as error:
             raise BlobUnavailableError(f"{name}: {error}") from None
@@ -79,18 +119,6 @@ class BlobDownloader:
             cancel_tasks(window)
         if not blob_id.endswith(hasher.hexdigest()):
             raise BlobUnavailableError(f"the copy of blob {blob_id} on {name} is damaged")
-
-
-def consume_outcome(task: asyncio.Task) -> None:
-    """Prevent the warning about an exception that no waiter retrieves."""
-    if not task.cancelled():
-        task.exception()
-
-
-def cancel_tasks(tasks: Iterable[asyncio.Task]) -> None:
-    for task in tasks:
-        task.cancel()
-        task.add_done_callback(consume_outcome)
 
 
 async def _wait_for_first(tasks: Iterable[asyncio.Task], timeout: float | None) -> bool:

@@ -9,7 +9,7 @@ hold a few chunks in memory.
 import asyncio
 import logging
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import (
     AsyncIterator,
     Awaitable,
@@ -28,15 +28,28 @@ from stagewise.config import RunConfig
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import BlobId
-from stagewise.protocol.storage import BlobChunk, LeaseBlobs, ReadBlobChunk, StoreBlobs
+from stagewise.protocol.storage import (
+    BlobChunk,
+    BlobProgress,
+    GetBlobProgress,
+    LeaseBlobs,
+    ReadBlobChunk,
+    StoreBlobs,
+)
 from stagewise.storage.blob_buffer import BlobBuffer
-from stagewise.storage.blob_download import BlobDownloader, cancel_tasks, consume_outcome
+from stagewise.storage.blob_download import BlobDownloader
 from stagewise.storage.blob_id import (
     BLOB_DIRECTORY,
     get_blob_expiry,
     get_blob_path,
     is_blob_id,
     is_blob_intact,
+)
+from stagewise.storage.blob_progress import (
+    call_with_progress,
+    cancel_tasks,
+    consume_outcome,
+    wait_with_progress,
 )
 from stagewise.storage.errors import BlobUnavailableError
 from stagewise.storage.footprint import BACKGROUND_BYTES_PER_SECOND
@@ -78,11 +91,16 @@ class BlobStore:
         self._host = host
         self._peers = peers
         self._name = name
-        self._downloader = BlobDownloader(host, peers, name, config.cluster, CHUNK_BYTES)
+        self._progress: Counter[BlobId] = Counter()
+        """The chunks that were checked or downloaded."""
+        self._downloader = BlobDownloader(
+            host, peers, name, config.cluster, CHUNK_BYTES, self._progress
+        )
         self._intact: set[BlobId] = set()
         self._outgoing: dict[BlobId, Buffer] = {}
         """New blobs that a backup may pull before they are on this disk."""
-        self._lease_deadlines: dict[BlobId, float] = {}
+        self._leases: dict[str, tuple[float, tuple[BlobId, ...]]] = {}
+        """The deadline and the blobs, by lease ID."""
         self._repairs: dict[BlobId, asyncio.Task[None]] = {}
         self._last_write_time = self._background_time = -math.inf
         self._background_ids: set[BlobId] = set()
@@ -97,9 +115,11 @@ class BlobStore:
                     return Done()
                 case ReadBlobChunk():
                     return await self._read_chunk(message)
+                case GetBlobProgress():
+                    return BlobProgress(sum(self._progress[key] for key in message.blob_ids))
                 case LeaseBlobs():
                     deadline = asyncio.get_running_loop().time() + message.seconds
-                    self._lease_deadlines |= dict.fromkeys(message.blob_ids, deadline)
+                    self._leases[message.lease_id] = deadline, message.blob_ids
                     return Done()
         except BlobUnavailableError as error:
             raise RequestError(BLOB_MISSING_CODE, str(error)) from None
@@ -132,8 +152,13 @@ class BlobStore:
             task.add_done_callback(lambda _: consume_outcome(self._repairs.pop(blob_id)))
         await asyncio.shield(self._repairs[blob_id])
 
-    async def write_in_background(self, expiry: int, parts: Iterator[Buffer]) -> BlobId:
-        """Store a blob between the writes of steps. `parts` runs in a thread."""
+    async def write_in_background(
+        self, expiry: int, parts: Iterator[Buffer], expected_id: BlobId = ""
+    ) -> BlobId:
+        """Store a blob between the writes of steps. `parts` runs in a thread.
+
+        The write counts as progress of `expected_id`.
+        """
         hasher = blake3()
 
         def hash_next_part() -> Buffer:
@@ -143,6 +168,7 @@ class BlobStore:
         async def generate_parts() -> AsyncIterator[Buffer]:
             while part := await self._host.run_blocking(hash_next_part):
                 await self._yield_to_foreground(len(part))
+                self._progress[expected_id] += 1
                 yield part
 
         def get_blob_id() -> BlobId:
@@ -185,15 +211,17 @@ class BlobStore:
     async def collect_garbage(self, state: LedgerState) -> None:
         """Delete the blobs that `state` does not name and that no later record can introduce."""
         stored = await self._list_blobs()
-        now, leases = asyncio.get_running_loop().time(), self._lease_deadlines.items()
-        self._lease_deadlines = {key: deadline for key, deadline in leases if deadline > now}
-        live = state.get_live_blobs().union(self._lease_deadlines)
+        now = asyncio.get_running_loop().time()
+        self._leases = {key: lease for key, lease in self._leases.items() if lease[0] > now}
+        live = state.get_live_blobs().union(*(blob_ids for _, blob_ids in self._leases.values()))
         garbage = [
             blob_id
             for blob_id in stored
             if blob_id not in live and get_blob_expiry(blob_id) < state.attempt_count
         ]
         self._intact.intersection_update(stored)
+        for blob_id in self._progress.keys() - {*stored, *live, *self._repairs}:
+            del self._progress[blob_id]
         await self._delete_blobs(garbage)
 
     async def scrub_blobs(self) -> None:
@@ -227,7 +255,7 @@ class BlobStore:
     async def _check_stored_blob(
         self, blob_id: BlobId, consumer: ChunkConsumer | None = None
     ) -> bool:
-        """Hash the file in chunks, and delete it if it is damaged."""
+        """Hash the file as the device has it, and delete it if it is damaged."""
 
         def process_chunk(chunk: bytes) -> None:
             hasher.update(chunk)
@@ -235,11 +263,13 @@ class BlobStore:
                 consumer.append_chunk(chunk)
 
         hasher = blake3()
+        await self._host.disk.drop_cache(get_blob_path(blob_id))
         for offset in count(0, CHUNK_BYTES):
             chunk = await self._read_file(blob_id, offset, CHUNK_BYTES)
             if chunk is None:
                 return False
             await self._host.run_blocking(process_chunk, chunk)
+            self._progress[blob_id] += 1
             if len(chunk) < CHUNK_BYTES:
                 break
         return await self._record_check(blob_id, blob_id.endswith(hasher.hexdigest()))
@@ -284,7 +314,7 @@ class BlobStore:
         self._outgoing.update(pulled)
         try:
             request = StoreBlobs(self._name, inline, (*pulled, *old))
-            await self._peers.call(backup, request, Done, "blobs")
+            await call_with_progress(self._peers, backup, request, Done, request.required)
         except RequestError as error:
             if error.code == BLOB_MISSING_CODE:
                 raise BlobUnavailableError(f"{backup}: {error}") from None
@@ -317,9 +347,15 @@ class BlobStore:
         return BlobChunk(memoryview(data))
 
     async def _run_repair(self, blob_id: BlobId, source: str | None) -> None:
-        if not await self._check_stored_blob(blob_id):
-            await self._downloader.download_blob(blob_id, source)
-            self._intact.add(blob_id)
+        async def check_or_download() -> None:
+            if not await self._check_stored_blob(blob_id):
+                await self._downloader.download_blob(blob_id, source)
+                self._intact.add(blob_id)
+
+        async def get_progress() -> int:
+            return self._progress[blob_id]
+
+        await wait_with_progress(check_or_download(), get_progress, f"a transfer on {self._name}")
 
 
 def _validate_blob_ids(blob_ids: Iterable[str]) -> None:

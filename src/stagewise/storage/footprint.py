@@ -98,8 +98,9 @@ def estimate_footprint(
     interval = config.storage.snapshot_interval_steps
     update_count = min(interval + snapshot_step_count, config.training.step_count)
     retained_step = sizes.snapshot + update_count * sizes.update
-    # The next snapshot is complete before the previous one is deleted.
-    return Footprint(round(memory), round((checkpoint_count + 1) * retained_step + sizes.snapshot))
+    # One more snapshot is of step 0, and the next is complete before the previous one is deleted.
+    disk = (checkpoint_count + 1) * retained_step + 2 * sizes.snapshot
+    return Footprint(round(memory), round(disk))
 
 
 def _estimate_memory(config: RunConfig, stage_index: int, worker_count: int) -> float:

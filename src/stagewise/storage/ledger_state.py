@@ -21,6 +21,7 @@ from stagewise.protocol.records import (
     Eviction,
     Evidence,
     Genesis,
+    Initialization,
     InvitationBinding,
     Pause,
     Placement,
@@ -66,6 +67,10 @@ class StoredStage(msgspec.Struct, frozen=True):
     snapshot_version: int
     updates: tuple[BlobId, ...]
     """The updates from `snapshot_version` to `version`, in order."""
+
+    @property
+    def blob_ids(self) -> tuple[BlobId, ...]:
+        return (self.snapshot, *self.updates)
 
 
 class LedgerState(msgspec.Struct):
@@ -114,6 +119,10 @@ class LedgerState(msgspec.Struct):
     detectors: list[BlobId | None] = []
     holders: list[tuple[str, ...]] = []
     """By stage index, the verifiers that stored the last committed step."""
+    initial_stages: list[StoredStage] = []
+    """Step 0. Empty if a backup omitted it, or if the run began before release 0.5.0."""
+    checkpoint_metadata: BlobId | None = None
+    """The configuration and the tokenizer of `model.checkpoint`, on the holders of stage 0."""
     checkpoints: dict[int, list[StoredStage]] = {}
     cursors: dict[int, Cursor] = {}
     """For each version in `checkpoints`."""
@@ -133,6 +142,15 @@ class LedgerState(msgspec.Struct):
     @property
     def refusal_count(self) -> int:
         return self.attempt_count - self.committed_step_count - self.discarded_step_count
+
+    @property
+    def retains_initial_step(self) -> bool:
+        """Whether step 0 is stored, or follows from `training.seed`."""
+        return bool(self.initial_stages) or self.model.checkpoint is None
+
+    def get_retained_stages(self) -> dict[int, list[StoredStage]]:
+        """Return the stored step 0 and the checkpoints, by step count."""
+        return ({0: self.initial_stages} if self.initial_stages else {}) | self.checkpoints
 
     def resolve_config(self, file_config: RunConfig) -> RunConfig:
         """Return the configuration of a node's run file, with the ledger's shared settings."""
@@ -154,16 +172,16 @@ class LedgerState(msgspec.Struct):
         return list(islice(chain.from_iterable(ranges), commit.planned_count + 1))
 
     def get_current_blobs(self, stage_index: int) -> list[BlobId]:
-        """Return the blobs without which the stage cannot continue."""
+        """Return the blobs without which the run cannot continue or be exported."""
         stage, detector = self.stages[stage_index], self.detectors[stage_index]
-        blob_ids = [stage.snapshot, *stage.updates] if stage else []
-        return [*blob_ids, detector] if detector else blob_ids
+        metadata = self.checkpoint_metadata if stage_index == 0 else None
+        return list(filter(None, (*(stage.blob_ids if stage else ()), metadata, detector)))
 
     def get_stage_blobs(self, stage_index: int) -> list[BlobId]:
         """Return all live blobs of the stage: current state, checkpoints and retained routes."""
         blob_ids = self.get_current_blobs(stage_index)
-        for stages in self.checkpoints.values():
-            blob_ids += (stages[stage_index].snapshot, *stages[stage_index].updates)
+        for stages in self.get_retained_stages().values():
+            blob_ids += stages[stage_index].blob_ids
         if stage_index == len(self.stages) - 1:
             blob_ids += self.routes.values()
         return list(dict.fromkeys(blob_ids))
@@ -205,6 +223,8 @@ class LedgerState(msgspec.Struct):
                 self._apply_eviction(record)
             case Assignment():
                 self.placements = record.placements
+            case Initialization():
+                self._apply_initialization(record)
             case Pause():
                 self.is_paused = record.is_paused
             case InvitationBinding():
@@ -221,6 +241,7 @@ class LedgerState(msgspec.Struct):
                 self._apply_rollback(record.step_count)
             case Restore():
                 self.is_restored, self.checkpoints, self.routes = True, {}, {}
+                self.initial_stages = [] if self.committed_step_count else self.initial_stages
                 self.needs_unused_epoch, self.copy_id = True, record.copy_id
         self.length += 1
         self.head_hash = entry_hash
@@ -240,6 +261,15 @@ class LedgerState(msgspec.Struct):
         self.needs_unused_epoch = False
         if record.data and (self.data is None or record.data.revision > self.data.revision):
             self.data = record.data
+
+    def _apply_initialization(self, record: Initialization) -> None:
+        self.initial_stages = [
+            StoredStage(0, stage.weights_hash, stage.replica_hash, stage.snapshot, 0, ())
+            for stage in record.stages
+        ]
+        self.stages = [*self.initial_stages]
+        self.holders = [stage.holders for stage in record.stages]
+        self.checkpoint_metadata = record.stages[0].checkpoint_metadata
 
     def _store_worker(self, worker: WorkerIdentity) -> None:
         self.workers[worker.worker_id] = self.workers_by_key[worker.public_key] = worker
@@ -310,7 +340,7 @@ class LedgerState(msgspec.Struct):
         self.attempt_count += 1
 
     def _apply_rollback(self, version: int) -> None:
-        self.stages = [*self.checkpoints[version]] if version else [None] * len(self.stages)
+        self.stages = [*self.get_retained_stages().get(version, [None] * len(self.stages))]
         cursor = self.cursors[version] if version else Cursor()
         self.next_sample_id, self.retry_counts = cursor.next_sample_id, dict(cursor.retry_counts)
         self.committed_step_counts = dict.fromkeys(self.workers, 0) | cursor.committed_step_counts
@@ -318,7 +348,7 @@ class LedgerState(msgspec.Struct):
         self.routes = {step: blob_id for step, blob_id in self.routes.items() if step < version}
         self.recent_steps = [item for item in self.recent_steps if item.step < version]
         self.validations = [item for item in self.validations if item.step_count <= version]
-        self.holders = [tuple(filter(None, (item.owner, item.backup))) for item in self.placements]
+        self.holders = [placement.holders for placement in self.placements]
         self.stale_detectors = list(self.detectors)
         self.discarded_step_count += self.committed_step_count - version
         self.committed_step_count = version

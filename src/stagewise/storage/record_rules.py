@@ -18,6 +18,7 @@ from stagewise.protocol.records import (
     Epoch,
     Eviction,
     Genesis,
+    Initialization,
     Rebalance,
     Record,
     Refusal,
@@ -48,6 +49,8 @@ def validate_record(state: LedgerState, record: Record) -> None:
             raise RecordError(f"epoch {record.epoch} is stale: the ledger is at {state.epoch}")
         case Epoch() if len(record.verifiers) < len(state.verifiers):
             raise RecordError(f"epoch {record.epoch} removes one of {state.verifiers}")
+        case Initialization():
+            _validate_initialization(state, record)
         case Rollback():
             _validate_rollback(state, record)
         case Settings():
@@ -115,6 +118,19 @@ def _validate_rebalance(state: LedgerState, record: Rebalance) -> None:
             raise RecordError(f"worker {move.worker_id} is pinned, evicted or not enrolled")
         if not 0 <= move.stage_index < len(state.stages):
             raise RecordError(f"stage_index {move.stage_index} does not exist")
+
+
+def _validate_initialization(state: LedgerState, record: Initialization) -> None:
+    if any(state.stages):
+        raise RecordError("the stages already have a stored state")
+    _validate_stage_count(state, "stages", len(record.stages))
+    if [stage.holders for stage in record.stages] != [item.holders for item in state.placements]:
+        raise RecordError(f"the holders of step 0 are not {state.placements}")
+    if len({stage.checkpoint_fingerprint for stage in record.stages}) > 1:
+        raise RecordError("the stages were loaded from different checkpoints")
+    for stage in record.stages:
+        for blob_id in filter(None, (stage.snapshot, stage.checkpoint_metadata)):
+            _validate_new_blob(state, blob_id)
 
 
 def _validate_rollback(state: LedgerState, record: Rollback) -> None:

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import os
 import shutil
+import sys
 from collections import deque
 from collections.abc import AsyncIterable, Callable, Iterable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -70,6 +71,9 @@ class SystemDisk:
         path = self._get_path(name)
         return await asyncio.wrap_future(self._executor.submit(_read_file, path, offset, size))
 
+    async def drop_cache(self, name: str) -> None:
+        await asyncio.wrap_future(self._executor.submit(drop_page_cache, self._get_path(name)))
+
     async def list_files(self, directory: str) -> list[str]:
         return sorted(await self.measure_files(directory))
 
@@ -113,6 +117,13 @@ class SystemDisk:
             write_and_rename(path, data, self._temporary_directory)
         for directory in directories:
             sync_directory(directory)
+
+
+def drop_page_cache(path: Path | str) -> None:
+    """On Linux, make the next read come from the device. That read reports any error."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError), open(path, "rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 async def _wait_for_write(write: Future[None]) -> None:

@@ -54,6 +54,9 @@ class Disk(Protocol):
     async def read_file(self, name: str, offset: int = 0, size: int | None = None) -> bytes | None:
         """Return up to `size` bytes from `offset` (default: all), or None if there is no file."""
 
+    async def drop_cache(self, name: str) -> None:
+        """Make the next read of the file, if it exists, come from the device."""
+
     async def list_files(self, directory: str) -> list[str]:
         """Return the sorted base names of the files in `directory`, which need not exist."""
 

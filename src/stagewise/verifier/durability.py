@@ -2,7 +2,7 @@
 
 A verifier trusts only what the ledger's hashes confirm, so an old, empty or damaged disk is a
 cache miss. Snapshots are written in the background, and a later commit adopts them. The first one
-is of the initial state, so it is written while the workers download their weights.
+is of the initial state, and an `Initialization` record adopts it before the first attempt.
 """
 
 import asyncio
@@ -13,9 +13,12 @@ from dataclasses import dataclass
 from typing import TypeGuard
 
 from stagewise.config import RunConfig
+from stagewise.model.errors import CheckpointError
+from stagewise.model.huggingface import compute_checkpoint_fingerprint
 from stagewise.model.layout import StageLayout
+from stagewise.model.metadata import encode_checkpoint_metadata, read_checkpoint_metadata
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.records import AttemptId, BlobId, StageCommit
+from stagewise.protocol.records import AttemptId, BlobId, InitialStage, Placement, StageCommit
 from stagewise.protocol.settings import hash_config
 from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.blobs import BlobStore, create_blob_id
@@ -47,15 +50,19 @@ class StageStorage:
         self._config = config
         self._layout = layout
         self._blobs = blobs
-        self._unreplicated_snapshot: _Snapshot | None = None
+        self._written_snapshot: _Snapshot | None = None
         self._new_snapshot: _Snapshot | None = None
+        """`_written_snapshot`, once the backup has it too."""
+        self._initial_stage: InitialStage | None = None
+        self._checkpoint_fingerprint = ""
+        self._checkpoint_metadata: bytes | None = None
         self._settings_hash = hash_config(config)
 
     async def load_state(self, stored: StoredStage | None) -> StageState:
         """Rebuild the committed state, from whichever verifiers have the blobs."""
         run_blocking = self._host.run_blocking
         if stored is None:
-            return await run_blocking(create_initial_state, self._layout, self._config)
+            return await run_blocking(self._create_initial_state)
         builder = await self._blobs.stream_blob(stored.snapshot, lambda: StateBuilder(self._layout))
         for blob_id in stored.updates:
             await run_blocking(builder.replay_log, await self._blobs.fetch_blob(blob_id))
@@ -91,17 +98,18 @@ class StageStorage:
         placement, stored = ledger.placements[stage_index], ledger.stages[stage_index]
         detector_id = create_blob_id(attempt_number, detector)
         blobs = {detector_id: detector, **attachments}
-        update_id = None
-        if (chain := self._select_chain(stored, attempt_number)) is not None:
-            snapshot, required = chain
+        if stored is None:
+            raise RequestError("stalled", "the ledger has no initial state of the stage")
+        snapshot, required = self._select_chain(stored, attempt_number)
+        update_id: BlobId | None
+        try:
             update_id = await self._host.run_blocking(create_blob_id, attempt_number, update.log)
-            try:
-                await self._blobs.replicate_blobs(
-                    {**blobs, update_id: update.log}, required, placement.backup
-                )
-            except BlobUnavailableError as error:
-                logger.warning("stage %d writes a new snapshot: %s", stage_index, error)
-                update_id = self._new_snapshot = None
+            await self._blobs.replicate_blobs(
+                {**blobs, update_id: update.log}, required, placement.backup
+            )
+        except BlobUnavailableError as error:
+            logger.warning("stage %d writes a new snapshot: %s", stage_index, error)
+            update_id = self._new_snapshot = None
         if update_id is None:
             snapshot = await self._write_snapshot(lambda: update.state, attempt_number)
             await self._blobs.replicate_blobs(blobs, [snapshot.blob_id], placement.backup)
@@ -112,57 +120,93 @@ class StageStorage:
             snapshot_version=snapshot.version,
             update=update_id,
             detector=detector_id,
-            holders=(placement.owner, placement.backup) if placement.backup else (placement.owner,),
+            holders=placement.holders,
             contributors=contributors,
             settings_hash=self._settings_hash,
         )
 
+    def get_initial_stage(self, ledger: LedgerState) -> InitialStage | None:
+        """Return the initial state, if its current holders have it and the ledger does not."""
+        stage_index, initial = self._layout.stage_index, self._initial_stage
+        if initial is None or ledger.stages[stage_index] is not None:
+            return None
+        return initial if initial.holders == ledger.placements[stage_index].holders else None
+
     def is_snapshot_due(self, ledger: LedgerState) -> bool:
         stored = ledger.stages[self._layout.stage_index]
+        if stored is None:
+            return self.get_initial_stage(ledger) is None
         if _is_adoptable(self._new_snapshot, stored, ledger.attempt_count):
             return False
-        if stored is None:
-            return True
         interval = self._config.storage.snapshot_interval_steps
         offset = self._compute_snapshot_offset(ledger)
         return (stored.version + offset) // interval > (
             stored.snapshot_version + offset
         ) // interval
 
-    async def store_background_snapshot(
+    async def write_background_snapshot(
         self, ledger: LedgerState, get_state: Callable[[], StageState]
-    ) -> None:
+    ) -> _Snapshot:
         """`get_state` returns the committed state. A retry does not write another file."""
-        stage_index, snapshot = self._layout.stage_index, self._unreplicated_snapshot
+        stage_index, snapshot = self._layout.stage_index, self._written_snapshot
         if not _is_adoptable(snapshot, ledger.stages[stage_index], ledger.attempt_count):
             expiry = ledger.attempt_count + SNAPSHOT_LIFETIME_ATTEMPTS
-            snapshot = await self._write_snapshot(get_state, expiry)
-        self._unreplicated_snapshot = snapshot
-        backup = ledger.placements[stage_index].backup
+            snapshot = self._written_snapshot = await self._write_snapshot(get_state, expiry)
+        return snapshot
+
+    async def replicate_snapshot(
+        self, snapshot: _Snapshot, placement: Placement, get_state: Callable[[], StageState]
+    ) -> None:
+        """Copy `snapshot` to the backup, after which a record may adopt it."""
         try:
-            await self._blobs.replicate_in_background(snapshot.blob_id, backup)
+            await self._blobs.replicate_in_background(snapshot.blob_id, placement.backup)
         except BlobUnavailableError:
-            self._unreplicated_snapshot = None
+            self._written_snapshot = None
             raise
-        self._new_snapshot, self._unreplicated_snapshot = snapshot, None
+        if snapshot.version > 0:
+            self._new_snapshot = snapshot
+            return
+        metadata_id = None
+        if (metadata := self._checkpoint_metadata) is not None:
+            metadata_id = create_blob_id(get_blob_expiry(snapshot.blob_id), metadata)
+            await self._blobs.replicate_blobs({metadata_id: metadata}, [], placement.backup)
+        self._initial_stage = InitialStage(
+            get_state().weights_hash,
+            get_state().replica_hash,
+            snapshot.blob_id,
+            placement.holders,
+            self._checkpoint_fingerprint,
+            metadata_id,
+        )
 
     async def repair_copies(self, ledger: LedgerState) -> None:
         """Give the owner and the backup every live blob of the stage that they lack."""
         stage_index = self._layout.stage_index
-        backup, blob_ids = (
-            ledger.placements[stage_index].backup,
-            ledger.get_stage_blobs(stage_index),
-        )
+        backup = ledger.placements[stage_index].backup
         try:
-            await self._blobs.replicate_blobs({}, blob_ids, backup)
+            await self._blobs.replicate_blobs({}, ledger.get_stage_blobs(stage_index), backup)
         except BlobUnavailableError:
-            # One lost blob must not prevent the repair of the others.
-            for blob_id in blob_ids:
+            # One lost blob must not prevent the repair of the others. Commits advance `ledger`
+            # meanwhile, and the search for a deleted blob waits for every silent verifier.
+            for blob_id in ledger.get_stage_blobs(stage_index):
                 try:
-                    await self._blobs.replicate_blobs({}, [blob_id], backup)
+                    if blob_id in ledger.get_stage_blobs(stage_index):
+                        await self._blobs.replicate_blobs({}, [blob_id], backup)
                 except BlobUnavailableError as error:
                     logger.debug("stage %d cannot repair a blob: %s", stage_index, error)
                 await asyncio.sleep(0)
+
+    def _create_initial_state(self) -> StageState:
+        if (checkpoint := self._layout.model.checkpoint) is None:
+            return create_initial_state(self._layout, self._config)
+        self._checkpoint_fingerprint = compute_checkpoint_fingerprint(checkpoint)
+        if self._layout.is_first:
+            files = read_checkpoint_metadata(checkpoint)
+            self._checkpoint_metadata = encode_checkpoint_metadata(files)
+        state = create_initial_state(self._layout, self._config)
+        if compute_checkpoint_fingerprint(checkpoint) != self._checkpoint_fingerprint:
+            raise CheckpointError(f"{checkpoint} changed while it was read")
+        return state
 
     def _compute_snapshot_offset(self, ledger: LedgerState) -> int:
         """Stagger the snapshots of the stages that share a machine, and align all others.
@@ -177,16 +221,13 @@ class StageStorage:
         return rank * interval // machines.count(machines[stage_index])
 
     def _select_chain(
-        self, stored: StoredStage | None, attempt_number: int
-    ) -> tuple[_Snapshot, list[BlobId]] | None:
+        self, stored: StoredStage, attempt_number: int
+    ) -> tuple[_Snapshot, list[BlobId]]:
         """Return the newest snapshot, and all the blobs that rebuild `stored` from it."""
+        snapshot = _Snapshot(stored.snapshot, stored.snapshot_version)
         if _is_adoptable(self._new_snapshot, stored, attempt_number):
             snapshot = self._new_snapshot
-        elif stored is not None:
-            snapshot = _Snapshot(stored.snapshot, stored.snapshot_version)
-        else:
-            return None
-        updates = stored.updates[snapshot.version - stored.snapshot_version :] if stored else ()
+        updates = stored.updates[snapshot.version - stored.snapshot_version :]
         return snapshot, [snapshot.blob_id, *updates]
 
     async def _write_snapshot(self, get_state: Callable[[], StageState], expiry: int) -> _Snapshot:

@@ -2,7 +2,7 @@
 
 A snapshot and its updates are up to 20 times larger than the weights they rebuild. The verifier
 therefore stores the weights alone as a blob, which the operator downloads like any other. No record
-names that blob, so garbage collection deletes it when it expires.
+names that blob, so garbage collection deletes it when the operator's lease ends.
 """
 
 import asyncio
@@ -14,7 +14,8 @@ from stagewise.codecs.floats import view_bytes
 from stagewise.config import RunConfig
 from stagewise.model.layout import create_layout
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.export import ExportedWeights, ExportWeights
+from stagewise.protocol.export import ExportedWeights, ExportWeights, get_export_blob_id
+from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.ledger_state import StoredStage
 from stagewise.training.state import StageState, StateError
@@ -22,7 +23,6 @@ from stagewise.transport.host import Host
 from stagewise.verifier.durability import STORAGE_ERRORS, StageStorage, is_same_version
 from stagewise.verifier.hosting import HostedStage
 
-LIFETIME_ATTEMPTS = 256
 PART_SIZE = 1 << 22
 
 
@@ -44,15 +44,15 @@ class WeightExporter:
         self._find_memory_shortage = find_memory_shortage
         self._lock = asyncio.Lock()
 
-    async def export_weights(self, request: ExportWeights, attempt_count: int) -> ExportedWeights:
+    async def export_weights(self, request: ExportWeights) -> ExportedWeights:
         stored = msgspec.msgpack.decode(request.stored_stage, type=StoredStage)
-        # Rounding the expiry lets repeated exports of one version share a file.
-        expiry = (attempt_count // LIFETIME_ATTEMPTS + 2) * LIFETIME_ATTEMPTS
+        expected_id = get_export_blob_id(stored.weights_hash)
+        expiry = get_blob_expiry(expected_id)
         try:
             async with self._lock:
                 weights = (await self._get_state(request.stage_index, stored)).weights
                 parts = map(view_bytes, weights.split(PART_SIZE))
-                blob_id = await self._blobs.write_in_background(expiry, parts)
+                blob_id = await self._blobs.write_in_background(expiry, parts, expected_id)
         except (*STORAGE_ERRORS, StateError) as error:
             raise RequestError("unavailable", str(error)) from error
         return ExportedWeights(blob_id)

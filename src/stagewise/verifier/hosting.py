@@ -1,6 +1,7 @@
 """Hosts one stage for as long as the ledger assigns it here: load, serve, and load again."""
 
 import asyncio
+import contextlib
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Coroutine
@@ -10,13 +11,16 @@ import msgspec
 
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
+from stagewise.model.errors import CheckpointError
 from stagewise.model.layout import create_layout
 from stagewise.protocol.base import Message, RequestError
-from stagewise.protocol.records import AttemptId
+from stagewise.protocol.records import AttemptId, Placement
 from stagewise.protocol.trusted import Abort, Plan, Prepare, Reduce, StageMessage, StageReport
+from stagewise.storage.blob_progress import cancel_tasks
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import LedgerMirror
+from stagewise.training.state import StageState
 from stagewise.transport.host import Host
 from stagewise.transport.identity import derive_secret
 from stagewise.transport.inline import select_compute_host
@@ -55,7 +59,7 @@ class HostedStage:
         self._blobs = blobs
         self._on_strike = on_strike
         self._load_status = "loading the stage's state"
-        self._has_snapshot = False
+        self._storage = StageStorage(self._host, config, self._layout, blobs)
         self._has_changed = asyncio.Event()
         self._operations: dict[AttemptId, asyncio.Task[Message]] = {}
         self._inboxes: defaultdict[AttemptId, Inbox] = defaultdict(Inbox)
@@ -67,6 +71,10 @@ class HostedStage:
     @property
     def _ledger(self) -> LedgerState:
         return self._mirror.state
+
+    @property
+    def _placement(self) -> Placement:
+        return self._ledger.placements[self._layout.stage_index]
 
     async def run(self) -> None:
         """Run until cancelled."""
@@ -89,14 +97,19 @@ class HostedStage:
             logger.info("stage %d is behind the ledger", self._layout.stage_index)
             self._unload_stage()
         self._has_changed.set()
+        self._has_changed.clear()
 
     def create_report(self, activity: str) -> StageReport:
         if self.stage is None:
             return StageReport(self._load_status, [])
         self.stage.workers.run_activity = activity
         report = self.stage.create_report(self._ledger)
-        if report.stall_cause is None and not self._has_snapshot:
-            return msgspec.structs.replace(report, stall_cause=INITIAL_SNAPSHOT_CAUSE)
+        if self._ledger.stages[self._layout.stage_index] is None:
+            return msgspec.structs.replace(
+                report,
+                stall_cause=INITIAL_SNAPSHOT_CAUSE,
+                initial=self._storage.get_initial_stage(self._ledger),
+            )
         return report
 
     def export_pending_strikes(self) -> dict[int, bytes]:
@@ -156,17 +169,16 @@ class HostedStage:
     async def _load_and_serve(self) -> None:
         self._config = self._ledger.resolve_config(self._config)
         self._generation = _get_generation(self._ledger)
-        storage = StageStorage(self._host, self._config, self._layout, self._blobs)
+        storage = self._storage = StageStorage(self._host, self._config, self._layout, self._blobs)
         try:
             stage = await self._load_stage(storage)
-        except STORAGE_ERRORS as error:
+        except (*STORAGE_ERRORS, CheckpointError) as error:
             self._load_status = f"cannot load the stage's state: {error}"
             logger.warning("stage %d: %s", self._layout.stage_index, self._load_status)
             await asyncio.sleep(RETRY_SECONDS)
             return
         stage.workers.pool.on_strike = self._on_strike
         if self._update_stage(stage):
-            self._has_snapshot = stage.state.version > 0
             async with asyncio.TaskGroup() as group:
                 self.stage = stage
                 self._serving = group.create_task(self._serve_stage(stage, storage))
@@ -202,34 +214,56 @@ class HostedStage:
     async def _serve_stage(self, stage: Stage, storage: StageStorage) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(stage.workers.run(lambda: self._mirror.has_live_leader))
-            group.create_task(self._maintain_copies(stage, storage))
+            group.create_task(self._repair_copies(storage))
+            group.create_task(self._store_snapshots(stage, storage))
 
-    async def _maintain_copies(self, stage: Stage, storage: StageStorage) -> None:
-        """Write snapshots, and restore the second copy after a loss, also while no step runs."""
-        loop = asyncio.get_running_loop()
-        repaired_trigger, next_repair_time = None, 0.0
+    async def _repair_copies(self, storage: StageStorage) -> None:
+        """Restore the second copy after a loss, also while no step runs."""
+
+        def get_trigger() -> object:
+            """A backup that restarts, perhaps with an empty disk, causes a refusal and no move."""
+            return self._placement, self._ledger.epoch, self._ledger.refusal_count
+
         while True:
-            self._has_changed.clear()
-            ledger = self._ledger
-            # A backup that restarts, perhaps with an empty disk, causes a refusal and no move.
-            placement = ledger.placements[self._layout.stage_index]
-            trigger = (placement, ledger.epoch, ledger.refusal_count)
+            trigger, delay_seconds = get_trigger(), REPAIR_SECONDS
             try:
-                if trigger != repaired_trigger or loop.time() >= next_repair_time:
-                    await storage.repair_copies(self._ledger)
-                    repaired_trigger, next_repair_time = trigger, loop.time() + REPAIR_SECONDS
-                if storage.is_snapshot_due(self._ledger):
-                    await storage.store_background_snapshot(self._ledger, lambda: stage.state)
-                    self._has_snapshot = True
+                await self._run_until_moved(storage.repair_copies(self._ledger))
             except STORAGE_ERRORS as error:
                 logger.info("stage %d cannot copy its state: %s", self._layout.stage_index, error)
-                await asyncio.sleep(RETRY_SECONDS)
-                continue
+                delay_seconds = RETRY_SECONDS
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(delay_seconds):
+                    await self._wait_for_change(get_trigger, trigger)
+
+    async def _store_snapshots(self, stage: Stage, storage: StageStorage) -> None:
+        def get_state() -> StageState:
+            return stage.state
+
+        while True:
+            await self._wait_for_change(lambda: storage.is_snapshot_due(self._ledger), False)
             try:
-                async with asyncio.timeout_at(next_repair_time):
-                    await self._has_changed.wait()
-            except TimeoutError:
-                continue
+                snapshot = await storage.write_background_snapshot(self._ledger, get_state)
+                await self._run_until_moved(
+                    storage.replicate_snapshot(snapshot, self._placement, get_state)
+                )
+            except STORAGE_ERRORS as error:
+                logger.info("stage %d cannot store a snapshot: %s", self._layout.stage_index, error)
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def _run_until_moved(self, transfer: Coroutine[Any, Any, None]) -> None:
+        """Cancel `transfer` if the backup is replaced, since the previous one may be hung."""
+        move = self._wait_for_change(lambda: self._placement, self._placement)
+        tasks = [asyncio.create_task(transfer), asyncio.create_task(move)]
+        try:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            if tasks[0].done():
+                tasks[0].result()
+        finally:
+            cancel_tasks(tasks)
+
+    async def _wait_for_change(self, get_value: Callable[[], object], previous: object) -> None:
+        while get_value() == previous:
+            await self._has_changed.wait()
 
 
 def _get_generation(ledger: LedgerState) -> tuple[str, int]:

@@ -143,7 +143,7 @@ class Verifier:
         if isinstance(message, BLOB_REQUESTS):
             return self._blobs.handle_request(message)
         if isinstance(message, ExportWeights):
-            return self._exporter.export_weights(message, self._mirror.state.attempt_count)
+            return self._exporter.export_weights(message)
         raise RequestError("unexpected_message", f"a verifier does not accept {type(message)}")
 
     def _follow_ledger(self) -> None:
@@ -297,7 +297,9 @@ class Verifier:
         try:
             async with asyncio.timeout(DISK_TIMEOUT_SECONDS):
                 await self._blobs.collect_garbage(self._mirror.state)
-                capacity = await measure_capacity(self._host, self._limits, self._mirror.state)
+                capacity = await measure_capacity(
+                    self._host, self._limits, self._mirror.state, self._name
+                )
                 self._capacity = capacity
                 await probe_disk(self._host, self._config, capacity)
             self._disk_error = None

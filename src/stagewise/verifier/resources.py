@@ -32,7 +32,12 @@ class ResourceLimits(NamedTuple):
 NO_LIMITS = ResourceLimits()
 
 
-async def measure_capacity(host: Host, limits: ResourceLimits, ledger: LedgerState) -> Capacity:
+async def measure_capacity(
+    host: Host, limits: ResourceLimits, ledger: LedgerState, name: str = ""
+) -> Capacity:
+    # Before the listing, which lacks the blobs of a step that commits meanwhile.
+    stage_blobs = [ledger.get_stage_blobs(index) for index in range(len(ledger.stages))]
+    held = [index for index, item in enumerate(ledger.placements) if name in item.holders]
     file_sizes = await host.disk.measure_files(BLOB_DIRECTORY)
     free_bytes = await host.disk.measure_free_space()
     quota_bytes = max(0, limits.disk_bytes - sum(file_sizes.values()))
@@ -40,8 +45,12 @@ async def measure_capacity(host: Host, limits: ResourceLimits, ledger: LedgerSta
         memory_bytes=int(min(host.measure_usable_memory(), limits.memory_bytes)),
         free_disk_bytes=int(min(free_bytes, quota_bytes)),
         stored_bytes={
-            index: sum(file_sizes.get(blob_id, 0) for blob_id in ledger.get_stage_blobs(index))
-            for index in range(len(ledger.stages))
+            index: sum(file_sizes.get(blob_id, 0) for blob_id in blob_ids)
+            for index, blob_ids in enumerate(stage_blobs)
+        },
+        missing_blobs={
+            index: [blob_id for blob_id in stage_blobs[index] if blob_id not in file_sizes]
+            for index in held
         },
     )
 

@@ -172,6 +172,9 @@ class FakeFiles(_DiskClient):
         data = await self._run_operation(lambda: self._disk.files.get(name))
         return None if data is None else data[offset:][:size]
 
+    async def drop_cache(self, name: str) -> None:
+        """Simulated damage is visible at once."""
+
     async def list_files(self, directory: str) -> list[str]:
         return sorted(await self.measure_files(directory))
 

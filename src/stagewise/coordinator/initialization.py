@@ -1,0 +1,39 @@
+"""Builds the record of step 0 from the initial states that the verifiers have stored. Pure."""
+
+from collections.abc import Sequence
+
+from stagewise.protocol.records import Initialization
+from stagewise.protocol.status import Stall
+from stagewise.protocol.trusted import StageReport
+from stagewise.storage.errors import RecordError
+from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.record_rules import validate_record
+
+
+def create_initialization(
+    state: LedgerState, reports: Sequence[StageReport | None]
+) -> Initialization | None:
+    """Return the record if it is due and valid. `reports` is by stage index, and may be stale."""
+    record = Initialization(tuple(item.initial for item in reports if item and item.initial))
+    try:
+        validate_record(state, record)
+    except RecordError:
+        return None
+    return record
+
+
+def find_checkpoint_conflicts(
+    state: LedgerState, reports: Sequence[StageReport | None]
+) -> list[Stall]:
+    """Return a stall for each stage that was loaded from another checkpoint than stage 0."""
+    first, *others = (report.initial if report else None for report in reports)
+    return [
+        Stall(
+            index,
+            f"{state.placements[index].owner} read another revision of model.checkpoint than "
+            f"{state.placements[0].owner} read for stage 0. Give all verifiers the same directory "
+            "or NAME@REVISION, and restart them",
+        )
+        for index, initial in enumerate(others, 1)
+        if first and initial and initial.checkpoint_fingerprint != first.checkpoint_fingerprint
+    ]

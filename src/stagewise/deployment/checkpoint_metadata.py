@@ -1,0 +1,98 @@
+"""Keeps the configuration and the tokenizer of `model.checkpoint` in a run directory.
+
+A coordinator tokenizes text before it has a ledger, so it cannot use the verifiers' copy.
+"""
+
+import asyncio
+import contextlib
+import shutil
+import tempfile
+from collections.abc import Mapping
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from stagewise.config import RunConfig
+from stagewise.data.sources import find_token_files
+from stagewise.deployment.blob_transfer import transfer_blobs
+from stagewise.deployment.quorum_read import LedgerView, open_ledger
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.files import rename_tree
+from stagewise.model.errors import CheckpointError
+from stagewise.model.metadata import (
+    decode_checkpoint_metadata,
+    read_checkpoint_metadata,
+    write_checkpoint_metadata,
+)
+from stagewise.storage.blob_id import get_blob_path
+from stagewise.storage.errors import BlobUnavailableError
+
+METADATA_DIRECTORY_NAME = "checkpoint-metadata"
+
+
+def resolve_checkpoint(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
+    """Return `config` with the directory's copy, if it has one, as `model.checkpoint`."""
+    directory = run_directory.path.resolve() / METADATA_DIRECTORY_NAME
+    has_copy = config.model.checkpoint is not None and directory.is_dir()
+    return replace_checkpoint(config, str(directory)) if has_copy else config
+
+
+def replace_checkpoint(config: RunConfig, checkpoint: str | None) -> RunConfig:
+    return replace(config, model=replace(config.model, checkpoint=checkpoint))
+
+
+def find_checkpoint_metadata(run_directory: RunDirectory, config: RunConfig) -> str | None:
+    """Return the location of the metadata for `config`, which is about to become the run file."""
+    checkpoint = config.model.checkpoint
+    if checkpoint is None or not has_started(run_directory):
+        return checkpoint
+    if checkpoint != run_directory.read_config().model.checkpoint:
+        return checkpoint
+    if not (run_directory.path / METADATA_DIRECTORY_NAME).is_dir():
+        with open_ledger(run_directory) as ledger, contextlib.suppress(BlobUnavailableError):
+            if files := fetch_checkpoint_metadata(run_directory, ledger):
+                _replace_metadata(run_directory.path, files)
+    location = str(resolve_checkpoint(run_directory, config).model.checkpoint)
+    try:
+        read_checkpoint_metadata(location)
+    except CheckpointError:
+        # A run of release 0.4.0 has no copy. Only text needs the tokenizer.
+        sources = config.data.sources
+        if not (sources and all(find_token_files(source.path) for source in sources)):
+            raise
+        return None
+    return location
+
+
+def has_started(run_directory: RunDirectory) -> bool:
+    return bool(run_directory.list_credential_names()) and not run_directory.new_run_marker.exists()
+
+
+def store_checkpoint_metadata(run_directory: RunDirectory, location: str | None) -> None:
+    """Copy the metadata at `location` into `run_directory` and into each of its bundles."""
+    if location is not None:
+        files = read_checkpoint_metadata(location)
+        for directory in (run_directory.path, *run_directory.bundles_directory.glob("*/")):
+            _replace_metadata(directory, files)
+
+
+def fetch_checkpoint_metadata(run_directory: RunDirectory, ledger: LedgerView) -> dict[str, bytes]:
+    """Return the files that the ledger names, if any. Raises `BlobUnavailableError`."""
+    if (blob_id := ledger.state.checkpoint_metadata) is None:
+        return {}
+    sources = run_directory.list_node_directories("verifier")
+    verifiers = (ledger.running_names, ledger.state.verifiers)
+    with tempfile.TemporaryDirectory() as staging:
+        asyncio.run(transfer_blobs(run_directory, [blob_id], sources, Path(staging), *verifiers))
+        return decode_checkpoint_metadata(Path(staging, get_blob_path(blob_id)).read_bytes())
+
+
+def _replace_metadata(parent: Path, files: Mapping[str, bytes]) -> None:
+    directory = parent / METADATA_DIRECTORY_NAME
+    with contextlib.suppress(CheckpointError):
+        if read_checkpoint_metadata(str(directory.resolve())) == files:
+            return
+    with tempfile.TemporaryDirectory(prefix=".staging-", dir=parent) as staging:
+        write_checkpoint_metadata(Path(staging, directory.name), files)
+        shutil.rmtree(directory, ignore_errors=True)
+        rename_tree(Path(staging, directory.name), directory)
