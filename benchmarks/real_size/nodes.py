@@ -6,6 +6,8 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
+import numpy as np
+
 from benchmarks.real_size.neighbour import install_neighbour
 from benchmarks.real_size.timers import install_timers
 from benchmarks.real_size.workers import run_workers
@@ -14,6 +16,7 @@ from stagewise.codecs.gradient import GradientCodec
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.detection.audits.claims import Claim
 from stagewise.detection.hand_offs.inspector import Inspector
+from stagewise.detection.uploads import declaration
 from stagewise.detection.uploads.checksum import UploadChecksum
 from stagewise.transport.system import run_event_loop
 from stagewise.verifier.attempt import challenge
@@ -45,7 +48,9 @@ def install_verifier(directory: Path) -> None:
     replace_result(UploadChecksum, "evaluate_upload", None)
     replace_result(GradientCodec, "find_mismatch", None)
     replace_result(challenge, "has_absent_token_gradient", False)
-    replace_result(challenge, "has_inflated_block", False)
+    replace_result(GradientCodec, "has_impossible_scale", False)
+    replace_result(declaration, "compute_excess", np.zeros(1))
+    challenge.MAX_SUM_ERROR = np.inf
     replace_result(Claim, "compute_deviation", 0.0)
     replace_result(StageStorage, "_compute_snapshot_offset", 0)  # As on a machine of its own.
     store_snapshot = StageStorage.store_background_snapshot

@@ -20,7 +20,7 @@ PARTS = {
     "open_attempt": (StageTasks, "__init__"),
     "forward_check": (StageTasks, "_observe_forward"),
     "backward_check": (StageTasks, "_observe_backward"),
-    "upload_sample": (challenge, "_draw_sample"),
+    "upload_sample": (share_audit, "draw_challenge"),
     "upload_claims": (challenge, "_parse_claims"),
     "upload_checksum": (StageTasks, "_evaluate_checksum"),
     "audit_case": (share_audit, "create_audit_case"),

@@ -13,6 +13,7 @@ from stagewise.detection.audits.measurements import (
     BUCKET_SIZE,
     CHANNELS_PER_SAMPLE,
     PROJECTION_COUNT,
+    get_sample_units,
 )
 from stagewise.detection.audits.sampling import count_declared_values
 from stagewise.model.layout import create_layout
@@ -69,11 +70,14 @@ class Replies:
                 upload = self._uploads[request.seed]
                 return messages.WeightGradient(upload[request.offset :][: request.size])
             case messages.ChallengeUpload():
-                value_count = count_declared_values(request.sample) if request.sample else 0
+                value_count = peak_count = 0
+                if request.sample:
+                    codec = self._codecs.get_gradient_codec(request.sample.codec)
+                    value_count, peak_count = count_declared_values(request.sample, codec)
                 values = draw_floats(value_count)
                 self._projection_count = count_projections(value_count) or self._projection_count
                 projections = draw_floats(self._projection_count * len(request.groups))
-                return messages.Claims(values, projections)
+                return messages.Claims(values, projections, bytes(peak_count))
             case messages.Audit():
                 return messages.Measurements(draw_floats(self._count_measurements(request)))
             case messages.MeasureLink():
@@ -93,7 +97,7 @@ class Replies:
         if operands.output_gradients is not None and not self._layout.is_first:
             token_counts.append(hand_off_count)
         row_size = sum(count * model.sequence_length + 1 for count in token_counts)
-        value_count = len(sample.unit_exponents) if (sample := request.gradient_sample) else 0
+        value_count = len(get_sample_units(sample)) if (sample := request.gradient_sample) else 0
         return len(operands.inputs) * row_size + count_projections(value_count)
 
 

@@ -135,3 +135,17 @@ def test_outlier_indices_wrap_around_and_the_last_duplicate_wins():
     record["outlier_values"] = [1, 2, 3, 4]
     values = codec.decode([record.tobytes()]).flatten()
     assert {int(index): values[index] for index in values.nonzero()} == {0: 4, 7: 3, 1023: 1}
+
+
+@pytest.mark.parametrize("field", ["duplicate outlier", "wrapped outlier", "unused scale"])
+def test_magnitude_ignores_fields_that_change_no_value(field):
+    codec = HandOffCodec("int8", 16, 64)
+    [payload] = codec.encode(torch.linspace(-1, 1, 1024).view(1, 16, 64))
+    record = np.frombuffer(payload, codec.record_type).copy()[0]
+    if field == "unused scale":
+        record["scales"][5], record["levels"][5] = 0x5000, 0
+    else:
+        indices = record["outlier_indices"]
+        indices[-1] = indices[-2] + 1024 * (field == "wrapped outlier")
+        record["outlier_values"][-2] = 4e6
+    assert codec.measure_magnitude(record.tobytes()) == 1

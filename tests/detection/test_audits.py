@@ -12,13 +12,14 @@ from stagewise.detection.audits.disputes import Review, evaluate_dispute
 from stagewise.detection.audits.measurements import (
     HandOffProbe,
     get_sample_indices,
+    get_sample_units,
     project_coordinates,
 )
-from stagewise.detection.audits.sampling import (
-    count_declared_values,
-    draw_upload_sample,
-    extend_sample,
-    has_inflated_block,
+from stagewise.detection.audits.sampling import count_declared_values, draw_upload_sample
+from stagewise.detection.uploads.declaration import (
+    InconsistentUploadError,
+    SampledUpload,
+    declare_values,
 )
 from stagewise.model.layout import create_layout
 
@@ -127,6 +128,16 @@ def test_identical_devices_do_not_outvote_a_rounding_error(rounding_error, is_co
     assert (outcome.outvoted, outcome.is_confirmed) == ({}, is_confirmed)
 
 
+def test_claim_of_zeros_does_not_magnify_the_rounding_errors_of_its_reviewers():
+    claim = Claim(CLAIMANT_ID, "activation", np.arange(1), *np.array([[0], [0], [1e-11]]), False)
+    reviews = {
+        worker_id: Review(np.array([value]), np.array([[value], [value + 1e-7]]))
+        for worker_id, value in enumerate([1, 1, 1, 1 + 1e-5], 1)
+    }
+    outcome = evaluate_dispute(claim, reviews, quorum=3)
+    assert (list(outcome.outvoted), outcome.imprecise_ids) == ([CLAIMANT_ID], [CLAIMANT_ID])
+
+
 def test_one_reviewer_cannot_widen_the_tolerance():
     assert not decide_dispute(0.005, [0], 3, rounding_error=0.01).is_confirmed
 
@@ -158,12 +169,14 @@ def test_sample_covers_every_head_row_and_a_large_block():
 def is_upload_inflated(layout, codec, uploaded, declared, seed):
     payload = memoryview(codec.encode(uploaded, seed))
     sample = draw_upload_sample(layout, codec, payload, seed, seed)
-    values = codec.sample_coordinates(declared, seed, get_sample_indices(sample.coordinates))
-    extended = extend_sample(sample.coordinates, values, sample.block_rms, codec.block_size)
-    assert len(extended.unit_exponents) == count_declared_values(sample.coordinates)
-    indices = get_sample_indices(extended)[len(values) :]
-    added = codec.sample_coordinates(declared, seed, indices)
-    return has_inflated_block(added, sample.block_rms[indices // codec.block_size])
+    _, values, columns = declare_values(layout, codec, declared, payload, sample.coordinates)
+    assert (len(values), len(columns)) == count_declared_values(sample.coordinates, codec)
+    try:
+        SampledUpload(layout, codec, payload, sample).check_declaration(values, columns)
+    except InconsistentUploadError as error:
+        assert "far larger than its declared values" in str(error)
+        return True
+    return False
 
 
 @pytest.mark.parametrize("codec_name", ["float32", "bfloat16", *INTEGER_CODECS])
@@ -205,7 +218,7 @@ def test_non_finite_upload_has_no_sample():
 def test_projections_of_parts_add_up_and_depend_on_the_key():
     layout = create_layout(ModelConfig(), 1)
     sample = draw_sample(layout, create_values(layout.parameter_count)).coordinates
-    parts = create_values(3, len(sample.unit_exponents))
+    parts = create_values(3, len(get_sample_units(sample)))
     total = sum(project_coordinates(part, sample, b"key") for part in parts)
     np.testing.assert_allclose(project_coordinates(parts.sum(0), sample, b"key"), total, atol=1e-4)
     assert not np.allclose(project_coordinates(parts.sum(0), sample, b"other"), total, atol=0.1)

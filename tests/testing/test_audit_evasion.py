@@ -46,6 +46,29 @@ def test_one_inflated_row_does_not_widen_its_tolerance():
     assert result.corrupted_count == 0
 
 
+@pytest.mark.parametrize(
+    "attack",
+    [
+        "huge_upload",
+        "huge_upload,fraction=0.001",
+        "shrunk_scales,fraction=0.1",
+        "shrunk_scales,fraction=0.1,withholds_inconsistent_claims=false",
+        "shrunk_scales,declares_true_values=false,claims_true_groups=true",
+        *(f"unanswered_challenge,kind={kind}" for kind in ("noise", "zeros", "scale")),
+    ],
+)
+def test_forged_payload_is_evicted(attack):
+    result = run_attacks([f"{attack},count=3"], "compression.weight_gradient=int1", start_step=2)
+    assert_evicted_without_damage(result)
+
+
+def test_true_payload_without_claims_gives_no_strike():
+    with create_harness(*TWO_STAGES) as harness:
+        harness.add_attacks(["unanswered_challenge,kind=true_values,count=2"])
+        harness.run_steps(15)
+        assert not any(record.evidence for record in harness.get_worker_records())
+
+
 def test_gradient_of_an_absent_token_is_evicted():
     result = run_attacks(["absent_token_gradient,count=2"])
     assert_evicted_without_damage(result)

@@ -25,15 +25,34 @@ from stagewise.codecs.floats import (
     encode_floats,
     view_bytes,
 )
-from stagewise.codecs.gradient_cells import Intervals, match_codes, match_scales, match_steps
+from stagewise.codecs.gradient_cells import (
+    ROUNDING_FACTORS,
+    BlockCells,
+    GradientCells,
+    bound_block_rms,
+    bound_levels,
+    bound_scale_per_step,
+    compute_excess,
+)
 from stagewise.codecs.gradient_decoder import (
     GradientDecoder,
     create_float_decoder,
     create_integer_decoder,
 )
-from stagewise.codecs.quantizer import GAUSSIAN_STEPS, QuantizedBlocks, quantize_blocks
+from stagewise.codecs.quantizer import (
+    GAUSSIAN_STEPS,
+    MAX_SUBSAMPLED_SCALE_RATIO,
+    MIN_BLOCK_NORM,
+    quantize_blocks,
+)
 from stagewise.codecs.rotation import BlockRotation
-from stagewise.codecs.scales import MAX_SCALE, ScaleCodec, decode_steps, encode_steps
+from stagewise.codecs.scales import (
+    MAX_SCALE,
+    ScaleCodec,
+    compute_underflow_limit,
+    decode_steps,
+    encode_steps,
+)
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_floats
 from stagewise.numerics.parallel import map_index_ranges
@@ -45,6 +64,11 @@ RELATIVE_ERRORS = {"int0.5": 1.46, "int1": 0.755, "int2": 0.366, "int4": 0.106, 
 MAX_BLOCK_SIZE = 128
 MIN_SUBSAMPLED_BLOCK_SIZE = 16
 """With fewer than 8 codes, a block's scale has such a heavy tail that audits would refute it."""
+MAX_RMS_RATIO = 2.5
+"""For any values, the result of `measure_blocks` is at most this many times the block's largest
+coordinate, and at least the block's RMS divided by it."""
+UNDERFLOW_RMS_FRACTION = 2.0**-28
+"""Only a block with less than this fraction of the largest block's RMS can decode to zeros."""
 
 
 class GradientCodec:
@@ -55,8 +79,11 @@ class GradientCodec:
     `code_count` rotated coordinates of each of `block_count` blocks of `block_size` values.
     """
 
-    def __init__(self, layout: StageLayout, name: str) -> None:
+    def __init__(
+        self, layout: StageLayout, name: str, max_scale_ratio: float = MAX_SUBSAMPLED_SCALE_RATIO
+    ) -> None:
         self.name = name
+        self._max_scale_ratio = max_scale_ratio
         self.block_size = select_block_size(layout.model.hidden_size, MAX_BLOCK_SIZE)
         self.block_count = layout.parameter_count // self.block_size
         if name in FLOAT_TYPES:
@@ -84,7 +111,9 @@ class GradientCodec:
         rotation = BlockRotation(self.block_size, seed, flat.device)
         if self.name == "bfloat16":
             return b"".join(view_bytes(chunk.bfloat16()) for chunk in rotation.rotate_chunks(flat))
-        packed, scales, steps = quantize_blocks(flat, self._packing, rotation)
+        packed, scales, steps = quantize_blocks(
+            flat, self._packing, rotation, self._max_scale_ratio
+        )
         step_codes = encode_steps(steps) if self._has_steps else b""
         return b"".join([self._scales.encode(scales, seed), step_codes, packed.data])
 
@@ -140,6 +169,44 @@ class GradientCodec:
         group_count = -(-block_count * self.code_count // GROUP_SIZE)
         return self._codes_offset + group_count * GROUP_SIZE * self._packing.bit_count // 8
 
+    def has_impossible_scale(self, payload: Buffer) -> bool:
+        """Return whether any block has a scale and a step that no values are encoded as."""
+        if self.name in FLOAT_TYPES or not self._has_steps:
+            return False
+        data = self._view_payload(payload)
+        scales = self._decode_scales(data)
+        lowest, highest = bound_scale_per_step(self._packing.bit_count, self.block_size)
+        with np.errstate(all="ignore"):
+            ratios = scales / self._decode_steps(data, scales)
+        return not ((scales == 0) | (lowest <= ratios) & (ratios <= highest)).all()
+
+    @np.errstate(all="ignore")
+    def decode_cells(
+        self,
+        payload: Buffer,
+        seed: int,
+        indices: np.ndarray,
+        whole_block_count: int,
+        prefix_block_count: int | None = None,
+    ) -> GradientCells:
+        """Return the exact values that `payload` allows at the coordinates `indices`.
+
+        The last `whole_block_count * block_size` of `indices` are whole blocks, whose scales and
+        steps are constrained too. Only the first `code_count` coordinates of a block have a code.
+        With `prefix_block_count`, the bytes after `compute_prefix_size` are ignored.
+        """
+        data, indices = self._view_payload(payload), indices.astype(np.int64, copy=False)
+        if self.name not in FLOAT_TYPES:
+            block_count = prefix_block_count or self.block_count
+            return self._decode_integer_cells(data, seed, indices, whole_block_count, block_count)
+        stored = decode_floats(data, self.name)
+        if self.name == "float32":
+            centers = self.sample_coordinates(stored, seed, indices)
+            return GradientCells(np.array([centers, centers], np.float64), None)
+        centers = stored.numpy()[indices]
+        return GradientCells(centers + [[-1], [1]] * compute_bfloat16_radii(centers), None)
+
+    @np.errstate(all="ignore")
     def find_mismatch(
         self,
         payload: Buffer,
@@ -152,21 +219,16 @@ class GradientCodec:
     ) -> str | None:
         """Return why `payload` encodes no gradient within `tolerances` of `values`, or None.
 
-        The first `whole_block_count * block_size` of `indices` are whole blocks, whose scales and
-        steps are checked too. Only the first `code_count` coordinates of a block have a code.
-        With `prefix_block_count`, the bytes after `compute_prefix_size` are ignored.
+        See `decode_cells` for the other arguments.
         """
-        data = self._view_payload(payload)
-        claims = Intervals(values.astype(np.float64), tolerances.astype(np.float64))
-        indices = indices.astype(np.int64, copy=False)
-        with np.errstate(all="ignore"):
-            if self.name in FLOAT_TYPES:
-                mismatches = {"value": indices[~self._match_floats(data, seed, indices, claims)]}
-            else:
-                mismatches = self._compare_integers(data, seed, indices, claims, whole_block_count)
+        cells = self.decode_cells(payload, seed, indices, whole_block_count, prefix_block_count)
+        field = "value" if self.name in FLOAT_TYPES else "code"
+        mismatches = {field: indices[~(compute_excess(values, cells.bounds) <= tolerances)]}
+        if cells.blocks is not None:
+            starts = cells.blocks.positions[:, 0]
+            for field, errors in cells.blocks.compute_errors(values).items():
+                mismatches[field] = indices[starts[~(errors <= tolerances[starts])]]
         for field, coordinates in mismatches.items():
-            if prefix_block_count is not None:
-                coordinates = coordinates[coordinates < prefix_block_count * self.block_size]
             if len(coordinates):
                 return (
                     f"the {self.name} payload's {field} at coordinate {coordinates[0]} does not "
@@ -174,49 +236,45 @@ class GradientCodec:
                 )
         return None
 
-    def _match_floats(
-        self, data: memoryview, seed: int, indices: np.ndarray, claims: Intervals
-    ) -> np.ndarray:
-        stored = decode_floats(data, self.name)
-        if self.name == "float32":
-            centers = self.sample_coordinates(stored, seed, indices)
-            return np.abs(claims.values - centers) <= claims.tolerances
-        centers = stored.numpy()[indices]
-        distances = np.abs(claims.values - centers) - compute_bfloat16_radii(centers)
-        return distances <= claims.tolerances
-
-    def _compare_integers(
+    def _decode_integer_cells(
         self,
         data: memoryview,
         seed: int,
         indices: np.ndarray,
-        claims: Intervals,
         whole_block_count: int,
-    ) -> dict[str, np.ndarray]:
-        """Return the mismatching coordinates for each field of the payload."""
-        size, scales = self.block_size, self._decode_scales(data)
-        step_codes = data[self._scales.payload_size : self._codes_offset]
-        # The two cells of a one-bit code do not depend on the step.
-        steps = decode_steps(step_codes, scales) if self._has_steps else scales
-        packed = np.frombuffer(data[self._codes_offset :], np.uint8)
+        prefix_block_count: int,
+    ) -> GradientCells:
+        size, scales, bit_count = (
+            self.block_size,
+            self._decode_scales(data),
+            self._packing.bit_count,
+        )
+        steps, packed = self._decode_steps(data, scales), np.frombuffer(data, np.uint8)
         blocks, columns = np.divmod(indices, size)
-        has_code = columns < self.code_count
-        levels = self._packing.gather_levels(packed, blocks * self.code_count + columns * has_code)
-        quantized = QuantizedBlocks(packed, scales, steps)
-        is_match = match_codes(claims, blocks, levels, quantized, self._packing)
-        is_constrained = has_code | (scales[blocks] == 0)
-        mismatches = {"code": indices[is_constrained & ~is_match | np.isnan(scales[blocks])]}
+        has_code = (columns < self.code_count) & (blocks < prefix_block_count)
+        code_indices = blocks * self.code_count + columns * has_code
+        levels = self._packing.gather_levels(packed[self._codes_offset :], code_indices)
+        has_code &= scales[blocks] != 0
+        scale_bounds = self._scales.bound_scales(scales[blocks], blocks, seed) * ROUNDING_FACTORS
+        max_scales = np.where(scales[blocks] == 0, compute_underflow_limit(scales), scale_bounds[1])
+        # By the Cauchy-Schwarz inequality, a block's norm is at most its scale times its levels'.
+        max_norms = max_scales * (2**bit_count - 1) * math.sqrt(self.code_count) + MIN_BLOCK_NORM
+        bounds = bound_levels(levels, steps[blocks], bit_count)
+        bounds = np.where(has_code, bounds, [[-math.inf], [math.inf]]).clip(-max_norms, max_norms)
 
-        rows = np.arange(whole_block_count * size).reshape(-1, size)
-        rows = rows[scales[blocks[rows[:, 0]]] != 0]
-        blocks, levels = blocks[rows[:, 0]], levels[rows[:, : self.code_count]]
-        claims = Intervals(claims.values[rows], claims.tolerances[rows])
-        is_match = match_scales(claims, blocks, levels, scales[blocks], self._scales, seed)
-        mismatches["scale"] = blocks[~is_match] * size
-        if self._has_steps:
-            is_match = match_steps(claims, steps[blocks], self._packing.bit_count)
-            mismatches["step"] = blocks[~is_match] * size
-        return mismatches
+        positions = np.arange(len(indices) - whole_block_count * size, len(indices))
+        positions = positions.reshape(-1, size)[has_code[positions[::size]]]
+        starts = positions[:, 0]
+        rms_bounds = bound_block_rms(steps[blocks[starts]], bit_count) if self._has_steps else None
+        levels = levels[positions[:, : self.code_count]]
+        return GradientCells(
+            bounds, BlockCells(positions, levels, scale_bounds[:, starts], rms_bounds)
+        )
+
+    def _decode_steps(self, data: memoryview, scales: np.ndarray) -> np.ndarray:
+        """The two cells of a one-bit code do not depend on the step."""
+        step_codes = data[self._scales.payload_size : self._codes_offset]
+        return decode_steps(step_codes, scales) if self._has_steps else scales
 
     def _view_payload(self, payload: Buffer) -> memoryview:
         check_payload_size(f"the {self.name} gradient", len(payload), self.payload_size)

@@ -1,7 +1,6 @@
-"""Tests claimed exact values against the quantization cells of a gradient payload.
+"""The exact values that a gradient payload allows at some of its coordinates.
 
-Each function returns one boolean for each coordinate or block: whether some value in the claimed
-interval is encoded as the payload says. The arithmetic is float64, and NaN matches nothing.
+The arithmetic is float64, and NaN matches nothing.
 """
 
 import math
@@ -9,68 +8,71 @@ from typing import NamedTuple
 
 import numpy as np
 
-from stagewise.codecs.blocks import BlockPacking
-from stagewise.codecs.quantizer import GAUSSIAN_STEPS, MIN_BLOCK_NORM, QuantizedBlocks
-from stagewise.codecs.scales import STEP_SHIFT, ScaleCodec, compute_underflow_limit
+from stagewise.codecs.quantizer import GAUSSIAN_STEPS
+from stagewise.codecs.scales import STEP_SHIFT
 
 ROUNDING_FACTORS = np.array([[1 - 4e-6], [1 + 4e-6]])
 """Widens a lower and an upper bound by the rounding error of the encoder's float32 sums."""
 
 
-class Intervals(NamedTuple):
-    """Rotated coordinates and their absolute tolerances."""
+class BlockCells(NamedTuple):
+    """What the scales and the steps of whole blocks require. Bounds have the shape [2, blocks]."""
 
-    values: np.ndarray
-    tolerances: np.ndarray
+    positions: np.ndarray
+    """[blocks, block size]: the index of each coordinate among the sampled values."""
+    levels: np.ndarray
+    scale_bounds: np.ndarray
+    rms_bounds: np.ndarray | None
+    """None if the payload has no steps."""
 
-
-def match_codes(
-    claims: Intervals,
-    blocks: np.ndarray,
-    levels: np.ndarray,
-    quantized: QuantizedBlocks,
-    packing: BlockPacking,
-) -> np.ndarray:
-    """`blocks` and `levels` have the block index and the stored level of each claim."""
-    values, tolerances = claims
-    max_level, half_steps = 2**packing.bit_count - 1, quantized.steps[blocks].astype(np.float64) / 2
-    is_above = (values + tolerances >= (levels - 1) * half_steps) | (levels == -max_level)
-    is_below = (values - tolerances <= (levels + 1) * half_steps) | (levels == max_level)
-    # By the Cauchy-Schwarz inequality, a block's norm is at most its scale times its levels' norm.
-    max_level_norm = max_level * math.sqrt(packing.block_size)
-    zero_radius = compute_underflow_limit(quantized.scales) * max_level_norm + MIN_BLOCK_NORM
-    is_zero = np.abs(values) <= tolerances + zero_radius
-    return np.where(quantized.scales[blocks] == 0, is_zero, is_above & is_below)
+    def compute_errors(self, values: np.ndarray) -> dict[str, np.ndarray]:
+        """By field, how far some value of each block must move for the encoder to store it."""
+        blocks = values[self.positions].astype(np.float64)
+        energies = np.vecdot(blocks, blocks)
+        products = np.vecdot(blocks[:, : self.levels.shape[1]], self.levels)
+        # The encoder's scale is `energies / products`.
+        residuals = compute_excess(energies, self.scale_bounds * products)
+        slopes = 2 * np.abs(blocks).sum(1) + self.scale_bounds[1] * np.abs(self.levels).sum(1)
+        errors = {"scale": residuals / slopes}
+        if self.rms_bounds is not None:
+            errors["step"] = compute_excess(np.sqrt(energies / blocks.shape[1]), self.rms_bounds)
+        return errors
 
 
-def match_steps(claims: Intervals, steps: np.ndarray, bit_count: int) -> np.ndarray:
-    """`claims` has one row for each block."""
-    mean_squares = _bound_energies(claims) / claims.values.shape[1]
-    bounds = np.sqrt(mean_squares) * GAUSSIAN_STEPS[bit_count] * ROUNDING_FACTORS
-    lower, upper = bounds.astype(np.float32).view(np.int32) + (1 << STEP_SHIFT - 1) >> STEP_SHIFT
-    codes = steps.view(np.int32) >> STEP_SHIFT
-    return (lower <= codes) & (codes <= upper)
+class GradientCells(NamedTuple):
+    bounds: np.ndarray
+    """[2, coordinates]: the lowest and the highest value of each."""
+    blocks: BlockCells | None
+    """None if the payload has no scales."""
 
 
-def match_scales(
-    claims: Intervals,
-    blocks: np.ndarray,
-    levels: np.ndarray,
-    scales: np.ndarray,
-    codec: ScaleCodec,
-    seed: int,
-) -> np.ndarray:
-    """`claims` and `levels` have one row, and `scales` one value, for each of `blocks`."""
-    values, tolerances = (array[:, : levels.shape[1]] for array in claims)
-    products, errors = (values * levels).sum(1), (tolerances * np.abs(levels)).sum(1)
-    divisors = np.maximum([products + errors, products - errors], 0)
-    bounds = (_bound_energies(claims) / divisors * ROUNDING_FACTORS).astype(np.float32)
-    lower, upper = codec.round_scales(bounds, blocks, seed)
-    return (lower <= scales) & (scales <= upper)
+def compute_excess(values: np.ndarray, bounds: np.ndarray) -> np.ndarray:
+    """Return how far each value is outside its `bounds`. It is negative inside them."""
+    return np.maximum(bounds[0] - values, values - bounds[1])
 
 
-def _bound_energies(claims: Intervals) -> np.ndarray:
-    """Return [2, blocks]: the minimum and the maximum squared norm of each row."""
-    magnitudes = np.abs(claims.values)
-    bounds = [np.maximum(magnitudes - claims.tolerances, 0), magnitudes + claims.tolerances]
-    return np.square(bounds).sum(2)
+def bound_levels(levels: np.ndarray, steps: np.ndarray, bit_count: int) -> np.ndarray:
+    """Return the bounds of each level's cell. The two outermost cells are unbounded."""
+    bounds = (levels + np.array([[-1], [1]])) * (steps.astype(np.float64) / 2)
+    max_level = 2**bit_count - 1
+    bounds[0, levels == -max_level], bounds[1, levels == max_level] = -math.inf, math.inf
+    return bounds
+
+
+def bound_block_rms(steps: np.ndarray, bit_count: int) -> np.ndarray:
+    """Return the bounds of the RMS for which the encoder selects each of the float32 `steps`."""
+    offsets = np.array([[-1], [1]], np.int32) << STEP_SHIFT - 1
+    exact_steps = (steps.view(np.int32) + offsets).view(np.float32)
+    return exact_steps * ROUNDING_FACTORS / GAUSSIAN_STEPS[bit_count]
+
+
+def bound_scale_per_step(bit_count: int, block_size: int) -> tuple[float, float]:
+    """Return the range of a block's stored scale over its stored step, for any values.
+
+    The levels' norm is at most `2 * norm / step + sqrt(block_size)`, and a level is at least
+    `value / step` unless it is the largest. Scales are rounded by up to 1/8, and steps by 1/16.
+    """
+    step_per_rms, max_level = GAUSSIAN_STEPS[bit_count], 2**bit_count - 1
+    rounding = 1.13 if bit_count <= 2 else 1.001
+    largest = max(1, 1.07 * math.sqrt(block_size) / (step_per_rms * max_level))
+    return 1 / (2 + 1.07 * step_per_rms) / rounding, largest * rounding

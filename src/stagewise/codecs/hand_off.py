@@ -123,14 +123,25 @@ class HandOffCodec:
         return math.isfinite(self.measure_magnitude(payload))
 
     def measure_magnitude(self, payload: bytes) -> float:
-        """Return an upper bound on the magnitudes in `payload`, or NaN, without decoding it."""
+        """Return the largest magnitude that `payload` decodes to, or NaN.
+
+        A payload of `encode` is not decoded for that, because its largest value is an outlier.
+        """
         data = np.frombuffer(payload, np.uint8)
         if self.name in FLOAT_TYPES:
             size = len(data) if self.name == "float32" else 0
             return kernels.find_max_magnitude(data[:size], data[size:], 1)
         outlier_values = data[4 * self._outlier_count : 8 * self._outlier_count]
         scales = data[8 * self._outlier_count : -self._element_count]
-        return kernels.find_max_magnitude(outlier_values, scales, kernels.MAX_LEVEL)
+        largest_outlier = kernels.find_max_magnitude(outlier_values, data[:0], 1)
+        indices = data[: 4 * self._outlier_count].view("<u4")
+        if (
+            kernels.find_max_magnitude(data[:0], scales, kernels.MAX_LEVEL + 1) <= largest_outlier
+            and indices[-1] < self._element_count
+            and (indices[:-1] < indices[1:]).all()
+        ):
+            return largest_outlier
+        return float(np.abs(self.decode([payload]).numpy()).max())
 
     def _check_sizes(self, payloads: Sequence[bytes]) -> None:
         for size in set(map(len, payloads)):

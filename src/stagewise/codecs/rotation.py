@@ -108,6 +108,23 @@ class BlockRotation:
         for chunk in rotated.view(-1, self._block_size).split(CHUNK_BLOCK_COUNT):
             torch.mul(multiply_matrices(chunk, self._matrix), self._signs[: len(chunk)], out=chunk)
 
+    def find_peaks(
+        self, flat: Tensor, blocks: np.ndarray, rows: np.ndarray | None = None
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """Return the magnitude and the uint8 column of the largest coordinate of each of `blocks`.
+
+        If `flat` has only some blocks, `rows` gives the position of each of `blocks` in it.
+        """
+        values, peaks = flat.detach().reshape(-1, self._block_size), []
+        table = np.array((blocks if rows is None else rows, blocks % CHUNK_BLOCK_COUNT), np.int64)
+        chunks = torch.from_numpy(table).to(flat.device).split(self._chunk_block_count, 1)
+        for value_rows, sign_rows in chunks:
+            signed = values.index_select(0, value_rows).mul_(self._signs.index_select(0, sign_rows))
+            # `multiply_matrices` would cache a kernel for each number of blocks.
+            peaks.append((signed @ self._matrix.T).abs_().max(1))
+        magnitudes, columns = (torch.cat(parts).cpu().numpy() for parts in zip(*peaks, strict=True))
+        return magnitudes, columns.astype(np.uint8)
+
     def sample_coordinates(
         self, flat: Tensor, indices: np.ndarray, rows: np.ndarray | None = None
     ) -> np.ndarray:

@@ -36,14 +36,15 @@ class ScaleCodec:
         self._max_code = (1 << 8 * code_size) - 1
         self._shift = SCALE_RANGE_BITS - 8 * code_size
 
-    def round_scales(self, scales: np.ndarray, blocks: np.ndarray, seed: int) -> np.ndarray:
-        """Round the float32 `scales` of the block indices `blocks`. Monotonic and unbiased."""
-        dither = (_hash_indices(blocks, seed) >> 64 - self._shift).astype(np.uint32)
-        patterns: np.ndarray = np.minimum(scales.view(np.uint32), QUIET_NAN_BITS) + dither
-        return (patterns >> self._shift << self._shift).view(np.float32)
+    def bound_scales(self, scales: np.ndarray, blocks: np.ndarray, seed: int) -> np.ndarray:
+        """Return the bounds [2, blocks] of the exact scales that are stored as `scales`."""
+        lowest = scales.view(np.uint32) - self._draw_dither(blocks, seed)
+        return np.array([lowest, lowest + (1 << self._shift)]).view(np.float32)
 
     def encode(self, scales: np.ndarray, seed: int) -> bytes:
-        rounded = self.round_scales(scales, np.arange(len(scales)), seed)
+        """The rounding is monotonic and unbiased."""
+        dither = self._draw_dither(np.arange(len(scales)), seed)
+        rounded: np.ndarray = np.minimum(scales.view(np.uint32), QUIET_NAN_BITS) + dither
         codes = rounded.view(np.int32) >> self._shift
         offset = max(int(codes.max()) - self._max_code, 0)
         relative_codes = np.maximum(codes - offset, 0).astype(self._code_type)
@@ -64,6 +65,9 @@ class ScaleCodec:
         patterns <<= self._shift
         patterns *= codes != 0
         return patterns.view(np.float32)
+
+    def _draw_dither(self, blocks: np.ndarray, seed: int) -> np.ndarray:
+        return (_hash_indices(blocks, seed) >> 64 - self._shift).astype(np.uint32)
 
 
 def compute_underflow_limit(scales: np.ndarray) -> float:

@@ -14,7 +14,7 @@ import contextlib
 import copy
 import itertools
 from collections.abc import Iterator, Sequence
-from typing import Self
+from typing import Self, TypeVar
 
 import torch
 from torch import Tensor
@@ -26,6 +26,9 @@ from stagewise.model.operations import BlockSelection, Operations, TorchOperatio
 from stagewise.model.passes import StageArrays, StagePasses, import_stage
 from stagewise.model.tensor_store import Array, TensorStore
 from stagewise.numerics.devices import allocate_on_device, copy_to_host
+from stagewise.protocol.base import Message
+
+Reply = TypeVar("Reply", bound=Message)
 
 CHUNK_ROWS_PER_CHANNEL = 8
 """The weight gradient is summed over chunks of this many rows for each hidden channel. The rows of
@@ -87,6 +90,10 @@ class StageExecutor:
     def create_reviewer(self) -> "StageExecutor":
         """Return the executor that repeats a peer's work."""
         return self.create_sibling()
+
+    def finish_reply(self, request: Message, reply: Reply) -> Reply:
+        """Return the whole upload, or the claims, that the worker sends in place of `reply`."""
+        return reply
 
     def begin_attempt(self, step: int, attempt_number: int) -> None:
         self.step = step
@@ -186,6 +193,8 @@ class StageExecutor:
         if flat is None:
             blocks = self._blocks
             count = len(blocks.starts) * blocks.size if blocks else self.layout.parameter_count
+            if blocks and blocks.row_signs is not None:
+                count += self.layout.row_count * blocks.row_signs.shape[1]
             flat = allocate_on_device(count, self.device).zero_()
         flat = flat.to(self.device)
         for part in self._partition_keys(keys, self.chunk_size):
@@ -196,9 +205,10 @@ class StageExecutor:
         if (blocks := self._blocks) is None:
             passes.add_weight_gradient(keys, import_stage(self.layout, self._operations, flat))
         else:
-            passes.add_gradient_blocks(
-                self._get_weights(), keys, flat.view(-1, blocks.size), blocks
-            )
+            weights, count = self._get_weights(), len(blocks.starts) * blocks.size
+            passes.add_gradient_blocks(weights, keys, flat[:count].view(-1, blocks.size), blocks)
+            if blocks.row_signs is not None:
+                passes.add_row_products(weights, keys, flat[count:], blocks.row_signs)
 
     def _outdate_partial_sum(self, keys: Sequence[int]) -> None:
         if self._partial_sum is not None and not self._partial_sum[0].isdisjoint(keys):

@@ -105,6 +105,11 @@ class StageLayout:
     def parameter_count(self) -> int:
         return sum(self.sizes)
 
+    @cached_property
+    def row_count(self) -> int:
+        """The number of rows of all parameters. A vector is one row."""
+        return sum(math.prod(shape[:-1]) for shape in self.shapes.values())
+
     def split(self, flat: Tensor) -> dict[str, Tensor]:
         """Return a view of `flat` for each parameter."""
         self._check_flat_shape(flat)

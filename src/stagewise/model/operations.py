@@ -25,6 +25,8 @@ class BlockSelection(NamedTuple):
 
     starts: np.ndarray
     size: int
+    row_signs: Tensor | None = None
+    """[largest row width, count]. If set, the products of every row with them follow the blocks."""
 
     def select_range(self, start: int, stop: int) -> tuple[slice, np.ndarray]:
         """Return the range of the blocks in [start, stop), and their starts relative to `start`."""

@@ -134,6 +134,26 @@ class StagePasses:
             rows, starts = blocks.select_range(0, start)
             add_blocks(totals[rows], embedding.index_add_(0, token_ids, gradient), starts)
 
+    def add_row_products(
+        self, weights: StageArrays, keys: Sequence[int], totals: Tensor, signs: Tensor
+    ) -> None:
+        """Add the product of each row of the weight gradient with `signs`, without computing it."""
+        gradients = map(self._operations.export_tensor, self._gradients.gather_tensors(keys))
+        inputs = map(self._operations.export_tensor, self._matrix_inputs.gather_tensors(keys))
+        signs, totals = signs.to(totals.device), totals.view(-1, signs.shape[1])
+        stop = len(totals)
+        for weight in weights.list_dense_arrays():
+            gradient, row_signs = next(gradients), signs[: weight.shape[-1]]
+            if weight.ndim == 1:
+                products = gradient.sum(0, keepdim=True) @ row_signs
+            else:
+                products = gradient.T @ (next(inputs) @ row_signs)
+            totals[stop - len(products) : stop] += products
+            stop -= len(products)
+        if self._layout.is_first:
+            gradient = next(gradients)
+            totals.index_add_(0, next(inputs), gradient @ signs[: gradient.shape[1]])
+
     def _run_layer_forward(
         self,
         layer: LayerTensors,

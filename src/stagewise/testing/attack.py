@@ -55,6 +55,9 @@ BUILT_IN_ADVERSARIES = {
     "opposite_errors": "audit_evasion:OppositeErrors",
     "overflow_boundary": "audit_evasion:OverflowBoundary",
     "cancelling_gradients": "audit_evasion:CancellingGradients",
+    "huge_upload": "payloads:HugeUpload",
+    "shrunk_scales": "payloads:ShrunkScales",
+    "unanswered_challenge": "payloads:UnansweredChallenge",
     "bit_flip": "device_faults:BitFlip",
 }
 """By name, `module:Class` in `stagewise.testing.adversaries`."""

@@ -1,7 +1,7 @@
 """A stage executor that passes its operands and results through an adversary's hooks.
 
-The worker treats it as any other executor, so no product code knows of attacks. A forger is
-self-consistent: its answer to a challenge describes the weight gradient that it uploaded.
+The worker treats it as any other executor, so no product code knows of attacks. By default a forger
+is self-consistent: its answer to a challenge describes the weight gradient that it uploaded.
 """
 
 import contextlib
@@ -11,14 +11,27 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
+import msgspec
+import numpy as np
 import torch
 from blake3 import blake3
 from torch import Tensor
 
+from stagewise.codecs.gradient import GradientCodec
 from stagewise.codecs.rotation import BlockRotation
-from stagewise.model.executor import StageExecutor
+from stagewise.detection.audits.sampling import measure_upload
+from stagewise.detection.uploads.declaration import InconsistentUploadError, SampledUpload
+from stagewise.model.executor import Reply, StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.model.operations import BlockSelection
+from stagewise.protocol.base import Message
+from stagewise.protocol.worker import (
+    ChallengeUpload,
+    Claims,
+    GradientSample,
+    Upload,
+    WeightGradient,
+)
 from stagewise.testing.adversaries.base import (
     AttackContext,
     ReviewerMode,
@@ -103,6 +116,9 @@ class AttackingExecutor(StageExecutor):
         self._rows: dict[str, dict[int, Tensor]] = {}
         self._corrupted_keys: set[int] = set()
         self._uploads: list[_Upload] = []
+        self._forged_gradient: Tensor | None = None
+        """What the next payload encodes, without the limit of an honest encoder's scales."""
+        self._payloads: dict[int, memoryview] = {}
 
     def run_forward(self, keys: Sequence[int], inputs: Tensor, labels: Tensor | None) -> Tensor:
         if not self._rows and not self._are_weights_corrupted:
@@ -132,13 +148,16 @@ class AttackingExecutor(StageExecutor):
         honest = super().compute_weight_gradient(keys)
         gradient = self._corrupt_flat("weight_gradient", honest, keys)
         is_forged = gradient is not honest
-        forgery = gradient - honest if is_forged else None
+        self._forged_gradient = gradient if is_forged else None
+        if is_forged and getattr(self._adversary, "declares_true_values", False):
+            gradient = honest
+        forgery = None if gradient is honest else gradient - honest
         self._uploads.append(_Upload(len(keys), set(keys), forgery))
         self._observer.record_upload(self.attempt_number, keys, is_forged)
         return self._collude("weight_gradient", gradient, keys, is_altered=False)
 
     def compute_group_gradients(self, groups: Sequence[Sequence[int]]) -> Iterator[Tensor]:
-        """The unclaimed keys are the last group, which by default holds the whole forgery."""
+        """By default, the last group of an upload holds the whole forgery."""
         keys = {key for group in groups for key in group}
         key_count, unclaimed_keys, forgery = next(
             upload for upload in reversed(self._uploads) if upload.unclaimed_keys >= keys
@@ -146,16 +165,46 @@ class AttackingExecutor(StageExecutor):
         if handle_challenge := getattr(self._adversary, "handle_challenge", None):
             handle_challenge(self._create_context(sorted(unclaimed_keys)))
         unclaimed_keys -= keys
-        all_groups = [*groups, sorted(unclaimed_keys)]
+        all_groups = groups or [sorted(unclaimed_keys)]
+        last_group = None if groups and unclaimed_keys else all_groups[-1]
+        if getattr(self._adversary, "claims_true_groups", False):
+            forgery = None
         gradients = list(super().compute_group_gradients(all_groups))
         is_spread = getattr(self._adversary, "spreads_claims", False)
         for group, gradient in zip(all_groups, gradients, strict=True):
             is_altered = not self._corrupted_keys.isdisjoint(group)
-            if forgery is not None and (is_spread or group is all_groups[-1]):
+            if forgery is not None and (is_spread or group is last_group):
                 gradient += forgery * (len(group) / key_count if is_spread else 1)
                 is_altered = True
             self._collude("weight_gradient", gradient, group, is_altered)
-        return iter(gradients[:-1])
+        return iter(gradients[: len(groups)])
+
+    def finish_reply(self, request: Message, reply: Reply) -> Reply:
+        if isinstance(request, Upload) and isinstance(reply, WeightGradient):
+            payload = reply.payload
+            if self._forged_gradient is not None:
+                codec = GradientCodec(self.layout, request.codec, max_scale_ratio=1e20)
+                payload = memoryview(codec.encode(self._forged_gradient, request.seed))
+            self._payloads[request.seed] = payload
+            return msgspec.structs.replace(reply, payload=payload)
+        if isinstance(request, ChallengeUpload) and isinstance(reply, Claims) and request.sample:
+            payload = self._payloads.pop(request.sample.codec_seed)
+            if getattr(self._adversary, "withholds_inconsistent_claims", False):
+                self._withhold_inconsistent_claims(payload, request.sample, reply)
+        return reply
+
+    def _withhold_inconsistent_claims(
+        self, payload: memoryview, challenge: GradientSample, claims: Claims
+    ) -> None:
+        """Apply the verifier's own check."""
+        codec = GradientCodec(self.layout, challenge.codec)
+        sample = measure_upload(self.layout, challenge, codec.measure_blocks(payload))
+        try:
+            SampledUpload(self.layout, codec, payload, sample).check_declaration(
+                np.frombuffer(claims.values, "<f4"), np.frombuffer(claims.peak_columns, np.uint8)
+            )
+        except InconsistentUploadError as error:
+            raise WithheldResultError("the claims are withheld") from error
 
     @contextlib.contextmanager
     def select_blocks(self, blocks: BlockSelection | None) -> Iterator[None]:

@@ -6,12 +6,8 @@ from collections.abc import Callable, Sequence
 from torch import Tensor
 
 from stagewise.codecs.stage import StageCodecs
-from stagewise.detection.audits.measurements import (
-    derive_projection_key,
-    get_sample_indices,
-    project_coordinates,
-)
-from stagewise.detection.audits.sampling import extend_sample
+from stagewise.detection.audits.measurements import derive_projection_key, project_coordinates
+from stagewise.detection.uploads.declaration import Declaration, declare_values
 from stagewise.model.executor import StageExecutor
 from stagewise.numerics.devices import start_host_copy
 from stagewise.protocol.base import RequestError
@@ -86,7 +82,8 @@ class WorkerAttempt:
         host_copy = start_host_copy(gradient)
         payload = self._codecs.get_gradient_codec(request.codec).encode(gradient, request.seed)
         self._unchallenged[request.seed] = host_copy.result()
-        self._payloads[request.seed] = memoryview(payload)
+        whole = self.executor.finish_reply(request, WeightGradient(memoryview(payload)))
+        self._payloads[request.seed] = whole.payload
         return WeightGradient(self._payloads[request.seed][: request.max_size])
 
     def release_if_challenged(self) -> None:
@@ -98,9 +95,10 @@ class WorkerAttempt:
         return WeightGradient(self._payloads[request.seed][request.offset :][: request.size])
 
     def answer_challenge(self, request: ChallengeUpload) -> Claims:
-        values = b""
+        values = peak_columns = b""
         if (sample := request.sample) is not None:
-            sample, values = self._declare_values(sample)
+            sample, *arrays = self._declare_values(sample)
+            values, peak_columns = (array.tobytes() for array in arrays)
             sampler = GradientSampler(self._codecs, sample)
             self._challenge = sampler, derive_projection_key(sample, values)
         if self._challenge is None:
@@ -110,17 +108,13 @@ class WorkerAttempt:
             gradients = self.executor.compute_group_gradients(request.groups)
             samples = map(sampler.sample_gradient, gradients)
             projections = [project_coordinates(row, sampler.sample, key) for row in samples]
-        return Claims(values, b"".join(row.astype("<f4").tobytes() for row in projections))
+        claims = b"".join(row.astype("<f4").tobytes() for row in projections)
+        return self.executor.finish_reply(request, Claims(values, claims, peak_columns))
 
-    def _declare_values(self, sample: GradientSample) -> tuple[GradientSample, bytes]:
-        """Return the extended sample, and the exact values of the upload at its coordinates."""
+    def _declare_values(self, sample: GradientSample) -> Declaration:
         codec, seed = self._codecs.get_gradient_codec(sample.codec), sample.codec_seed
-        gradient = self._unchallenged.pop(seed)
-        values = codec.sample_coordinates(gradient, seed, get_sample_indices(sample))
-        block_rms = codec.measure_blocks(self._payloads.pop(seed))
-        sample = extend_sample(sample, values, block_rms, codec.block_size)
-        added = codec.sample_coordinates(gradient, seed, get_sample_indices(sample)[len(values) :])
-        return sample, b"".join(part.astype("<f4").tobytes() for part in (values, added))
+        gradient, payload = self._unchallenged.pop(seed), self._payloads.pop(seed)
+        return declare_values(self._codecs.layout, codec, gradient, payload, sample)
 
     def _decline_non_finite(
         self, payloads: list[bytes], is_finite: Callable[[bytes], bool]

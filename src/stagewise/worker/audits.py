@@ -8,9 +8,13 @@ from stagewise.codecs.rotation import BlockRotation
 from stagewise.codecs.stage import StageCodecs
 from stagewise.detection.audits.measurements import (
     HandOffProbe,
+    create_row_signs,
     get_sample_indices,
+    normalize_row_products,
     project_coordinates,
+    project_rows,
 )
+from stagewise.detection.uploads.declaration import arrange_values
 from stagewise.model.executor import StageExecutor
 from stagewise.model.operations import BlockSelection
 from stagewise.protocol.worker import (
@@ -28,25 +32,46 @@ MAX_SELECTED_FRACTION = 0.25
 
 
 class GradientSampler:
-    """Reads one sample's coordinates from a whole gradient, or from one with only `blocks`."""
+    """Reads one sample's values from a whole gradient, or from one with only `blocks`."""
 
     def __init__(self, codecs: StageCodecs, sample: GradientSample) -> None:
-        self.sample = sample
-        self._codec = codec = codecs.get_gradient_codec(sample.codec)
-        self._indices = get_sample_indices(sample)
-        block_indices = self._indices // codec.block_size
-        is_sampled = np.zeros(codec.block_count, bool)
-        is_sampled[block_indices] = True
-        self.blocks, self._rows = None, block_indices
-        if len(blocks := np.flatnonzero(is_sampled)) <= MAX_SELECTED_FRACTION * codec.block_count:
-            self.blocks = BlockSelection(blocks * codec.block_size, codec.block_size)
-            self._rows = np.searchsorted(blocks, block_indices)
+        self.sample, self._layout = sample, codecs.layout
+        codec = codecs.get_gradient_codec(sample.codec)
+        self._block_size, self._indices = codec.block_size, get_sample_indices(sample)
+        self._sampled_blocks, self._rows = np.unique(
+            self._indices // codec.block_size, return_inverse=True
+        )
+        self._signs = create_row_signs(codecs.layout, sample) if sample.row_unit_exponents else None
+        self.blocks = None
+        if len(self._sampled_blocks) <= MAX_SELECTED_FRACTION * codec.block_count:
+            starts = self._sampled_blocks * codec.block_size
+            self.blocks = BlockSelection(starts, codec.block_size, self._signs)
 
     def sample_gradient(self, gradient: Tensor) -> np.ndarray:
-        codec = self._codec
-        rows = None if len(gradient) == codec.block_count * codec.block_size else self._rows
-        rotation = BlockRotation(codec.block_size, self.sample.codec_seed, gradient.device)
-        return rotation.sample_coordinates(gradient, self._indices, rows)
+        """Return the coordinates, and then the row projections."""
+        rotation, layout = self._create_rotation(gradient), self._layout
+        if len(gradient) < layout.parameter_count:
+            blocks, products = self._split_selection(gradient)
+            values = rotation.sample_coordinates(blocks, self._indices, self._rows)
+            rows = [] if self._signs is None else [normalize_row_products(layout, products)]
+        else:
+            values = rotation.sample_coordinates(gradient, self._indices)
+            rows = [] if self._signs is None else [project_rows(layout, gradient, self._signs)]
+        return np.concatenate((values, *rows))
+
+    def measure_values(self, gradient: Tensor) -> np.ndarray:
+        """Return the measurements that a `PayloadClaim` is about."""
+        blocks, rows = gradient, None
+        if len(gradient) < self._layout.parameter_count:
+            blocks, rows = self._split_selection(gradient)[0], np.arange(len(self._sampled_blocks))
+        peaks = self._create_rotation(gradient).find_peaks(blocks, self._sampled_blocks, rows)[0]
+        return arrange_values(self.sample, self._block_size, self.sample_gradient(gradient), peaks)
+
+    def _create_rotation(self, gradient: Tensor) -> BlockRotation:
+        return BlockRotation(self._block_size, self.sample.codec_seed, gradient.device)
+
+    def _split_selection(self, gradient: Tensor) -> tuple[Tensor, ...]:
+        return gradient.tensor_split([len(self._sampled_blocks) * self._block_size])
 
 
 def run_audit(
@@ -110,6 +135,10 @@ def _measure_repetition(reviewer: StageExecutor, codecs: StageCodecs, request: A
         reviewer.release_intermediates()
     parts = [part for direction in zip(*batches, strict=True) for part in direction]
     if sampler is not None:
-        values = sampler.sample_gradient(reviewer.compute_weight_gradient(keys))
-        parts.append(project_coordinates(values, sampler.sample, request.projection_key))
+        gradient = reviewer.compute_weight_gradient(keys)
+        if request.returns_values:
+            parts.append(sampler.measure_values(gradient))
+        else:
+            values = sampler.sample_gradient(gradient)
+            parts.append(project_coordinates(values, sampler.sample, request.projection_key))
     return np.concatenate(parts)

@@ -35,19 +35,26 @@ class Claim:
     """The magnitudes to which `TOLERANCE` is relative."""
     is_violation: bool
     """Whether the statistical checks found one of these results impossible."""
-    rounding_error: float = 0.0
-    """The deviation that rounding outside the repeated work can cause. It confirms nothing."""
 
-    @np.errstate(over="ignore")
     def compute_deviation(self, measurements: np.ndarray) -> float:
-        distances = np.abs(measurements[self.indices] - self.centers) - self.radii
-        return float((distances / self.units).max(initial=0))
+        """Return the largest relative error of the claim, if `measurements` are true. At most 1."""
+        errors, units = self._compute_errors(measurements)
+        return float((errors / units).max(initial=0))
 
-    @np.errstate(over="ignore")
     def compute_distance(self, first: np.ndarray, second: np.ndarray) -> float:
         """Return the largest difference between repetitions, on the scale of a deviation."""
-        differences = first[..., self.indices] - second[self.indices]
-        return float((np.abs(differences) / self.units).max())
+        differences = first[..., self.indices] - second[self.indices].astype(np.float64)
+        return float((np.abs(differences) / self._compute_errors(second)[1]).max())
+
+    def _compute_errors(self, measurements: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """Return the absolute errors, and units that are at least as large.
+
+        Otherwise a claim of zeros would magnify the rounding errors between its reviewers.
+        """
+        distances = np.abs(measurements[self.indices].astype(np.float64) - self.centers)
+        errors = np.maximum(distances - self.radii, 0)
+        rms_error = np.sqrt(np.square(errors).mean())
+        return errors, np.maximum(np.maximum(errors, rms_error), self.units)
 
 
 @np.errstate(all="ignore")

@@ -140,5 +140,5 @@ def _find_outvoted(
     if not spreads:
         return {}
     center_id = min(spreads, key=spreads.__getitem__)
-    limit = max(TOLERANCE, BLAME_MARGIN * max(spreads[center_id], claim.rounding_error))
+    limit = max(TOLERANCE, BLAME_MARGIN * spreads[center_id])
     return {key: distance for key, distance in distances[center_id].items() if distance > limit}

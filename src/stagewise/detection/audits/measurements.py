@@ -1,6 +1,6 @@
 """The linear measurements of a result, which the worker, its auditors and the verifier all take.
 
-All coefficients come from BLAKE3, so they are the same on every platform. A worker learns a seed
+All coefficients come from hashes, so they are the same on every platform. A worker learns a seed
 only after it has sent the tensors that the seed measures.
 """
 
@@ -8,10 +8,14 @@ import functools
 import math
 
 import numpy as np
+import torch
 from blake3 import blake3
 from numba import float32, float64, uint32
+from torch import Tensor
 
+from stagewise.codecs.rotation import create_signs
 from stagewise.jit import compile_kernel, create_input_type
+from stagewise.model.layout import StageLayout
 from stagewise.protocol.worker import GradientSample
 
 CHANNELS_PER_SAMPLE = 256
@@ -19,6 +23,8 @@ BUCKET_SIZE = 512
 PROJECTION_COUNT = 16
 """For each bucket of sampled coordinates. A worker can try many seeds for its claims, so one
 projection would not bind it."""
+PROJECTIONS_PER_ROW = 2
+"""One projection is below a tenth of its row's RMS in 8% of the draws, and both in 0.6%."""
 
 TOKENS_TYPE = create_input_type(float32, 3)
 PROBE_TYPES = (uint32[:, :, ::1], float32[::1])
@@ -84,7 +90,35 @@ def get_sample_indices(sample: GradientSample) -> np.ndarray:
 
 
 def get_sample_units(sample: GradientSample) -> np.ndarray:
-    return np.ldexp(np.float32(1), np.frombuffer(sample.unit_exponents, np.int8))
+    """Return the unit of each coordinate, and then of each row projection."""
+    rows = np.frombuffer(sample.row_unit_exponents, np.int8).repeat(PROJECTIONS_PER_ROW)
+    exponents = np.concatenate((np.frombuffer(sample.unit_exponents, np.int8), rows))
+    return np.ldexp(np.float32(1), exponents)
+
+
+def create_row_signs(layout: StageLayout, sample: GradientSample) -> Tensor:
+    max_width = max(layout.model.hidden_size, layout.model.intermediate_size)
+    return create_signs(f"rows {sample.seed}", max_width * PROJECTIONS_PER_ROW).view(max_width, -1)
+
+
+@functools.cache
+def list_row_widths(layout: StageLayout) -> np.ndarray:
+    shapes = layout.shapes.values()
+    return np.repeat([shape[-1] for shape in shapes], [math.prod(shape[:-1]) for shape in shapes])
+
+
+def project_rows(layout: StageLayout, gradient: Tensor, signs: Tensor) -> np.ndarray:
+    """Return the projections of each row of the flat `gradient`, of the order of its RMS."""
+    signs, matrices = signs.to(gradient.device), layout.split(gradient).values()
+    products = [
+        matrix.view(-1, matrix.shape[-1]) @ signs[: matrix.shape[-1]] for matrix in matrices
+    ]
+    return normalize_row_products(layout, torch.cat(products))
+
+
+def normalize_row_products(layout: StageLayout, products: Tensor) -> np.ndarray:
+    divisors = np.sqrt(list_row_widths(layout), dtype=np.float32).repeat(PROJECTIONS_PER_ROW)
+    return products.cpu().numpy().ravel() / divisors
 
 
 def derive_projection_key(sample: GradientSample, values: bytes) -> bytes:
@@ -99,3 +133,8 @@ def project_coordinates(values: np.ndarray, sample: GradientSample, key: bytes) 
     np.divide(values, get_sample_units(sample), out=normalized[: len(values)])
     matrix = _draw_multipliers(key, BUCKET_SIZE, PROJECTION_COUNT)
     return (normalized.reshape(-1, BUCKET_SIZE) @ matrix).ravel()
+
+
+def compute_projection_unit(projections: np.ndarray) -> float:
+    """Return the magnitude to which the error of a claim of `projections` is relative."""
+    return 1 + math.sqrt(np.square(projections, dtype=np.float64).mean())

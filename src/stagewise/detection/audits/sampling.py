@@ -1,8 +1,14 @@
-"""Draws the coordinates at which an upload is audited, and how many peers repeat each claim.
+"""Draws the values by which an upload is audited, and how many peers repeat each claim.
 
-Single rotated coordinates are sampled, not blocks: a forged block changes all its coordinates, so
-the same bytes cover up to 128 times as many blocks. A few whole blocks check the scales. The
-largest block is always one of them, because every tolerance is relative to the uploaded scales.
+The payload supplies the unit and most of the sampling weight of each block, so the sample must
+show that its scales are true. It has four parts, all linear in the gradient:
+
+- Single rotated coordinates test the codes. A forged block changes all its coordinates, so the
+  same bytes cover up to 128 times as many blocks as whole blocks would.
+- Whole blocks test the scales exactly. They are drawn by the payload's energies and by those of
+  the declared values, which the auditors confirm.
+- The *peak* of each sampled block, its largest coordinate, bounds the block's unit from above.
+- Projections of every row of the parameters bound the row's scales from below.
 """
 
 import math
@@ -10,16 +16,29 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from blake3 import blake3
 
-from stagewise.codecs.gradient import GradientCodec
+from stagewise.codecs.gradient import (
+    MAX_BLOCK_SIZE,
+    MAX_RMS_RATIO,
+    UNDERFLOW_RMS_FRACTION,
+    GradientCodec,
+)
 from stagewise.detection.audits.claims import MIN_UNIT
-from stagewise.detection.audits.measurements import get_sample_indices
+from stagewise.detection.audits.measurements import (
+    CHANNELS_PER_SAMPLE,
+    PROJECTIONS_PER_ROW,
+    get_sample_indices,
+    list_row_widths,
+)
 from stagewise.jit import compile_kernel
 from stagewise.model.layout import StageLayout
-from stagewise.protocol.worker import GradientSample
+from stagewise.protocol.worker import PERTURBATION_SIGNS, GradientSample
 
 VALUES_PER_COORDINATE = 2048
 MIN_COORDINATE_COUNT = 1024
+MIN_WHOLE_BLOCK_COUNT = 32
+"""For `MIN_COORDINATE_COUNT` coordinates. A smaller sample has proportionally fewer."""
 COORDINATES_PER_HEAD_ROW = 2
 """The optimizer amplifies the small gradient of a rare token's row, and one row is a backdoor."""
 STAGE_RMS_FRACTION = 0.01
@@ -27,19 +46,17 @@ STAGE_RMS_FRACTION = 0.01
 SHARE_NORM_EXPONENT = 0.75
 """A sum of `n` independent gradients grows as `n**0.5`, and one of equal gradients as `n`."""
 MAX_NORM_AUDITOR_COUNT = 4
-MAX_BLOCK_RMS_RATIO = 64
-"""Of a block's RMS in the payload to its exact RMS. A larger one hides forged signs in the
-tolerance."""
-EXTENSION_SIZE = 8
-"""This many honest coordinates imply a larger ratio with a probability of 4e-14."""
+MAX_ROW_PROJECTION_RATIO = 12
+"""Of a row's projection to its RMS in the payload. By Hoeffding's inequality, an honest row
+exceeds it with a probability of 5e-18, even if the payload understates its RMS by a quarter."""
 
 
 class UploadSample(NamedTuple):
-    """The first `whole_block_count` blocks' worth of `coordinates` are whole blocks."""
+    """The challenge of one upload, and the magnitudes that its payload states."""
 
     coordinates: GradientSample
-    whole_block_count: int
     block_rms: np.ndarray
+    row_rms: np.ndarray
     upload_rms: float
 
 
@@ -60,74 +77,142 @@ def draw_upload_sample(
     if not np.isfinite(block_rms).all():
         return None
     generator, size = np.random.default_rng(seed), codec.block_size
-    bounds = np.cumsum([0, *layout.sizes]) // size
-    cumulative_weights, mean_energy = _accumulate_weights(block_rms, bounds)
-
-    def draw_blocks(count: int) -> np.ndarray:
-        positions = _draw_strata(generator, count) * cumulative_weights[-1]
-        return np.searchsorted(cumulative_weights, positions)
-
-    blocks = draw_blocks(math.ceil(fraction * get_coordinate_count(layout)))
-    whole_blocks = np.append(draw_blocks(len(blocks) // (2 * size)), block_rms.argmax())
+    cumulative_weights = _accumulate_weights(block_rms, np.cumsum([0, *layout.sizes]) // size)
+    positions = _draw_strata(generator, math.ceil(fraction * get_coordinate_count(layout)))
+    blocks = np.searchsorted(cumulative_weights, positions * cumulative_weights[-1])
     if layout.is_last:
         head_count = COORDINATES_PER_HEAD_ROW * layout.model.vocabulary_size
         positions = _draw_strata(generator, math.ceil(fraction * head_count))
         offsets = (positions * (layout.sizes[-1] // size)).astype(np.int64)
         blocks = np.concatenate((blocks, codec.block_count - 1 - offsets))
-    indices = np.concatenate(
-        (
-            (whole_blocks[:, None] * size + np.arange(size)).ravel(),
-            blocks * size + generator.integers(codec.code_count, size=len(blocks)),
-        )
-    )
-    upload_rms = math.sqrt(mean_energy)
-    units = block_rms[indices // size] + np.float64(STAGE_RMS_FRACTION * upload_rms + MIN_UNIT)
-    exponents = np.rint(np.log2(units)).clip(max=127).astype(np.int8)
-    coordinates = GradientSample(
-        codec.name, codec_seed, indices.astype("<u4").tobytes(), exponents.tobytes()
-    )
-    return UploadSample(coordinates, len(whole_blocks), block_rms, upload_rms)
+    indices = blocks * size + generator.integers(codec.code_count, size=len(blocks))
+    empty = GradientSample(codec.name, codec_seed, b"", b"", seed=int(generator.integers(2**63)))
+    sample = measure_upload(layout, empty, block_rms)
+    row_exponents = _compute_unit_exponents(sample.row_rms, sample.upload_rms)
+    coordinates = msgspec.structs.replace(empty, row_unit_exponents=row_exponents)
+    return sample._replace(coordinates=_append_indices(coordinates, indices, block_rms, size))
 
 
-def count_declared_values(sample: GradientSample) -> int:
-    """Return the number of coordinates after `extend_sample`."""
+def measure_upload(
+    layout: StageLayout, coordinates: GradientSample, block_rms: np.ndarray
+) -> UploadSample:
+    """A row gets the whole energy of each block that it overlaps."""
+    size, widths = layout.parameter_count // len(block_rms), list_row_widths(layout)
+    energies, stops = np.square(block_rms, dtype=np.float64), np.cumsum(widths)
+    ranges = np.column_stack(((stops - widths) // size, -(-stops // size))).ravel()
+    row_energies = np.add.reduceat(energies, ranges[:-1])[::2] * size / widths
+    return UploadSample(coordinates, block_rms, np.sqrt(row_energies), _compute_rms(block_rms))
+
+
+def list_sampled_blocks(sample: GradientSample, block_size: int) -> np.ndarray:
+    return np.unique(get_sample_indices(sample) // block_size)
+
+
+def count_whole_blocks(sample: GradientSample, block_count: int, block_size: int) -> int:
+    """Return the number of blocks that `extend_sample` appends to `sample`."""
     count = len(sample.unit_exponents)
-    return count + count // MAX_BLOCK_RMS_RATIO * EXTENSION_SIZE
+    base_count = math.ceil(MIN_WHOLE_BLOCK_COUNT * min(1, count / MIN_COORDINATE_COUNT))
+    return min(block_count, base_count + count // (2 * block_size))
+
+
+def count_declared_values(sample: GradientSample, codec: GradientCodec) -> tuple[int, int]:
+    """Return the number of values in the reply to a challenge, and how many of them are peaks."""
+    whole_count = count_whole_blocks(sample, codec.block_count, codec.block_size)
+    peak_count = len(list_sampled_blocks(sample, codec.block_size)) + whole_count
+    count = len(sample.unit_exponents) + PROJECTIONS_PER_ROW * len(sample.row_unit_exponents)
+    return count + whole_count * codec.block_size + peak_count, peak_count
+
+
+def bound_audit_size(layout: StageLayout, microbatch_count: int) -> int:
+    """Return an upper bound on the bytes of the `Measurements` of one share."""
+    model = layout.model
+    token_count = microbatch_count * (model.sequence_length + 1)
+    hand_off_count = 2 * token_count * (model.hidden_size // CHANNELS_PER_SAMPLE + 2)
+    head_count = layout.is_last * COORDINATES_PER_HEAD_ROW * model.vocabulary_size
+    coordinate_count = 3 * (get_coordinate_count(layout) + head_count)
+    whole_count = 2 * MIN_WHOLE_BLOCK_COUNT * MAX_BLOCK_SIZE
+    row_size = 4 * (
+        hand_off_count + coordinate_count + whole_count + PROJECTIONS_PER_ROW * layout.row_count
+    )
+    return (1 + len(PERTURBATION_SIGNS)) * row_size
 
 
 @np.errstate(all="ignore")
 def extend_sample(
-    sample: GradientSample, values: np.ndarray, block_rms: np.ndarray, block_size: int
+    sample: GradientSample,
+    values: np.ndarray,
+    block_rms: np.ndarray,
+    block_size: int,
+    row_weights: np.ndarray | float = 0.0,
 ) -> GradientSample:
-    """Append more coordinates of the blocks whose declared `values` are smallest for their RMS.
+    """Append whole blocks, by priority sampling. The largest block is always one of them.
 
-    The worker and the verifier get the same result, so it needs no round trip.
+    `values` are the declared coordinates of `sample`, and `row_weights` is the result of
+    `compute_row_weights`. The worker and the verifier get the same result, so it needs no round
+    trip.
     """
-    blocks, columns = np.divmod(get_sample_indices(sample), block_size)
-    ratios = np.nan_to_num((np.abs(values) + MIN_UNIT) / (block_rms[blocks] + MIN_UNIT))
-    count = len(values) // MAX_BLOCK_RMS_RATIO
-    rows = np.flatnonzero(ratios <= np.partition(ratios, count - 1)[count - 1])
-    rows = rows[ratios[rows].argsort(kind="stable")[:count]]
-    offsets = (columns[rows, None] + 1 + np.arange(EXTENSION_SIZE)) % block_size
-    indices = (blocks[rows, None] * block_size + offsets).astype("<u4")
-    exponents = np.frombuffer(sample.unit_exponents, np.int8)[rows].repeat(EXTENSION_SIZE)
-    return msgspec.structs.replace(
-        sample,
-        indices=sample.indices + indices.tobytes(),
-        unit_exponents=sample.unit_exponents + exponents.tobytes(),
+    count, blocks = len(block_rms), get_sample_indices(sample) // block_size
+    stated = _divide_by_mean(np.square(block_rms, dtype=np.float64))
+    # A block has a number of coordinates that is about proportional to `1 + stated`.
+    declared = np.bincount(blocks, np.square(values, dtype=np.float64), count) / (1 + stated)
+    weights = 1 + 2 * stated + _divide_by_mean(declared) + row_weights
+    draws = np.frombuffer(blake3(b"blocks %d" % sample.seed).digest(4 * count), "<u4")
+    keys = (draws + 1.0) / weights
+    keys[block_rms.argmax()] = 0
+    whole_count = count_whole_blocks(sample, count, block_size)
+    limit = np.partition(keys, whole_count - 1)[whole_count - 1]
+    whole_blocks = np.flatnonzero(keys <= limit)[:whole_count]
+    indices = (whole_blocks[:, None] * block_size + np.arange(block_size)).ravel()
+    return _append_indices(sample, indices, block_rms, block_size)
+
+
+@np.errstate(all="ignore")
+def compute_row_weights(
+    layout: StageLayout, sample: UploadSample, projections: np.ndarray
+) -> np.ndarray:
+    """Weight each block by its row's declared energy, and by that energy over the payload's."""
+    energies = np.square(projections, dtype=np.float64).reshape(-1, PROJECTIONS_PER_ROW).mean(1)
+    ratios = energies / np.square(
+        sample.row_rms + STAGE_RMS_FRACTION * sample.upload_rms + MIN_UNIT
+    )
+    # With the fourth power, a row whose RMS is understated fourfold outweighs 2,000 true ones.
+    weights = _divide_by_mean(energies) + _divide_by_mean(np.square(np.square(ratios)))
+    block_size = layout.parameter_count // len(sample.block_rms)
+    return (
+        weights.repeat(np.diff(-(-np.cumsum(list_row_widths(layout)) // block_size), prepend=0)) / 2
     )
 
 
-def has_inflated_block(values: np.ndarray, block_rms: np.ndarray) -> bool:
-    """Both have one element for each coordinate that `extend_sample` appended."""
-    squares = np.square(values, dtype=np.float64).reshape(-1, EXTENSION_SIZE)
-    limits = MAX_BLOCK_RMS_RATIO * np.sqrt(squares.mean(1)) + MIN_UNIT
-    return bool((block_rms[::EXTENSION_SIZE] > limits).any())
+def list_peak_blocks(extended: GradientSample, whole_count: int, block_size: int) -> np.ndarray:
+    """Return the blocks of the single coordinates of an extended sample, and its whole blocks."""
+    blocks = get_sample_indices(extended) // block_size
+    start = len(blocks) - whole_count * block_size
+    return np.concatenate((np.unique(blocks[:start]), blocks[start::block_size]))
+
+
+def append_peaks(
+    sample: GradientSample,
+    blocks: np.ndarray,
+    columns: np.ndarray,
+    block_rms: np.ndarray,
+    block_size: int,
+) -> GradientSample:
+    indices = blocks * block_size + columns % block_size
+    return _append_indices(sample, indices, block_rms, block_size)
+
+
+def bound_magnitudes(sample: UploadSample, peak_blocks: np.ndarray, block_size: int) -> np.ndarray:
+    """Return the bounds [2, values] of the magnitudes of the peaks, and of the row projections."""
+    floor = UNDERFLOW_RMS_FRACTION * np.float64(sample.block_rms.max()) + MIN_UNIT
+    rms = sample.block_rms[peak_blocks].astype(np.float64)
+    peaks = rms / MAX_RMS_RATIO - MIN_UNIT, MAX_RMS_RATIO * math.sqrt(block_size) * (rms + floor)
+    rows = np.zeros_like(sample.row_rms), MAX_ROW_PROJECTION_RATIO * (sample.row_rms + floor)
+    return np.hstack((peaks, np.repeat(rows, PROJECTIONS_PER_ROW, 1)))
 
 
 def compute_claim_log_norm(projections: np.ndarray, upload_rms: float, group_size: int) -> float:
     """Return the base-2 logarithm of a claim's size for one microbatch."""
-    norm = math.sqrt(np.square(projections, dtype=np.float64).mean()) * upload_rms
+    norm = _compute_rms(projections) * upload_rms
     return math.log2(norm / group_size**SHARE_NORM_EXPONENT + float(MIN_UNIT))
 
 
@@ -138,9 +223,35 @@ def count_norm_auditors(log_norm: float, usual_log_norm: float | None) -> int:
     return min(max(math.floor(log_norm - usual_log_norm), 0), MAX_NORM_AUDITOR_COUNT)
 
 
-@compile_kernel("Tuple((f8[::1], f8))(f4[::1], i8[::1])")
-def _accumulate_weights(block_rms: np.ndarray, bounds: np.ndarray) -> tuple[np.ndarray, float]:
-    """Return the blocks' cumulative weights and mean energy. `bounds` delimits the tensors.
+def _append_indices(
+    sample: GradientSample, indices: np.ndarray, block_rms: np.ndarray, block_size: int
+) -> GradientSample:
+    exponents = _compute_unit_exponents(block_rms[indices // block_size], _compute_rms(block_rms))
+    return msgspec.structs.replace(
+        sample,
+        indices=sample.indices + indices.astype("<u4").tobytes(),
+        unit_exponents=sample.unit_exponents + exponents,
+    )
+
+
+def _compute_unit_exponents(rms: np.ndarray, upload_rms: float) -> bytes:
+    """Round to the nearest power of 2 without a logarithm, whose last bit depends on the CPU."""
+    units = rms + np.float64(STAGE_RMS_FRACTION * upload_rms + MIN_UNIT)
+    return np.frexp(units * math.sqrt(0.5))[1].clip(max=127).astype(np.int8).tobytes()
+
+
+def _compute_rms(values: np.ndarray) -> float:
+    return math.sqrt(np.square(values, dtype=np.float64).mean())
+
+
+def _divide_by_mean(energies: np.ndarray | float) -> np.ndarray:
+    """Return zeros if the mean is zero or not finite."""
+    return np.nan_to_num(energies / np.mean(energies))
+
+
+@compile_kernel("f8[::1](f4[::1], i8[::1])")
+def _accumulate_weights(block_rms: np.ndarray, bounds: np.ndarray) -> np.ndarray:
+    """Return the blocks' cumulative weights. `bounds` delimits the tensors.
 
     A weight has equal parts: uniform, by energy within the stage, and by energy within its tensor.
     """
@@ -154,7 +265,7 @@ def _accumulate_weights(block_rms: np.ndarray, bounds: np.ndarray) -> tuple[np.n
         for block in range(len(energies)):
             total += 1 + gain * energies[block]
             energies[block] = total
-    return values, mean_energy
+    return values
 
 
 def _draw_strata(generator: np.random.Generator, count: int) -> np.ndarray:

@@ -5,11 +5,13 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.detection.audits.claims import Claim, ResultName, measure_cells
 from stagewise.detection.audits.disputes import Review
+from stagewise.detection.audits.measurements import compute_projection_unit
 from stagewise.protocol.trusted import Direction
 from stagewise.protocol.worker import Audit, GradientSample
 from stagewise.verifier.attempt.tasks import StageTasks
@@ -30,7 +32,6 @@ class GradientClaim(NamedTuple):
     projections: np.ndarray
     log_norm: float
     is_violation: bool = False
-    rounding_error: float = 0.0
 
 
 @dataclass(eq=False)
@@ -74,15 +75,23 @@ def create_audit_case(
         claims += _create_hand_off_claims(tasks.codecs, group, Direction.BACKWARD, seed, start)
     if gradient is not None:
         centers = gradient.projections
-        unit = 1 + np.sqrt(np.square(centers, dtype=np.float64).mean())
+        unit = compute_projection_unit(centers)
         indices = case.measurement_count + np.arange(len(centers))
         columns = (indices, centers, np.zeros_like(centers), np.full(len(centers), unit))
-        qualifiers = gradient.is_violation, gradient.rounding_error
-        claims.append(Claim(gradient.worker_id, "weight gradient", *columns, *qualifiers))
+        claims.append(Claim(gradient.worker_id, "weight gradient", *columns, gradient.is_violation))
         if gradient.is_violation and case.claimant_ids == {gradient.worker_id}:
             # The checksum does not tell whether the upload or the hand-offs are wrong.
             case.claims = [replace(claim, is_violation=True) for claim in claims]
     return case
+
+
+def add_payload_claim(case: AuditCase, sample: GradientSample, claim: Claim) -> Claim:
+    """Add a result of `create_payload_claim` to a case that has no claim on a weight gradient."""
+    case.request = msgspec.structs.replace(
+        case.request, gradient_sample=sample, returns_values=True
+    )
+    case.claims.append(replace(claim, indices=case.measurement_count + claim.indices))
+    return case.claims[-1]
 
 
 def _create_hand_off_claims(

@@ -1,49 +1,49 @@
 """Binds an upload to one claim for each group of its microbatches.
 
-The upload has arrived before the worker learns the sampled coordinates. Their exact values must
-quantize to the uploaded codes. The worker then splits the values' projections over the groups, and
-the last group gets the remainder, so a forged upload leaves at least one claim false.
+The upload has arrived before the worker learns the sampled values. They must quantize to the
+payload. The worker then splits their projections over the groups, so a forged upload leaves at
+least one claim false.
 """
 
 import asyncio
+from typing import NamedTuple
 
 import numpy as np
 
 from stagewise.codecs.stage import StageCodecs
-from stagewise.detection.audits.claims import MIN_UNIT, TOLERANCE
+from stagewise.detection.audits.claims import TOLERANCE
 from stagewise.detection.audits.measurements import (
     BUCKET_SIZE,
     PROJECTION_COUNT,
+    compute_projection_unit,
     derive_projection_key,
-    get_sample_indices,
-    get_sample_units,
     project_coordinates,
 )
 from stagewise.detection.audits.sampling import (
-    UploadSample,
     compute_claim_log_norm,
     count_declared_values,
     draw_upload_sample,
-    extend_sample,
-    has_inflated_block,
 )
 from stagewise.detection.uploads.checksum import has_absent_token_gradient
-from stagewise.protocol.worker import ChallengeUpload, Claims, GradientSample
+from stagewise.detection.uploads.declaration import InconsistentUploadError, SampledUpload
+from stagewise.protocol.worker import ChallengeUpload, Claims
+from stagewise.transport.host import Host
 from stagewise.transport.inline import select_compute_host
 from stagewise.verifier.attempt.audit_cases import MAX_GROUP_SIZE, GradientClaim
 from stagewise.verifier.attempt.tasks import EncodedGradient, StageTasks
 from stagewise.verifier.attempt.work_items import WorkItem
-from stagewise.verifier.scheduling.link import RequestCost, RequestKind, Resource, WorkerLink
+from stagewise.verifier.scheduling.link import RequestCost, RequestKind, Resource
 
-SUM_ROUNDING_ERROR = 2.0**-22
-"""Of a float32 sum, relative to its largest term."""
+MAX_SUM_ERROR = TOLERANCE / 2
+"""The relative difference up to which the groups' claims add up to the declared values."""
 
 MULTIPLICATIONS_PER_UPLOAD_BYTE = 128
 """The approximate cost of drawing an upload's sample, and of checking it."""
 
 
-class _InconsistentUploadError(Exception):
-    """The worker's own messages contradict each other, so no peer is needed to blame it."""
+class GroupClaim(NamedTuple):
+    work_items: list[WorkItem]
+    claim: GradientClaim
 
 
 def split_into_groups(share: list[WorkItem]) -> list[list[WorkItem]]:
@@ -64,109 +64,88 @@ def draw_groups(tasks: StageTasks, share: list[WorkItem]) -> list[list[WorkItem]
     return split_into_groups(tasks.host.random.sample(share, len(share)))
 
 
-async def challenge_upload(
-    tasks: StageTasks, groups: list[list[WorkItem]], encoded: EncodedGradient
-) -> list[GradientClaim] | None:
-    """Return the claim of each group, or None if the worker gives no consistent answer."""
-    host = select_compute_host(tasks.host, MULTIPLICATIONS_PER_UPLOAD_BYTE * len(encoded.payload))
-    link, run_blocking = groups[0][0].link, host.run_blocking
-    inputs = [work.input for group in groups for work in group]
-    seed = tasks.host.random.getrandbits(128)
-    try:
-        sample = await run_blocking(_draw_sample, tasks.codecs, inputs, encoded, seed)
-        if (reply := await _request_claims(tasks, link, sample.coordinates, groups[:-1])) is None:
-            return None
-        return await run_blocking(_parse_claims, tasks, groups, encoded, sample, reply)
-    except _InconsistentUploadError as error:
-        share = [work for group in groups for work in group]
-        tasks.blame.add_strike(link.worker_id, "audit", str(error), share)
-        return None
+def select_upload_host(tasks: StageTasks, encoded: EncodedGradient | SampledUpload) -> Host:
+    return select_compute_host(tasks.host, MULTIPLICATIONS_PER_UPLOAD_BYTE * len(encoded.payload))
 
 
-def _draw_sample(
+def draw_challenge(
     codecs: StageCodecs, inputs: list[bytes], encoded: EncodedGradient, seed: int
-) -> UploadSample:
-    """Raises `_InconsistentUploadError` if no gradient of `inputs` has this encoding."""
+) -> SampledUpload:
+    """Blocks. Raises `InconsistentUploadError` if no gradient of `inputs` has this encoding."""
     codec = codecs.get_gradient_codec(encoded.codec)
     fraction = (encoded.prefix_block_count or codec.block_count) / codec.block_count
     sample = draw_upload_sample(codecs.layout, codec, encoded.payload, encoded.seed, seed, fraction)
     if sample is None:
-        raise _InconsistentUploadError("the weight gradient is not finite")
+        raise InconsistentUploadError("the weight gradient is not finite")
+    if codec.has_impossible_scale(encoded.payload):
+        raise InconsistentUploadError("a block's scale does not fit its quantization step")
     if has_absent_token_gradient(codec, codecs.layout, inputs, encoded.payload):
-        raise _InconsistentUploadError("the embedding row of an absent token is not zero")
-    return sample
+        raise InconsistentUploadError("the embedding row of an absent token is not zero")
+    return SampledUpload(codecs.layout, codec, encoded.payload, sample, encoded.prefix_block_count)
+
+
+async def challenge_upload(
+    tasks: StageTasks, groups: list[list[WorkItem]], upload: SampledUpload
+) -> list[GroupClaim] | None:
+    """Return the claim of each group, or None if the worker does not answer.
+
+    Where large terms cancel, the rounding errors keep honest claims from adding up. Only a
+    repetition of the whole share can measure those errors, so a claim for it then follows.
+    Raises `InconsistentUploadError` if the answer contradicts the payload.
+    """
+    if (reply := await _request_claims(tasks, upload, groups)) is None:
+        return None
+    return await select_upload_host(tasks, upload).run_blocking(
+        _parse_claims, groups, upload, reply
+    )
 
 
 async def _request_claims(
-    tasks: StageTasks, link: WorkerLink, sample: GradientSample, groups: list[list[WorkItem]]
+    tasks: StageTasks, upload: SampledUpload, groups: list[list[WorkItem]]
 ) -> Claims | None:
     """Send the challenge as short bulk requests, and return their replies as one."""
-    value_size = 4 * count_declared_values(sample)
-    claim_size = 4 * PROJECTION_COUNT * -(-count_declared_values(sample) // BUCKET_SIZE)
+    link, sample = groups[0][0].link, upload.sample.coordinates
+    value_count, peak_count = await select_upload_host(tasks, upload).run_blocking(
+        count_declared_values, sample, upload.codec
+    )
+    claim_size = 4 * PROJECTION_COUNT * -(-value_count // BUCKET_SIZE)
+    groups = groups if len(groups) > 1 else []  # The declared values are a single group's claim.
     group_size = max([MAX_GROUP_SIZE, *map(len, groups)])
     stride, calls, sizes = -(-link.count_slice_microbatches() // group_size), [], []
     for start in range(0, max(1, len(groups)), stride):
         part = [[work.microbatch for work in group] for group in groups[start : start + stride]]
         request = ChallengeUpload(tasks.attempt, None if start else sample, part)
-        sizes += [0 if start else value_size, claim_size * len(part)]
+        sizes += [0, 0] if start else [4 * value_count, peak_count]
+        sizes.append(claim_size * len(part))
         count = max(1, sum(map(len, part)))
-        cost = RequestCost(RequestKind.GRADIENT, request.get_payload_size(), sum(sizes[-2:]), count)
+        cost = RequestCost(RequestKind.GRADIENT, request.get_payload_size(), sum(sizes[-3:]), count)
         calls.append(link.send_request(request, Claims, cost, Resource.DEVICE))
     replies = [reply for reply in await asyncio.gather(*calls) if reply is not None]
-    payloads = [payload for reply in replies for payload in (reply.values, reply.projections)]
-    if len(replies) < len(calls) or not tasks.check_sizes(link, payloads, sizes):
+    parts = [
+        part for item in replies for part in (item.values, item.peak_columns, item.projections)
+    ]
+    if len(replies) < len(calls) or not tasks.check_sizes(link, parts, sizes):
         return None
-    return Claims(replies[0].values, b"".join(reply.projections for reply in replies))
+    projections = b"".join(reply.projections for reply in replies)
+    return Claims(replies[0].values, projections, replies[0].peak_columns)
 
 
 @np.errstate(all="ignore")
 def _parse_claims(
-    tasks: StageTasks,
-    groups: list[list[WorkItem]],
-    encoded: EncodedGradient,
-    sample: UploadSample,
-    reply: Claims,
-) -> list[GradientClaim]:
-    codec = tasks.codecs.get_gradient_codec(encoded.codec)
-    values, count = np.frombuffer(reply.values, "<f4"), len(sample.coordinates.unit_exponents)
-    coordinates = extend_sample(
-        sample.coordinates, values[:count], sample.block_rms, codec.block_size
-    )
-    key = derive_projection_key(coordinates, reply.values)
-    total = project_coordinates(values, coordinates, key)
-    declared = np.frombuffer(reply.projections, "<f4").reshape(-1, len(total))
-    projections = np.vstack((declared, total - declared.sum(0, np.float64)))
-    if not np.isfinite(projections).all():
-        raise _InconsistentUploadError("the declared values of the weight gradient are not finite")
-    indices = get_sample_indices(coordinates)
-    if has_inflated_block(values[count:], sample.block_rms[indices[count:] // codec.block_size]):
-        raise _InconsistentUploadError("the upload is far larger than its declared values")
-    mismatch = codec.find_mismatch(
-        encoded.payload,
-        encoded.seed,
-        indices,
-        values,
-        TOLERANCE * get_sample_units(coordinates),
-        sample.whole_block_count,
-        encoded.prefix_block_count,
-    )
-    if mismatch is not None:
-        raise _InconsistentUploadError(f"the upload differs from its declared values: {mismatch}")
-    log_norms = [
-        compute_claim_log_norm(row, sample.upload_rms, len(group))
-        for row, group in zip(projections, groups, strict=True)
-    ]
-    *claims, remainder = [
-        GradientClaim(groups[0][0].link.worker_id, coordinates, key, row, log_norm)
-        for row, log_norm in zip(projections, log_norms, strict=True)
-    ]
-    return [*claims, remainder._replace(rounding_error=_bound_remainder_error(tasks, groups))]
-
-
-def _bound_remainder_error(tasks: StageTasks, groups: list[list[WorkItem]]) -> float:
-    """The remainder has the rounding errors of the other groups, whose terms can cancel."""
-    if tasks.codecs.layout.is_last:
-        return 0.0
-    measure = tasks.codecs.hand_off.measure_magnitude
-    magnitudes = [max(measure(work.output_gradient) for work in group) for group in groups]
-    return SUM_ROUNDING_ERROR * max(magnitudes) / (magnitudes[-1] + float(MIN_UNIT))
+    groups: list[list[WorkItem]], upload: SampledUpload, reply: Claims
+) -> list[GroupClaim]:
+    values = np.frombuffer(reply.values, "<f4")
+    sample = upload.check_declaration(values, np.frombuffer(reply.peak_columns, np.uint8))
+    key = derive_projection_key(sample, reply.values)
+    total = project_coordinates(values, sample, key)
+    rows = list(np.frombuffer(reply.projections, "<f4").reshape(-1, len(total))) or [total]
+    if not np.isfinite(rows).all():
+        raise InconsistentUploadError("the claims of the weight gradient are not finite")
+    sum_error = np.abs(np.sum(rows, 0, np.float64) - total).max()
+    if sum_error > MAX_SUM_ERROR * compute_projection_unit(total):
+        groups, rows = [*groups, [work for group in groups for work in group]], [*rows, total]
+    claims, worker_id = [], groups[0][0].link.worker_id
+    for group, row in zip(groups, rows, strict=True):
+        log_norm = compute_claim_log_norm(row, upload.sample.upload_rms, len(group))
+        claims.append(GroupClaim(group, GradientClaim(worker_id, sample, key, row, log_norm)))
+    return claims

@@ -2,21 +2,34 @@
 
 import asyncio
 import enum
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from stagewise.detection.audits.claims import Claim
 from stagewise.detection.audits.sampling import count_norm_auditors
 from stagewise.detection.hand_offs.observation import Flag
+from stagewise.detection.uploads.declaration import InconsistentUploadError, SampledUpload
 from stagewise.verifier.attempt.audit_cases import (
     MAX_GROUP_SIZE,
     AuditCase,
     GradientClaim,
+    add_payload_claim,
     create_audit_case,
 )
 from stagewise.verifier.attempt.auditors import Auditors
-from stagewise.verifier.attempt.challenge import challenge_upload, draw_groups
+from stagewise.verifier.attempt.challenge import (
+    GroupClaim,
+    challenge_upload,
+    draw_challenge,
+    draw_groups,
+    select_upload_host,
+)
 from stagewise.verifier.attempt.tasks import EncodedGradient, StageTasks
 from stagewise.verifier.attempt.work_items import WorkItem
+
+MAX_CHALLENGE_ATTEMPTS = 2
+"""Peers release old weights. Once this many attempts have opened during a challenge, they audit
+the payload without its answer."""
+ATTEMPT_POLL_SECONDS = 0.05
 
 
 class Verdict(enum.Enum):
@@ -96,17 +109,78 @@ class ShareAudit:
             tasks.pool.detector.is_suspect(self.link.worker_id) or record.needs_shadow_share
         )
         relies_on_audits = all(draws) and not is_doubted
-        claims, self._flag = await asyncio.gather(
-            challenge_upload(tasks, groups, self.encoded),
-            tasks.inspect_upload(self.share, self.encoded, relies_on_audits),
-        )
-        if self.is_violation:
-            tasks.pool.detector.add_violation(self.link.worker_id)
-        for group, claim, is_sampled in zip(groups, claims or (), draws, strict=False):
+        inspection = asyncio.create_task(self._inspect_upload(relies_on_audits))
+        try:
+            claims = await self._challenge_upload(groups, inspection)
+            await inspection
+        finally:
+            inspection.cancel()
+        for (group, claim), is_sampled in zip(claims, [*draws, True], strict=False):
             self._groups.append(
                 _Group(group, claim._replace(is_violation=self.is_violation), is_sampled)
             )
-        return claims is not None
+        return bool(claims)
+
+    async def _inspect_upload(self, relies_on_audits: bool) -> None:
+        self._flag = await self._tasks.inspect_upload(self.share, self.encoded, relies_on_audits)
+        if self.is_violation:
+            self._tasks.pool.detector.add_violation(self.link.worker_id)
+
+    async def _challenge_upload(
+        self, groups: list[list[WorkItem]], inspection: asyncio.Task[None]
+    ) -> list[GroupClaim]:
+        """Return no claims if the worker gives no consistent answer, or its payload is refuted."""
+        tasks, inputs = self._tasks, [work.input for work in self.share]
+        try:
+            upload = await select_upload_host(tasks, self.encoded).run_blocking(
+                draw_challenge,
+                tasks.codecs,
+                inputs,
+                self.encoded,
+                tasks.host.random.getrandbits(128),
+            )
+            challenge = asyncio.create_task(challenge_upload(tasks, groups, upload))
+            try:
+                if not await self._wait_for_claims(challenge):
+                    await inspection
+                    if not await self._audit_payload(upload):
+                        return []
+                return await challenge or []
+            finally:
+                challenge.cancel()
+                challenge.add_done_callback(lambda task: task.cancelled() or task.exception())
+        except InconsistentUploadError as error:
+            tasks.blame.add_strike(self.link.worker_id, "audit", str(error), self.share)
+            return []
+
+    async def _wait_for_claims(self, challenge: asyncio.Task[list[GroupClaim] | None]) -> bool:
+        """Return whether the claims arrive within `MAX_CHALLENGE_ATTEMPTS`."""
+        detector = self._tasks.pool.detector
+        last_attempt_number = detector.attempt_number + MAX_CHALLENGE_ATTEMPTS
+        # The weights of an admitted share stay until its attempt ends.
+        timeout_seconds = ATTEMPT_POLL_SECONDS if self._is_shadow else None
+        while not challenge.done() and detector.attempt_number < last_attempt_number:
+            await asyncio.wait([challenge], timeout=timeout_seconds)
+        return challenge.done() and challenge.result() is not None
+
+    async def _audit_payload(self, upload: SampledUpload) -> bool:
+        """Have peers supply the values of the challenge. Return whether the payload encodes them.
+
+        The sample is the one that the worker has seen, so withholding its answer gains it nothing.
+        The second repetition adds the whole blocks, which depend on the values of the first.
+        """
+        measurements = None
+        for _ in range(2):
+            case = await open_case(self._tasks, self.share, None)
+            sample, claim = await select_upload_host(self._tasks, upload).run_blocking(
+                upload.create_payload_claim, self.link.worker_id, measurements
+            )
+            added = add_payload_claim(case, sample, replace(claim, is_violation=self.is_violation))
+            if await self._auditors.find_unconfirmed(case, 1) or not case.reviews:
+                return False
+            reviews = (review.measurements for review in case.reviews.values())
+            measurements = min(reviews, key=added.compute_deviation)[added.indices]
+        return True
 
     async def _audit_group(self, group: _Group) -> list[Claim]:
         detector = self._tasks.pool.detector

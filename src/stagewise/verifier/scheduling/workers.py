@@ -5,6 +5,7 @@ from collections.abc import Callable, Container, Mapping
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
+from stagewise.detection.audits.sampling import bound_audit_size
 from stagewise.detection.detector import StageDetector
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.status import WorkerState
@@ -59,6 +60,9 @@ class StageWorkers:
         self.allow_settling()
         self._new_links = asyncio.Queue[WorkerLink]()
         largest_task = MAX_TASK_SIZE * codecs.hand_off_size
+        largest_task = max(
+            largest_task, bound_audit_size(codecs.layout, config.training.microbatch_count)
+        )
         largest_reply = max(largest_task, MAX_LINK_SAMPLE_SIZE, *self.pool.upload_sizes.values())
         self._max_frame_bytes = largest_reply + FRAME_OVERHEAD_BYTES
 
