@@ -70,6 +70,14 @@ def test_large_errors_exceed_the_tolerance_for_every_seed(codec_name, errors):
     assert min(deviations) > TOLERANCE
 
 
+@CODEC_CASES
+@pytest.mark.parametrize("constant", [np.inf, -np.inf, np.nan, 3e38])
+@pytest.mark.parametrize("factor", [0, 1])
+def test_huge_or_non_finite_constant_exceeds_the_tolerance(codec_name, constant, factor):
+    values = factor * create_values(2, 16, 32)
+    assert compute_deviation(codec_name, np.full_like(values, constant), values) > 0.1
+
+
 def decide_dispute(claimed, reviewed, quorum, rounding_error=1e-6, is_violation=False):
     """Reviewer `i + 1` measures `reviewed[i]`."""
     columns = np.array([[claimed], [0.0], [1.0]])

@@ -69,10 +69,10 @@ def measure_cells(
     columns = _compute_columns(probe, centers, radii).astype(np.float32)
     if np.isfinite(columns).all():
         return columns
-    limit = np.finfo(np.float32).max
-    columns = _compute_columns(probe, centers.clip(-limit, limit), radii.clip(-limit, limit))
-    # A NaN must not widen a claim, so it becomes a claim of zero that nothing confirms.
-    return np.where(np.isfinite(columns).all(0), columns, MIN_UNIT)
+    # A non-finite value becomes an exact claim of the largest float32, which nothing confirms.
+    is_finite = np.isfinite(centers) & np.isfinite(radii)
+    centers = np.where(is_finite, centers, np.finfo(np.float32).max)
+    return _compute_columns(probe, centers, np.where(is_finite, radii, 0))
 
 
 def _compute_columns(probe: HandOffProbe, centers: np.ndarray, radii: np.ndarray) -> np.ndarray:
