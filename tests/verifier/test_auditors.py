@@ -1,40 +1,54 @@
 """Which reviews confirm a case when no further worker answers."""
 
 import asyncio
+import random
 from unittest import mock
 
+import numpy as np
 import pytest
 
+from stagewise.detection.audits.claims import Claim
 from stagewise.detection.audits.disputes import DisputeOutcome
 from stagewise.protocol.records import AttemptId
-from stagewise.protocol.worker import Audit, Operands
+from stagewise.protocol.worker import Audit, Measurements, Operands
 from stagewise.verifier.attempt.audit_cases import AuditCase
 from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.attempt.blame import Blame
 from tests.verifier.test_pool import OpenPool
 
 ATTEMPT = AttemptId(1, 0, 0)
+REQUEST = Audit(ATTEMPT, "replica", Operands([b""], [b""], None), 0, None, b"")
+
+
+def create_auditors(pool):
+    async def run_blocking(function, *arguments):
+        return function(*arguments)
+
+    host = mock.Mock(random=random.Random(0), run_blocking=run_blocking)
+    return Auditors(mock.Mock(pool=pool, host=host, blame=Blame(pool, ATTEMPT)))
 
 
 @pytest.mark.parametrize(
     ("worker_count", "auditor_count", "review_count", "suspect_count", "is_confirmed"),
     [
-        (2, 1, 1, 1, False),
+        (2, 1, 1, 1, True),
         (2, 3, 1, 0, True),
         (30, 1, 1, 0, True),
-        (30, 1, 10, 10, False),
+        (30, 1, 9, 9, False),
+        (30, 1, 10, 10, True),
         (30, 3, 2, 0, False),
         (30, 3, 3, 1, False),
         (30, 3, 10, 9, True),
     ],
 )
-def test_case_needs_an_auditor_without_a_strike_and_either_all_auditors_or_a_quorum(
+def test_case_needs_all_its_auditors_without_a_strike_or_else_a_quorum(
     worker_count, auditor_count, review_count, suspect_count, is_confirmed
 ):
     pool = OpenPool(worker_count)
     for worker_id in range(1, 1 + suspect_count):
         pool.detector.add_strike(worker_id, ATTEMPT, "audit", "a wrong result")
     case = AuditCase(
-        Audit(ATTEMPT, "replica", Operands([b""], [b""], None), 0, None, b""),
+        REQUEST,
         [mock.Mock(worker_id=0, indices=[0])],
         reviews=dict.fromkeys(range(1, 1 + review_count), mock.Mock()),
         asked_ids=set(range(1, worker_count)),
@@ -52,3 +66,25 @@ def test_undecided_dispute_adds_auditors_only_if_few_workers_answer(review_count
     )
     auditors._apply_outcome(case, mock.Mock(worker_id=0), undecided)
     assert auditors.suspects_collusion == expected
+
+
+@pytest.mark.parametrize(("review_count", "is_failure"), [(10, False), (11, True)])
+def test_undecided_dispute_is_a_failure_only_if_a_quorum_contradicts(review_count, is_failure):
+    pool = OpenPool(worker_count=30)
+    case = AuditCase(REQUEST, [], reviews=dict.fromkeys(range(1, 1 + review_count)))
+    undecided = DisputeOutcome(False, False, {}, True, [], vote_count=1)
+    create_auditors(pool)._apply_outcome(case, mock.Mock(worker_id=0), undecided)
+    record = pool.detector.get_record(0)
+    assert (record.backoff_end > 0, record.needs_retest) == (is_failure, not is_failure)
+
+
+def test_false_review_of_a_committed_case_costs_the_claimant_nothing():
+    pool = OpenPool(worker_count=10)
+    for link in pool.links.values():
+        link.replica_hashes = []
+    claim = Claim(0, "activation", np.arange(1), np.ones(1), np.zeros(1), np.ones(1), False)
+    reviewer = mock.Mock(worker_id=1)
+    reviewer.send_request = mock.AsyncMock(return_value=Measurements(np.float32(2).tobytes()))
+    asyncio.run(create_auditors(pool).test_reviewer(AuditCase(REQUEST, [claim]), reviewer))
+    reviewer.send_request.assert_awaited_once()
+    assert 0 not in pool.detector.state.records

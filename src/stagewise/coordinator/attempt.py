@@ -12,10 +12,12 @@ import numpy as np
 from stagewise.codecs.tokens import encode_tokens
 from stagewise.config import RunConfig
 from stagewise.coordinator.health import HealthMonitor
+from stagewise.coordinator.paths import compute_confirmed_prefix_lengths, merge_prefix_lengths
 from stagewise.coordinator.seal import AttemptSeal
 from stagewise.coordinator.stage_caller import AttemptRefusedError, StageCaller
 from stagewise.coordinator.validation import count_held_out_samples, create_validation
 from stagewise.data.sampler import Sampler
+from stagewise.protocol.paths import AuditPaths, PathReport, Settle, Settled, get_path_length
 from stagewise.protocol.records import (
     ROUTES_FORMAT_VERSION,
     AttemptId,
@@ -149,7 +151,7 @@ class Attempt:
         return AttemptSeal(len(self._sample_ids), reports)
 
     async def _reduce_gradients(self, seal: AttemptSeal) -> list[ReduceReport]:
-        """Return the reports of the first round that leaves the admitted set unchanged."""
+        """Return the reports of the first round that changes and requests nothing."""
         seal.remove_evicted(self._ledger.state.evictions)
         while True:
             admitted = seal.admitted
@@ -160,9 +162,41 @@ class Attempt:
             reports = await self._caller.call_stages(requests, ReduceReport)
             await self._record_evictions(reports)
             seal.apply_round(reports)
+            source_count = max(report.requested_source_count for report in reports)
+            requested = [report.requested_prefix_lengths for report in reports]
+            if needs_settling := source_count > 0 or any(requested):
+                count = min(source_count, len(seal.routes))
+                sources = self._host.random.sample(seal.admitted, count)
+                await self._settle_penalties(requested, sources, is_refused=False)
             seal.remove_evicted(self._ledger.state.evictions)
-            if seal.admitted == admitted:
+            if seal.admitted == admitted and not needs_settling:
                 return reports
+
+    async def _settle_penalties(
+        self, requested: list[dict[int, int]], microbatches: list[int], is_refused: bool
+    ) -> list[int]:
+        """Audit the `requested` prefixes and the whole paths of `microbatches`, then settle.
+
+        Return those of `microbatches` that are confirmed.
+        """
+        path_length = get_path_length(len(self._stage_indices))
+        lengths = merge_prefix_lengths([*requested, dict.fromkeys(microbatches, path_length)])
+        confirmed = compute_confirmed_prefix_lengths(await self._audit_paths(lengths, is_refused))
+        requests = [Settle(self._id, index, confirmed) for index in self._stage_indices]
+        if is_refused:
+            replies = await self._caller.call_reachable_stages(requests, Settled([]))
+        else:
+            replies = await self._caller.call_stages(requests, Settled)
+        await self._record_evictions(replies)
+        return [index for index in microbatches if confirmed.get(index) == path_length]
+
+    async def _audit_paths(self, lengths: dict[int, int], is_refused: bool) -> list[PathReport]:
+        requests = [
+            AuditPaths(self._id, index, lengths, is_refused) for index in self._stage_indices
+        ]
+        if is_refused:
+            return await self._caller.call_reachable_stages(requests, PathReport())
+        return await self._caller.call_stages(requests, PathReport)
 
     async def _prepare_step(self, seal: AttemptSeal, reports: Sequence[ReduceReport]) -> Commit:
         """Have every stage store its next state. Return the record that would commit it."""
@@ -212,19 +246,18 @@ class Attempt:
 
     async def _refuse_attempt(self, stall: Stall, has_too_few: bool = False) -> None:
         """Keep the evidence of this attempt, at every stage that can still store it."""
-        self.refusal, clean = stall, []
-        if self._seal is not None:
+        self.refusal, admitted = stall, []
+        if self._seal is not None and has_too_few:
             self._seal.remove_evicted(self._ledger.state.evictions)
-            clean = self._seal.admitted
-
-        async def abort_stage(stage_index: int) -> Aborted:
-            request = Abort(self._id, stage_index, self._ledger.state.length, clean)
-            try:
-                return (await self._caller.call_stages([request], Aborted))[0]
-            except AttemptRefusedError:
-                return Aborted(None, [], "a verifier failed")
-
-        replies = await asyncio.gather(*map(abort_stage, self._stage_indices))
+            admitted = self._seal.admitted
+        reports = await self._audit_paths({}, is_refused=True)
+        requested = [report.requested_prefix_lengths for report in reports]
+        clean = await self._settle_penalties(requested, admitted, is_refused=True)
+        length = self._ledger.state.length
+        requests = [Abort(self._id, index, length, clean) for index in self._stage_indices]
+        replies = await self._caller.call_reachable_stages(
+            requests, Aborted(None, [], "a verifier failed")
+        )
         await self._record_evictions(replies)
         if has_too_few:
             self.refusal = stall = self._explain_removals(stall, replies)
@@ -259,7 +292,7 @@ class Attempt:
         return self.refusal
 
     async def _record_evictions(
-        self, reports: Iterable[FlowReport | ReduceReport | Aborted]
+        self, reports: Iterable[FlowReport | ReduceReport | Settled | Aborted]
     ) -> None:
         decisions: list[EvictionDecision] = [
             decision

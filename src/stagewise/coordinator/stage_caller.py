@@ -51,6 +51,19 @@ class StageCaller:
             for task in (*calls, watching):
                 task.cancel()
 
+    async def call_reachable_stages(
+        self, requests: Sequence[StageMessage], default: Reply
+    ) -> list[Reply]:
+        """Return all replies, with `default` for each stage at which `call_stages` would fail."""
+
+        async def call_stage(request: StageMessage) -> Reply:
+            try:
+                return (await self.call_stages([request], type(default)))[0]
+            except AttemptRefusedError:
+                return default
+
+        return await asyncio.gather(*map(call_stage, requests))
+
     async def _call_stage(self, request: StageMessage, reply_type: type[Reply]) -> Reply:
         owner = self._placements[request.stage_index].owner
         self.pending_requests[request.stage_index] = request

@@ -14,6 +14,7 @@ from stagewise.detection.detector import StageDetector
 from stagewise.model.errors import CheckpointError
 from stagewise.model.layout import create_layout
 from stagewise.protocol.base import Message, RequestError
+from stagewise.protocol.paths import AuditPaths, Settle
 from stagewise.protocol.records import AttemptId, Placement
 from stagewise.protocol.trusted import Abort, Plan, Prepare, Reduce, StageMessage, StageReport
 from stagewise.storage.blob_progress import cancel_tasks
@@ -160,6 +161,10 @@ class HostedStage:
                 return stage.run_flow(request, self._ledger, self.get_inbox(request.attempt), send)
             case Reduce():
                 return stage.reduce_gradients(request)
+            case AuditPaths():
+                return stage.audit_paths(request)
+            case Settle():
+                return stage.settle_penalties(request)
             case Prepare():
                 return stage.prepare_step(request, self._ledger)
             case Abort():

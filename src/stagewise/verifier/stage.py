@@ -8,6 +8,7 @@ from stagewise.detection.detector import StageDetector
 from stagewise.detection.membership import count_members, update_members
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import RequestError
+from stagewise.protocol.paths import AuditPaths, PathReport, Settle, Settled, get_path_length
 from stagewise.protocol.records import AttemptId, BlobId
 from stagewise.protocol.status import DIVERGENCE_PREFIX
 from stagewise.protocol.trusted import (
@@ -33,6 +34,8 @@ from stagewise.verifier.durability import StageStorage, is_same_version
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.maintenance import SHADOW_INTERVAL_ATTEMPTS, ShadowAttempt
 from stagewise.verifier.scheduling.workers import StageWorkers
+
+MAX_SOURCE_AGE_ATTEMPTS = 2 * SHADOW_INTERVAL_ATTEMPTS
 
 
 class Stage:
@@ -90,11 +93,7 @@ class Stage:
         )
         attempt = self._attempts[plan.attempt] = OpenAttempt(plan, tasks, inbox, send)
         self._start_shadow_shares(attempt)
-        report = await attempt.run_flow()
-        if not self._shadow_sources.work_items:
-            self._shadow_sources = attempt.create_shadow_sources(list(report.hops))
-            self._start_shadow_shares(attempt)
-        return report
+        return await attempt.run_flow()
 
     async def reduce_gradients(self, request: Reduce) -> ReduceReport:
         """Run one round: collect, audit and sum the uploads of the admitted microbatches."""
@@ -104,7 +103,24 @@ class Stage:
             await self.workers.maintenance.wait_for_shadow_shares(
                 self._compute_audit_timeout(), only_suspects=not self._is_restart_repeated
             )
-        return await self._get_open_attempt(request.attempt).run_round(request.admitted)
+        attempt = self._get_open_attempt(request.attempt)
+        return await attempt.run_round(request.admitted, self._needs_source_audit)
+
+    async def audit_paths(self, request: AuditPaths) -> PathReport:
+        """Audit the requested results, and report all that are confirmed."""
+        if (attempt := self._attempts.get(request.attempt)) is None:
+            return PathReport()
+        has_sources = self._shadow_sources.has_whole_paths
+        return await attempt.audit_paths(request, self._compute_audit_timeout(), has_sources)
+
+    async def settle_penalties(self, request: Settle) -> Settled:
+        """Blame the workers whose operands are confirmed, and take the first shadow sources."""
+        if (attempt := self._attempts.get(request.attempt)) is not None:
+            attempt.settle_penalties(request.prefix_lengths)
+            if not self._shadow_sources.has_whole_paths:
+                sources = attempt.create_shadow_sources(attempt.passed)
+                self._set_shadow_sources(sources or attempt.create_fallback_sources())
+        return Settled(self._detector.get_eviction_decisions())
 
     async def prepare_step(self, request: Prepare, ledger: LedgerState) -> Prepared:
         """Compute and store the next state. `follow_ledger` adopts it once it is committed."""
@@ -119,6 +135,9 @@ class Stage:
         if divergence := await run_blocking(find_divergence, self.state, update.state):
             raise RequestError("stalled", DIVERGENCE_PREFIX + divergence)
         self._update_members(attempt, ledger)
+        if self._config.verification.audit_fraction == 1:
+            path_length = get_path_length(self._layout.model.stage_count)
+            attempt.path_audit.confirm_prefixes(dict.fromkeys(admitted, path_length))
         detector_state = self._update_detector(attempt, admitted)
         accepted_counts, audited_counts = attempt.count_contributions(), attempt.count_audits()
         contributors, auditors = tuple(sorted(accepted_counts)), tuple(sorted(audited_counts))
@@ -197,6 +216,22 @@ class Stage:
             cause, workers.report_workers(), is_loaded=True, required_worker_count=required_count
         )
 
+    def _needs_source_audit(self) -> bool:
+        """Below an `audit_fraction` of 1, a commit does not show that a path is confirmed."""
+        detector, sources = self._detector, self._shadow_sources
+        if not sources.has_whole_paths:
+            return True
+        return self._config.verification.audit_fraction < 1 and (
+            detector.attempt_number >= sources.attempt_number + MAX_SOURCE_AGE_ATTEMPTS
+            or any(map(detector.is_suspect, self.workers.pool.links))
+        )
+
+    def _set_shadow_sources(self, sources: ShadowSources | None) -> None:
+        if sources is not None and sources.work_items:
+            previous, self._shadow_sources = self._shadow_sources, sources
+            if self._attempts and not previous.work_items:
+                self._start_shadow_shares(self._attempts[max(self._attempts)])
+
     def _start_shadow_shares(self, attempt: OpenAttempt) -> None:
         tasks = attempt.tasks
 
@@ -231,7 +266,8 @@ class Stage:
     def _update_detector(self, attempt: OpenAttempt | None, clean: list[int]) -> bytes:
         """Let `clean` enter the baselines, and return the detector state."""
         if attempt is not None:
-            self._shadow_sources = attempt.update_baselines(clean) or self._shadow_sources
+            attempt.update_baselines(clean)
+            self._set_shadow_sources(attempt.create_shadow_sources(clean))
         return self._detector.encode_state()
 
 

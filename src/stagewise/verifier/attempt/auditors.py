@@ -7,7 +7,7 @@ end no confirmation. A contradiction goes to a quorum, and then to every worker 
 import asyncio
 import dataclasses
 import statistics
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, Sequence, Set
 
 import msgspec
 import numpy as np
@@ -22,7 +22,14 @@ from stagewise.detection.audits.disputes import (
 from stagewise.protocol.status import REPAIR_ADVICE
 from stagewise.protocol.worker import PERTURBATION_SIGNS, Measurements
 from stagewise.verifier.attempt.audit_cases import AuditCase
+from stagewise.verifier.attempt.claim_operands import (
+    get_case_operands,
+    get_claim_operands,
+    list_claim_results,
+    restrict_claim,
+)
 from stagewise.verifier.attempt.tasks import StageTasks
+from stagewise.verifier.attempt.work_items import WorkItem
 from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
 
 RESERVE_WEIGHT = 4
@@ -47,6 +54,7 @@ class Auditors:
         """The auditors that were drawn so far."""
         self._refuted: set[tuple[int, str]] = set()
         """The worker and the result name of each claim that a quorum has refuted."""
+        self._outvoted_ids: set[int] = set()
         self._dispute_locks: dict[int, asyncio.Lock] = {}
         self.credited_counts: dict[int, int] = {}
         """By worker ID, the microbatches that it has repeated with a right result."""
@@ -55,27 +63,71 @@ class Auditors:
 
     async def find_unconfirmed(self, case: AuditCase, auditor_count: int) -> list[Claim]:
         """Return the claims that must not be used. A repeated call reuses the earlier reviews."""
-        is_suspect, is_evicted = self._pool.detector.is_suspect, self._pool.detector.is_evicted
+        is_evicted = self._pool.detector.is_evicted
         case.reviews = {key: item for key, item in case.reviews.items() if not is_evicted(key)}
-        while not (disputed := _find_contradicted(case)):
-            missing_count = auditor_count - sum(not is_suspect(key) for key in case.reviews)
-            has_quorum = 1 + len(case.reviews) >= self.quorum.required_count
-            if not (links := self._draw_auditors(case, missing_count, not has_quorum)):
-                break
-            await self.request_reviews(case, links)
-        if disputed:
+        if disputed := await self._collect_reviews(case, auditor_count):
             # One dispute settles the worker's other groups too.
             async with self._dispute_locks.setdefault(disputed[0].worker_id, asyncio.Lock()):
-                return await self._settle_dispute(case, disputed)
-        if not self._are_all_suspects(case.reviews) and (missing_count <= 0 or has_quorum):
-            for worker_id in case.declined_ids:
-                self._pool.detector.add_failure(worker_id)
-            return []
-        if self.quorum.required_count == 1 and (case.reviews or not case.asked_ids):
-            return []
+                unconfirmed = await self._settle_dispute(case, disputed)
+            for claim in unconfirmed:
+                for result in list_claim_results(case, claim):
+                    result.is_refuted = True
+        else:
+            unconfirmed = [] if self._accept_reviews(case, auditor_count) else case.claims
+        for claim in () if unconfirmed else case.claims:
+            for result in list_claim_results(case, claim):
+                result.is_confirmed = True
+        trusted_ids = self._select_trusted(case.reviews)
+        case.confirming_ids = trusted_ids or set(case.reviews)
+        return unconfirmed
+
+    def discard_unproven_refutations(self) -> None:
+        """A refutation that gave no strike must not replace a dispute on confirmed operands."""
+        self._refuted = {item for item in self._refuted if self._pool.detector.is_suspect(item[0])}
+        self._outvoted_ids.clear()
+
+    async def test_reviewer(self, confirmed: AuditCase, link: WorkerLink) -> None:
+        """Have `link` review a case of a committed step. No other worker can be blamed for it."""
+        case = dataclasses.replace(
+            confirmed, reviews={}, asked_ids=set(), declined_ids=set(), is_contradicted=False
+        )
+        await self.request_reviews(case, [link])
+        if _find_contradicted(case):
+            for claim, outcome in (await self._run_dispute(case)).items():
+                self._blame_worker(case, claim, outcome, link.worker_id)
+
+    async def _collect_reviews(self, case: AuditCase, auditor_count: int) -> list[Claim]:
+        """Draw auditors until enough have answered. Return the claims that one contradicts."""
+        while not (disputed := _find_contradicted(case)):
+            missing_count = auditor_count - len(self._select_trusted(case.reviews))
+            has_quorum = 1 + len(case.reviews) >= self.quorum.required_count
+            excluded_ids: Set[int] = frozenset()
+            if 1 + len(case.reviews) >= max(self.quorum.size, self.quorum.required_count):
+                # The reviews of further suspects would add nothing.
+                excluded_ids = self._pool.links.keys() - self._select_trusted(self._pool.links)
+            if not (
+                links := self._draw_auditors(case, missing_count, not has_quorum, excluded_ids)
+            ):
+                break
+            await self.request_reviews(case, links)
+        return disputed
+
+    def _accept_reviews(self, case: AuditCase, auditor_count: int) -> bool:
+        """Return whether the reviews, which all agree with the claims, are enough.
+
+        A quorum includes an honest worker, even if all its members are suspects.
+        """
+        trusted_count, quorum = len(self._select_trusted(case.reviews)), self.quorum
+        min_count = max(quorum.required_count, 0 if trusted_count else quorum.size)
+        if trusted_count >= auditor_count or 1 + len(case.reviews) >= min_count:
+            for worker_id in sorted(case.declined_ids):
+                self._tasks.blame.add_failure(worker_id, *get_case_operands(case))
+            return True
+        if quorum.required_count == 1 and (case.reviews or not case.asked_ids):
+            return True
         if case.reviews or self._are_all_suspects(case.declined_ids):
             self.problem = f"too few workers without a strike answered the audits. {REPAIR_ADVICE}"
-        return case.claims
+        return False
 
     async def add_auditors(self, cases: list[AuditCase], excluded_ids: Set[int]) -> set[int]:
         """Have a different further worker review each case. Return the IDs of those asked."""
@@ -128,6 +180,12 @@ class Auditors:
     async def _settle_dispute(self, case: AuditCase, disputed: list[Claim]) -> list[Claim]:
         if all((claim.worker_id, claim.result_name) in self._refuted for claim in disputed):
             return disputed
+        outcomes = await self._run_dispute(case)
+        for claim, outcome in outcomes.items():
+            self._apply_outcome(case, claim, outcome)
+        return [claim for claim, outcome in outcomes.items() if not self._is_confirmed(outcome)]
+
+    async def _run_dispute(self, case: AuditCase) -> dict[Claim, DisputeOutcome]:
         quorum = self.quorum.size
         first_auditors = [
             link
@@ -141,9 +199,7 @@ class Auditors:
                 break
             if not (reviewers := self._draw_auditors(case, quorum, is_last_resort=True)):
                 break
-        for claim, outcome in outcomes.items():
-            self._apply_outcome(case, claim, outcome)
-        return [claim for claim, outcome in outcomes.items() if not self._is_confirmed(outcome)]
+        return outcomes
 
     async def _poll_reviewers(
         self, case: AuditCase, reviewers: list[WorkerLink], quorum: int
@@ -180,25 +236,50 @@ class Auditors:
         """Suspects alone neither end the search for an auditor nor establish a divergence."""
         return all(map(self._pool.detector.is_suspect, worker_ids))
 
-    def _apply_outcome(self, case: AuditCase, claim: Claim, outcome: DisputeOutcome) -> None:
-        for worker_id, error in outcome.outvoted.items():
+    def _select_trusted(self, worker_ids: Iterable[int]) -> set[int]:
+        """Leave out the suspects, and the workers whose strike may only be deferred."""
+        detector = self._pool.detector
+        return {key for key in worker_ids if not detector.is_suspect(key)} - self._outvoted_ids
+
+    def _blame_worker(
+        self, case: AuditCase, claim: Claim, outcome: DisputeOutcome, worker_id: int
+    ) -> None:
+        blame = self._tasks.blame
+        if worker_id in outcome.outvoted:
             is_claimant = worker_id == claim.worker_id
             subject = "its" if is_claimant else "its repetition of a peer's"
             detail = (
-                f"{subject} {claim.result_name} had a relative error of {error:.2g} against a "
-                f"quorum of workers, and the tolerance is {TOLERANCE:g}"
+                f"{subject} {claim.result_name} had a relative error of "
+                f"{outcome.outvoted[worker_id]:.2g} against a quorum of workers, and the tolerance "
+                f"is {TOLERANCE:g}"
             )
+            arguments = dict(case.reviews), self.quorum.size, self._find_violating_quorum()
+
+            def is_outvoted(work_items: Sequence[WorkItem]) -> bool:
+                part = restrict_claim(case, claim, work_items)
+                return part is not None and worker_id in evaluate_dispute(part, *arguments).outvoted
+
             check = "audit" if is_claimant else "review"
-            self._pool.add_strike(worker_id, self._tasks.attempt, check, detail)
-        for worker_id in outcome.imprecise_ids:
-            self._pool.detector.add_failure(worker_id)
+            blame.add_strike(
+                worker_id, check, detail, *get_claim_operands(case, claim), is_outvoted
+            )
+            self._outvoted_ids.add(worker_id)
+        elif worker_id in outcome.imprecise_ids:
+            blame.add_failure(worker_id, *get_claim_operands(case, claim))
+
+    def _apply_outcome(self, case: AuditCase, claim: Claim, outcome: DisputeOutcome) -> None:
+        for worker_id in dict.fromkeys([*outcome.outvoted, *outcome.imprecise_ids]):
+            self._blame_worker(case, claim, outcome, worker_id)
         if claim.worker_id in outcome.outvoted:
             self._refuted.add((claim.worker_id, claim.result_name))
             self.problem = f"worker {claim.worker_id} sent a wrong {claim.result_name}"
         elif not self._is_confirmed(outcome) and (
             outcome.is_reproducible or self._are_all_suspects(case.reviews)
         ):
-            self._pool.detector.add_failure(claim.worker_id)
+            if 1 + len(case.reviews) - outcome.vote_count >= self.quorum.size:
+                self._tasks.blame.add_failure(claim.worker_id, *get_claim_operands(case, claim))
+            else:  # All that contradict the claim can be hostile.
+                self._pool.detector.require_retest(claim.worker_id)
             self.suspects_collusion |= 1 + len(case.reviews) <= 2 * (self.quorum.size - 1)
             self.problem = (
                 f"workers disagree on the {claim.result_name} of worker {claim.worker_id}, and no "

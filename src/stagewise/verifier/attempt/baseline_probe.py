@@ -14,18 +14,24 @@ from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.attempt.share_audit import open_case
 from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.attempt.tasks import StageTasks
-from stagewise.verifier.attempt.work_items import WorkItem, list_observations
+from stagewise.verifier.attempt.work_items import (
+    WorkItem,
+    list_observations,
+    select_confirmed_operands,
+)
 
 
 async def widen_outdated_baselines(shares: Shares, auditors: Auditors) -> bool:
     """Test one violation of each direction. Return whether a baseline was widened to pass it."""
     tasks, is_widened = shares.tasks, False
     for direction in Direction:
-        is_forward, work_items = direction is Direction.FORWARD, _list_violations(shares, direction)
+        is_forward, work_items = direction is Direction.FORWARD, list_violations(shares, direction)
         violations = list_observations(work_items, direction)
         if not (violations and tasks.inspector.can_checksum_confirm(violations, is_forward)):
             continue
-        source = tasks.host.random.choice(work_items)
+        if not (sources := select_confirmed_operands(work_items, direction)):
+            continue
+        source = tasks.host.random.choice(sources)
         probe = await _repeat_and_verify(tasks, auditors, source, direction)
         if (
             probe is not None
@@ -40,7 +46,7 @@ async def widen_outdated_baselines(shares: Shares, auditors: Auditors) -> bool:
     return is_widened
 
 
-def _list_violations(shares: Shares, direction: Direction) -> list[WorkItem]:
+def list_violations(shares: Shares, direction: Direction) -> list[WorkItem]:
     return [
         work
         for work in shares.work_items.values()
@@ -55,7 +61,7 @@ async def _repeat_and_verify(
     link, layout = source.link, tasks.codecs.layout
     if link not in tasks.pool.list_live_links(tasks.replica_hash):
         return None
-    work = WorkItem(source.microbatch, source.input, source.labels, link, source.output_gradient)
+    work = source.copy_operands(link)
     if direction is Direction.FORWARD:
         # A dropped activation gets no output gradient. A random one covers every token.
         generator = torch.Generator().manual_seed(tasks.host.random.getrandbits(63))
@@ -63,6 +69,7 @@ async def _repeat_and_verify(
         [work.output_gradient] = tasks.codecs.hand_off.encode(
             torch.randn(shape, generator=generator)
         )
+        work.confirmed_operands.add(Direction.BACKWARD)
     if not (await tasks.request_forward([work]) and await tasks.request_backward([work])):
         return None
     codec = tasks.pool.capacity.choose_gradient_codec(link, is_early=False)

@@ -131,12 +131,13 @@ class Flow:
         untainted = await self._relay_results(direction)
         work_items = [work for index in untainted if (work := self._shares.work_items.get(index))]
         cohort = [work for work in work_items if direction in work.results]
-        declining = {work.link.worker_id for work in work_items if direction not in work.results}
-        if any(work.link.worker_id not in declining for work in cohort):
-            # Neither a corrupt input nor the model explains it, so declining must not pay.
-            for worker_id in sorted(declining):
-                self._tasks.pool.detector.add_failure(worker_id)
-                self.problem = f"worker {worker_id} computed values that are not finite"
+        declined = [work for work in work_items if direction not in work.results]
+        declining_ids = {work.link.worker_id for work in declined}
+        if any(work.link.worker_id not in declining_ids for work in cohort):
+            # The model does not explain it, so declining must not pay.
+            for work in declined:
+                self._tasks.blame.add_failure(work.link.worker_id, [work], direction)
+                self.problem = f"worker {work.link.worker_id} computed values that are not finite"
         passed = self._seal_cohort(direction, cohort)
         dropped = set(untainted).difference(passed)
         self._drop_count += sum(not self._is_held_out(index) for index in dropped)
@@ -194,6 +195,8 @@ class Flow:
                 labels = self._plan.labels[index] if self._layout.is_last else b""
                 link = self._shares.draw_link()
                 work_items[index] = WorkItem(index, payload, labels, link, is_held_out=is_held_out)
+                if self._layout.is_first:
+                    work_items[index].confirmed_operands.add(Direction.FORWARD)
             self._dispatch_tasks(
                 self._run_forward,
                 [work_items[index] for index in hand_off.microbatches if index in work_items],

@@ -7,13 +7,13 @@ that this stage expects the coordinator to admit.
 """
 
 import asyncio
-from collections.abc import Container
+from collections.abc import Container, Sequence
 
 from torch import Tensor
 
 from stagewise.numerics.parallel import get_task_thread_count, map_tasks
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.trusted import ReduceReport
+from stagewise.protocol.trusted import Direction, ReduceReport
 from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.attempt.gradient_sum import (
     compute_squared_norm,
@@ -42,6 +42,10 @@ class Reduction:
         self.upload_requests = UploadRequests(shares)
         self.accepted: list[ShareAudit] = []
         self._rejected: set[int] = set()
+        self._postponed_shares: list[list[WorkItem]] = []
+        """Their uploads failed on operands that are not confirmed yet."""
+        self._failed_shares: list[list[WorkItem]] = []
+        """Postponed shares whose operands are confirmed. The next round has peers redo them."""
         self._background_tasks: list[asyncio.Task] = []
         self._redo_worker_count = REDO_WORKER_COUNT
         get_record = shares.pool.detector.get_record
@@ -74,31 +78,57 @@ class Reduction:
             task.cancel()
             task.add_done_callback(lambda task: task.cancelled() or task.exception())
 
-    async def run_round(self, admitted: list[int]) -> ReduceReport:
+    def list_required_operands(self) -> list[tuple[WorkItem, Direction]]:
+        """Return the passes whose operands must be confirmed before peers redo an upload."""
+        return [(work, Direction.BACKWARD) for share in self._postponed_shares for work in share]
+
+    def settle_postponed_shares(self) -> None:
+        """If operands stay unconfirmed, the same worker uploads again without them."""
+        for share in self._postponed_shares:
+            if unconfirmed := _list_unconfirmed_microbatches(share):
+                self._rejected.update(unconfirmed)
+            else:
+                self._shares.deactivate_link(share[0].link)
+                self._failed_shares.append(share)
+        self._postponed_shares = []
+
+    async def run_round(self, admitted: list[int]) -> None:
+        """Reach a verdict on the uploads of `admitted`, or postpone it."""
         admitted_set, work_items = set(admitted), self._shares.work_items
-        for task in self._background_tasks:
-            await asyncio.wait([task])  # An `Abort` cancels this round, and still needs the audits.
-            task.result()
+        await self._wait_for_background_tasks()
         self.upload_requests.is_early = False
         self.admitted, self.gradient_sum = admitted, None
         self._rejected &= admitted_set
+        self._rejected.update(index for index in admitted if work_items[index].is_refuted)
         self._audit_others(admitted_set)
         current = [
             audit
             for audit in self.accepted
             if all(work.microbatch in admitted_set for work in audit.share)
         ]
-        covered = self._rejected | {work.microbatch for audit in current for work in audit.share}
-        is_settled = await self._verify_shares(current, [i for i in admitted if i not in covered])
+        failed = [
+            [work for work in share if work.microbatch in admitted_set]
+            for share in self._failed_shares
+        ]
+        self._failed_shares = []
+        shares = [*(audit.share for audit in current), *failed, *self._postponed_shares]
+        covered = self._rejected | {work.microbatch for share in shares for work in share}
+        missing = [index for index in admitted if index not in covered]
+        is_settled = await self._verify_shares(current, missing, failed)
         asked_ids: set[int] = set()
-        while not self._rejected and (
+        while not (self._rejected or self._postponed_shares) and (
             not is_settled or await self._request_missing_audits(asked_ids)
         ):
             is_settled = await self._verify_shares(self.accepted, [])
-        is_suspect = self._tasks.pool.detector.is_suspect
-        self.auditor_ids = {key for key in self._collect_reviewer_ids() if not is_suspect(key)}
+        await self._wait_for_background_tasks()
+
+    async def create_report(self, needs_sums: bool) -> ReduceReport:
+        """Describe the last round."""
+        admitted, work_items = self.admitted, self._shares.work_items
+        cases = (case for audit in self.accepted for case in audit.list_cases())
+        self.auditor_ids = {worker_id for case in cases for worker_id in case.confirming_ids}
         squared_norm = loss_sum = 0.0
-        if not self._rejected:
+        if needs_sums and not self._rejected:
             self.gradient_sum, squared_norm, loss_sum = await self._tasks.host.run_blocking(
                 self._compute_sums
             )
@@ -113,8 +143,18 @@ class Reduction:
             sorted(self._rejected), added_workers, squared_norm, loss_sum, decisions, *held_out
         )
 
-    async def _verify_shares(self, audits: list[ShareAudit], microbatches: list[int]) -> bool:
-        """Decide `audits` again, and collect the uploads of `microbatches`.
+    async def _wait_for_background_tasks(self) -> None:
+        for task in self._background_tasks:
+            await asyncio.wait([task])  # A refusal cancels this round, and still needs the audits.
+            task.result()
+
+    async def _verify_shares(
+        self,
+        audits: list[ShareAudit],
+        microbatches: list[int],
+        failed_shares: Sequence[list[WorkItem]] = (),
+    ) -> bool:
+        """Decide `audits` again, collect the uploads of `microbatches`, and redo `failed_shares`.
 
         Return False if that drew an auditor, whose review can change the other verdicts.
         """
@@ -122,6 +162,8 @@ class Reduction:
         async with asyncio.TaskGroup() as group:
             for audit in audits:
                 group.create_task(self._apply_verdict(audit))
+            for share in filter(None, failed_shares):
+                group.create_task(self._redo_upload(share))
             await self._collect_uploads(microbatches)
         return self._auditors.draw_count == draw_count
 
@@ -183,7 +225,7 @@ class Reduction:
             case Verdict.REDO_UPLOAD:
                 await self._redo_upload(audit.share)
             case Verdict.REJECT:
-                self._rejected.update(work.microbatch for work in audit.share)
+                self._rejected.update(work.microbatch for work in _list_rejected(audit))
 
     def _resolve_earlier_failure(self, worker_id: int) -> None:
         """If no peer is reliable, a worker gets admitted work in place of its shadow share."""
@@ -193,6 +235,10 @@ class Reduction:
 
     async def _redo_upload(self, share: list[WorkItem]) -> None:
         """Have peers supply the weight gradient, so that no other stage's uploads change."""
+        if share[0].link in self._shares.active and _list_unconfirmed_microbatches(share):
+            # If the operands are the cause, every peer would fail on them in turn.
+            self._postponed_shares.append(share)
+            return
         self._shares.deactivate_link(share[0].link)
         part_count = max(
             1, min(self._redo_worker_count, len(share), len(self._shares.active.links))
@@ -218,3 +264,15 @@ class Reduction:
             outputs = [self._shares.work_items[index].output for index in self.admitted]
             loss_sum = float(codecs.decode_outputs(outputs).mean(dim=1).sum())
         return total, compute_squared_norm(codecs.layout, total), loss_sum
+
+
+def _list_unconfirmed_microbatches(share: list[WorkItem]) -> list[int]:
+    return [work.microbatch for work in share if Direction.BACKWARD not in work.confirmed_operands]
+
+
+def _list_rejected(audit: ShareAudit) -> list[WorkItem]:
+    """A worker that took over from a refuted one keeps the rest of its share."""
+    results = (result for work in audit.share for result in work.results.values())
+    refuted_ids = {result.worker_id for result in results if result.is_refuted}
+    rejected = [work for work in audit.share if refuted_ids.intersection(work.worker_ids)]
+    return rejected or audit.share

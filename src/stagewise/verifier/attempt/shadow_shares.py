@@ -1,4 +1,4 @@
-"""Tests a worker outside the step, on clean microbatches of an earlier attempt.
+"""Tests a worker outside the step, on confirmed microbatches of an earlier attempt.
 
 No step waits for a shadow share, so it suits workers in backoff or on slow links. It has the size
 and the messages of an admitted share, and is verified like one: an honest worker returns to
@@ -25,11 +25,14 @@ PREFIX_FRACTION = 1 / 8
 
 @dataclass(frozen=True)
 class ShadowSources:
-    """Clean work of the last attempt that had any."""
+    """Work items with confirmed operands, of the last attempt that had any."""
 
     work_items: list[WorkItem] = field(default_factory=list)
     cases: list[AuditCase] = field(default_factory=list)
     mean_share_size: float = 0.0
+    has_whole_paths: bool = False
+    """Whether the results of this stage and of all later ones are confirmed too."""
+    attempt_number: int = 0
 
 
 class ShadowShares:
@@ -55,6 +58,10 @@ class ShadowShares:
         share = self._draw_share(link)
         with link.ignore_delays(is_busy=True):
             is_usable = await self._request_results(share)
+        if Direction.BACKWARD not in share[0].confirmed_operands:
+            if await audit_unused_results(tasks, self._auditors, share) and is_usable:
+                detector.pass_shadow_share(link.worker_id)
+            return
         if is_usable and any(work.is_flagged for work in share):
             # A refuted hand-off gives the strike without the time of an upload.
             is_usable = (
@@ -83,9 +90,7 @@ class ShadowShares:
         for confirmed in self._sources.cases[:1]:
             is_claimant = link.worker_id in confirmed.claimant_ids
             if confirmed.request.replica_hash in link.replica_hashes and not is_claimant:
-                case = AuditCase(confirmed.request, confirmed.claims)
-                await self._auditors.request_reviews(case, [link])
-                await self._auditors.find_unconfirmed(case, 0)
+                await self._auditors.test_reviewer(confirmed, link)
 
     def _draw_share(self, link: WorkerLink) -> list[WorkItem]:
         sources = self._sources
@@ -93,16 +98,15 @@ class ShadowShares:
         ratio = link.uplink / statistics.harmonic_mean(uplinks)
         size = sources.mean_share_size * min(ratio, MAX_SHARE_RATIO)
         count = min(max(1, round(size)), len(sources.work_items), link.max_share_size)
-        return [
-            WorkItem(work.microbatch, work.input, work.labels, link, work.output_gradient)
-            for work in self._tasks.host.random.sample(sources.work_items, count)
-        ]
+        drawn = self._tasks.host.random.sample(sources.work_items, count)
+        return [work.copy_operands(link) for work in drawn]
 
     async def _request_results(self, share: list[WorkItem]) -> bool:
         """Return whether all results came back, and none is a violation."""
         tasks = self._tasks
         is_delivered = await tasks.request_all(tasks.request_forward, share)
-        is_delivered = is_delivered and await tasks.request_all(tasks.request_backward, share)
+        if is_delivered and Direction.BACKWARD in share[0].confirmed_operands:
+            is_delivered = await tasks.request_all(tasks.request_backward, share)
         await self._flag_results(share)
         flags = (result.flag for work in share for result in work.results.values())
         return is_delivered and not any(flag and flag.is_violation for flag in flags)
@@ -121,5 +125,6 @@ class ShadowShares:
             if returned := [work for work in share if direction in work.results]:
                 await self._tasks.inspect_results(direction, returned)
                 indices = {work.microbatch for work in returned}
-                peers = [w for w in self._sources.work_items if w.microbatch not in indices]
+                sources = self._sources.work_items if self._sources.has_whole_paths else []
+                peers = [work for work in sources if work.microbatch not in indices]
                 self._tasks.flag_results(direction, returned, peers)

@@ -1,6 +1,6 @@
 """What a verifier keeps about each microbatch of an attempt."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from blake3 import blake3
@@ -24,6 +24,10 @@ class Result:
     flag: Flag | None = None
     magnitude: float = 0.0
     """The largest absolute value in `payload`, or NaN."""
+    is_confirmed: bool = False
+    """Whether peers have reproduced it."""
+    is_refuted: bool = False
+    """Whether a dispute has ended without confirming it."""
 
 
 @dataclass(eq=False)
@@ -41,6 +45,8 @@ class WorkItem:
     is_held_out: bool = False
     gradient_log_ratio: float = 0.0
     """The base-2 logarithm of a flagged input gradient's magnitude over the cohort's median."""
+    confirmed_operands: set[Direction] = field(default_factory=set)
+    """The passes before which every hand-off of the microbatch has passed an audit."""
 
     @property
     def output(self) -> bytes:
@@ -55,10 +61,26 @@ class WorkItem:
         return any(result.flag for result in self.results.values())
 
     @property
+    def is_refuted(self) -> bool:
+        return any(result.is_refuted for result in self.results.values())
+
+    @property
     def worker_ids(self) -> tuple[int, ...]:
         """Every worker whose bytes are used. There are several if one took over from another."""
         senders = [result.worker_id for result in self.results.values()]
         return tuple(dict.fromkeys((*senders, self.link.worker_id)))
+
+    def copy_operands(self, link: WorkerLink) -> "WorkItem":
+        """Return a work item without results, for a repetition on `link` outside the step."""
+        work = WorkItem(self.microbatch, self.input, self.labels, link, self.output_gradient)
+        work.confirmed_operands.update(self.confirmed_operands)
+        return work
+
+
+def select_confirmed_operands(
+    work_items: Iterable[WorkItem], direction: Direction
+) -> list[WorkItem]:
+    return [work for work in work_items if direction in work.confirmed_operands]
 
 
 def list_observations(work_items: Sequence[WorkItem], direction: Direction) -> list[Observation]:
