@@ -39,10 +39,12 @@ from stagewise.protocol.trusted import (
     Prepared,
     Reduce,
     ReduceReport,
+    StageMessage,
 )
 from stagewise.storage.blobs import create_blob_id
 from stagewise.storage.errors import RecordError
 from stagewise.storage.ledger import Ledger
+from stagewise.transport.connection import Reply
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers
 
@@ -93,6 +95,7 @@ class Attempt:
         self._sample_ids = plan.sample_ids
         self._seal: AttemptSeal | None = None
         self.refusal: Stall | None = None
+        self._has_too_few = False
         self._eviction_count = len(state.evictions)
         self._phase_seconds: dict[str, float] = {}
         self.start_time = self._phase_start_time = asyncio.get_running_loop().time()
@@ -116,7 +119,8 @@ class Attempt:
             commit = await self._prepare_step(seal, reports)
             await self._commit_step(commit)
         except AttemptRefusedError as error:
-            await self._refuse_attempt(error.stall, isinstance(error, _TooFewAdmittedError))
+            self._has_too_few = isinstance(error, _TooFewAdmittedError)
+            await self._refuse_attempt(error.stall)
 
     def _assign_step(self) -> AttemptId:
         """Return the ID for the record. Its step is lower than planned after a refusal."""
@@ -167,13 +171,13 @@ class Attempt:
             if needs_settling := source_count > 0 or any(requested):
                 count = min(source_count, len(seal.routes))
                 sources = self._host.random.sample(seal.admitted, count)
-                await self._settle_penalties(requested, sources, is_refused=False)
+                await self._settle_penalties(requested, sources)
             seal.remove_evicted(self._ledger.state.evictions)
             if seal.admitted == admitted and not needs_settling:
                 return reports
 
     async def _settle_penalties(
-        self, requested: list[dict[int, int]], microbatches: list[int], is_refused: bool
+        self, requested: list[dict[int, int]], microbatches: list[int]
     ) -> list[int]:
         """Audit the `requested` prefixes and the whole paths of `microbatches`, then settle.
 
@@ -181,22 +185,30 @@ class Attempt:
         """
         path_length = get_path_length(len(self._stage_indices))
         lengths = merge_prefix_lengths([*requested, dict.fromkeys(microbatches, path_length)])
-        confirmed = compute_confirmed_prefix_lengths(await self._audit_paths(lengths, is_refused))
+        confirmed = compute_confirmed_prefix_lengths(await self._audit_paths(lengths))
         requests = [Settle(self._id, index, confirmed) for index in self._stage_indices]
-        if is_refused:
-            replies = await self._caller.call_reachable_stages(requests, Settled([]))
-        else:
-            replies = await self._caller.call_stages(requests, Settled)
+        replies = await self._call_stages(requests, Settled([]))
         await self._record_evictions(replies)
+        if self._seal is not None:
+            for reply in replies:
+                self._seal.excuse_violations(reply.excused_violations)
         return [index for index in microbatches if confirmed.get(index) == path_length]
 
-    async def _audit_paths(self, lengths: dict[int, int], is_refused: bool) -> list[PathReport]:
+    async def _audit_paths(self, lengths: dict[int, int]) -> list[PathReport]:
+        is_refused = self.refusal is not None
+        # Without their verdicts, the workers that left too few microbatches would do so again.
+        has_timeout = is_refused and not self._has_too_few
         requests = [
-            AuditPaths(self._id, index, lengths, is_refused) for index in self._stage_indices
+            AuditPaths(self._id, index, lengths, is_refused, has_timeout)
+            for index in self._stage_indices
         ]
-        if is_refused:
-            return await self._caller.call_reachable_stages(requests, PathReport())
-        return await self._caller.call_stages(requests, PathReport)
+        return await self._call_stages(requests, PathReport())
+
+    async def _call_stages(self, requests: Sequence[StageMessage], default: Reply) -> list[Reply]:
+        """Once the attempt is refused, `default` replaces the reply of a stage that fails."""
+        if self.refusal is None:
+            return await self._caller.call_stages(requests, type(default))
+        return await self._caller.call_reachable_stages(requests, default)
 
     async def _prepare_step(self, seal: AttemptSeal, reports: Sequence[ReduceReport]) -> Commit:
         """Have every stage store its next state. Return the record that would commit it."""
@@ -244,22 +256,22 @@ class Attempt:
         except RecordError as error:  # The operator evicted a contributor in the meantime.
             raise AttemptRefusedError(None, str(error)) from error
 
-    async def _refuse_attempt(self, stall: Stall, has_too_few: bool = False) -> None:
+    async def _refuse_attempt(self, stall: Stall) -> None:
         """Keep the evidence of this attempt, at every stage that can still store it."""
         self.refusal, admitted = stall, []
-        if self._seal is not None and has_too_few:
+        if self._seal is not None and self._has_too_few:
             self._seal.remove_evicted(self._ledger.state.evictions)
             admitted = self._seal.admitted
-        reports = await self._audit_paths({}, is_refused=True)
+        reports = await self._audit_paths({})
         requested = [report.requested_prefix_lengths for report in reports]
-        clean = await self._settle_penalties(requested, admitted, is_refused=True)
+        clean = await self._settle_penalties(requested, admitted)
         length = self._ledger.state.length
         requests = [Abort(self._id, index, length, clean) for index in self._stage_indices]
         replies = await self._caller.call_reachable_stages(
             requests, Aborted(None, [], "a verifier failed")
         )
         await self._record_evictions(replies)
-        if has_too_few:
+        if self._has_too_few:
             self.refusal = stall = self._explain_removals(stall, replies)
         logger.info("attempt %d is refused: %s", self._id.number, stall)
         detectors = tuple(reply.detector for reply in replies)

@@ -5,7 +5,7 @@ form an unbroken chain, and no evicted worker is on its route. The set only ever
 """
 
 from collections import Counter
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 
 import msgspec
 
@@ -55,6 +55,11 @@ class AttemptSeal:
                     route[stage_index] = msgspec.structs.replace(
                         route[stage_index], workers=workers
                     )
+
+    def excuse_violations(self, microbatches: Iterable[int]) -> None:
+        """The flags of `microbatches` are a worker's fault, and use up no retry."""
+        for index in microbatches:
+            self._flags.pop(index, None)
 
     def find_worst_stage(self) -> tuple[int, int]:
         """Return the stage that removed the most microbatches, and their count."""

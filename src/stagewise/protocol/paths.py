@@ -31,6 +31,8 @@ class AuditPaths(StageMessage, frozen=True):
     """By microbatch."""
     is_refused: bool
     """Whether `Abort` follows. The stage then ends its other audits first."""
+    has_timeout: bool
+    """Set if a fault has stalled the attempt, so that audits delay the recovery only briefly."""
 
 
 class PathReport(Message, frozen=True):
@@ -53,3 +55,5 @@ class Settled(Message, frozen=True):
     """The reply to `Settle`."""
 
     eviction_decisions: list[EvictionDecision]
+    excused_violations: list[int] = msgspec.field(default_factory=list)
+    """The microbatches whose violation a refuted worker or unconfirmed operands can explain."""

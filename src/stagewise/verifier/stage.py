@@ -115,12 +115,13 @@ class Stage:
 
     async def settle_penalties(self, request: Settle) -> Settled:
         """Blame the workers whose operands are confirmed, and take the first shadow sources."""
-        if (attempt := self._attempts.get(request.attempt)) is not None:
-            attempt.settle_penalties(request.prefix_lengths)
-            if not self._shadow_sources.has_whole_paths:
-                sources = attempt.create_shadow_sources(attempt.passed)
-                self._set_shadow_sources(sources or attempt.create_fallback_sources())
-        return Settled(self._detector.get_eviction_decisions())
+        if (attempt := self._attempts.get(request.attempt)) is None:
+            return Settled([])
+        attempt.settle_penalties(request.prefix_lengths)
+        if not self._shadow_sources.has_whole_paths:
+            sources = attempt.create_shadow_sources(attempt.passed)
+            self._set_shadow_sources(sources or attempt.create_fallback_sources())
+        return Settled(self._detector.get_eviction_decisions(), attempt.list_excused_violations())
 
     async def prepare_step(self, request: Prepare, ledger: LedgerState) -> Prepared:
         """Compute and store the next state. `follow_ledger` adopts it once it is committed."""

@@ -32,6 +32,10 @@ from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.attempt.work_items import WorkItem
 from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
 
+ROUTINE_AUDITOR_COUNT = 2
+"""A forgery is committed if all its auditors collude. See journal/second-routine-auditor.md."""
+MAX_WEIGHT_RATIO = 1.4
+"""Of an auditor's weight to the mean. Workers control their links, and with them their weights."""
 RESERVE_WEIGHT = 4
 """Workers without admitted work are drawn more often, but not always: they may be the colluders."""
 MIN_AUDIT_SECONDS = 0.01
@@ -48,6 +52,8 @@ class Auditors:
         self._pool = tasks.pool
         self.quorum = tasks.pool.quorum
         """Fixed for the attempt, because later members do not get its weights."""
+        self.routine_count = min(ROUTINE_AUDITOR_COUNT, self.quorum.size - 1)
+        """The auditors of an unsuspicious claim. More than a quorum with it would add nothing."""
         self.suspects_collusion = False
         """Whether a dispute stayed undecided among so few workers that half can be hostile."""
         self.draw_count = 0
@@ -78,7 +84,8 @@ class Auditors:
             for result in list_claim_results(case, claim):
                 result.is_confirmed = True
         trusted_ids = self._select_trusted(case.reviews)
-        case.confirming_ids = trusted_ids or set(case.reviews)
+        is_sufficient = len(trusted_ids) >= min(auditor_count, self.quorum.size - 1)
+        case.confirming_ids = trusted_ids if is_sufficient else set(case.reviews)
         return unconfirmed
 
     def discard_unproven_refutations(self) -> None:
@@ -195,7 +202,7 @@ class Auditors:
         reviewers = first_auditors + self._draw_auditors(case, quorum + 1 - len(case.reviews))
         while True:
             outcomes = await self._poll_reviewers(case, reviewers, quorum)
-            if all(outcome.is_final for outcome in outcomes.values()):
+            if all(map(self._is_decided, outcomes.values())):
                 break
             if not (reviewers := self._draw_auditors(case, quorum, is_last_resort=True)):
                 break
@@ -216,12 +223,16 @@ class Auditors:
                     outcomes = await self._tasks.host.run_blocking(
                         _evaluate_claims, snapshot, quorum, self._find_violating_quorum()
                     )
-                    if not pending or all(outcome.is_final for outcome in outcomes.values()):
+                    if not pending or all(map(self._is_decided, outcomes.values())):
                         break
                 await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
             for task in pending:
                 task.cancel()
         return outcomes
+
+    def _is_decided(self, outcome: DisputeOutcome) -> bool:
+        """`verification.min_live_workers` can require more votes than end a dispute."""
+        return outcome.is_final and outcome.is_confirmed == self._is_confirmed(outcome)
 
     def _is_confirmed(self, outcome: DisputeOutcome) -> bool:
         """Colluders can be a majority of the workers that answer, but not a quorum."""
@@ -331,11 +342,23 @@ class Auditors:
         }
         ascending = sorted(seconds.values()) or [0]
         reference = max([statistics.median(ascending), *ascending[: self.quorum.size - 1]])
-        return {
+        weights = {
             link: min(1, reference / seconds[link]) ** SLOWNESS_EXPONENT
             * (1 if link.worker_id in self._pool.selected else RESERVE_WEIGHT)
             for link in links
         }
+        max_weight = _compute_max_weight(list(weights.values()))
+        return {link: min(weight, max_weight) for link, weight in weights.items()}
+
+
+def _compute_max_weight(weights: list[float]) -> float:
+    """Return the limit that is `MAX_WEIGHT_RATIO` times the mean of the limited `weights`."""
+    descending = sorted(weights, reverse=True)
+    for limited_count, weight in enumerate(descending):
+        limit = sum(descending[limited_count:]) / (len(weights) / MAX_WEIGHT_RATIO - limited_count)
+        if weight <= limit:
+            return limit
+    return 0.0
 
 
 def _compute_cost(case: AuditCase, row_count: int) -> RequestCost:

@@ -31,6 +31,7 @@ class Blame:
         self._pool = pool
         self._attempt = attempt
         self._deferred: list[_Penalty] = []
+        self._failed_ids: set[int] = set()
         self._settled_passes: set[tuple[WorkItem, Direction]] = set()
         """Those whose operands were audited on request, with or without a confirmation."""
 
@@ -52,7 +53,7 @@ class Blame:
     def add_failure(
         self, worker_id: int, work_items: Sequence[WorkItem], direction: Direction
     ) -> None:
-        apply = functools.partial(self._pool.detector.add_failure, worker_id)
+        apply = functools.partial(self._record_failure, worker_id)
         self._apply_or_defer(_Penalty(apply, work_items, direction))
 
     def list_required_operands(self) -> list[tuple[WorkItem, Direction]]:
@@ -65,6 +66,12 @@ class Blame:
         deferred, self._deferred = self._deferred, []
         for penalty in deferred:
             self._apply_or_defer(penalty)
+
+    def _record_failure(self, worker_id: int) -> None:
+        """Each round repeats the verdicts, and the worker can pass a shadow share in between."""
+        if worker_id not in self._failed_ids:
+            self._failed_ids.add(worker_id)
+            self._pool.detector.add_failure(worker_id)
 
     def _apply_or_defer(self, penalty: _Penalty) -> bool:
         """Return whether `penalty` was applied."""

@@ -44,7 +44,7 @@ class OpenAttempt:
         self.passed: list[int] = []
         """The microbatches that passed both seals of this stage."""
         self._has_updated_baselines = False
-        self._has_requested_sources = False
+        self._has_requested_sources = self._has_requested_violations = False
         self._are_audits_complete: bool | None = None
         """None until a refusal has ended the audits."""
         self._flow_end_time = 0.0
@@ -74,7 +74,11 @@ class OpenAttempt:
             spare_seconds = asyncio.get_running_loop().time() - self._flow_end_time
             self.tasks.pool.capacity.spare_times.append(spare_seconds)
         await self.reduction.run_round(admitted)
-        prefix_lengths = self.path_audit.compute_prefix_lengths(self._list_required_operands())
+        passes = self._list_required_operands()
+        if not self._has_requested_violations:
+            self._has_requested_violations = True
+            passes += self._list_violations()
+        prefix_lengths = self.path_audit.compute_prefix_lengths(passes)
         source_count = 0
         if not self._has_requested_sources and needs_sources():
             self._has_requested_sources = True
@@ -88,11 +92,11 @@ class OpenAttempt:
     async def audit_paths(
         self, request: AuditPaths, timeout_seconds: float, has_sources: bool
     ) -> PathReport:
-        """`timeout_seconds` limits only the audits of a refused attempt."""
+        timeout = timeout_seconds if request.has_timeout else None
         if request.is_refused:
-            await self._finish_audits(timeout_seconds)
+            await self._finish_audits(timeout)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_seconds if request.is_refused else None):
+            async with asyncio.timeout(timeout):
                 await self.path_audit.audit_prefixes(request.prefix_lengths)
         passes = self._list_required_operands()
         for direction in Direction:
@@ -110,10 +114,23 @@ class OpenAttempt:
         self.auditors.discard_unproven_refutations()
         self.reduction.settle_postponed_shares()
 
+    def list_excused_violations(self) -> list[int]:
+        """Return the value of `Settled.excused_violations`."""
+        refuted_ids = {key: self.path_audit.collect_refuted_ids(key) for key in Direction}
+        return [
+            work.microbatch
+            for work, direction in self._list_violations()
+            if direction not in work.confirmed_operands
+            or work.results[direction].worker_id in refuted_ids[direction]
+        ]
+
+    def _list_violations(self) -> list[tuple[WorkItem, Direction]]:
+        return [(work, key) for key in Direction for work in list_violations(self.shares, key)]
+
     def _list_required_operands(self) -> list[tuple[WorkItem, Direction]]:
         return self.tasks.blame.list_required_operands() + self.reduction.list_required_operands()
 
-    async def _finish_audits(self, timeout_seconds: float) -> None:
+    async def _finish_audits(self, timeout_seconds: float | None) -> None:
         if self._are_audits_complete is None:
             self._are_audits_complete = await self.reduction.finish_audits(timeout_seconds)
             self.reduction.cancel()

@@ -12,8 +12,6 @@ from stagewise.verifier.attempt.share_audit import open_case
 from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.attempt.work_items import Result, WorkItem
 
-PATH_AUDITOR_COUNT = 2
-
 
 class PathAudit:
     """Audits results on request, and records which operands the other stages have confirmed."""
@@ -47,14 +45,17 @@ class PathAudit:
         """
         confirmed = {}
         for direction in Direction:
-            results = self._collect_results(direction)
-            refuted_ids = {result.worker_id for result in results.values() if result.is_refuted}
+            refuted_ids = self.collect_refuted_ids(direction)
             confirmed[direction] = [
                 microbatch
-                for microbatch, result in results.items()
+                for microbatch, result in self._collect_results(direction).items()
                 if result.is_confirmed and result.worker_id not in refuted_ids
             ]
         return confirmed
+
+    def collect_refuted_ids(self, direction: Direction) -> set[int]:
+        results = self._collect_results(direction).values()
+        return {result.worker_id for result in results if result.is_refuted}
 
     def confirm_prefixes(self, prefix_lengths: Mapping[int, int]) -> None:
         for microbatch, work in self._work_items.items():
@@ -96,4 +97,4 @@ class PathAudit:
 
     async def _audit_group(self, group: list[WorkItem]) -> None:
         case = await open_case(self._tasks, group, None)
-        await self._auditors.find_unconfirmed(case, PATH_AUDITOR_COUNT)
+        await self._auditors.find_unconfirmed(case, self._auditors.routine_count)

@@ -65,7 +65,7 @@ class Reduction:
         if expects_admission:
             self._background_tasks.append(asyncio.create_task(self._collect_uploads(passed)))
 
-    async def finish_audits(self, timeout_seconds: float) -> bool:
+    async def finish_audits(self, timeout_seconds: float | None) -> bool:
         """Audit what a refusal leaves unused. Return whether that ended within the timeout."""
         if self._background_tasks:
             self._audit_others(())
@@ -121,12 +121,15 @@ class Reduction:
         ):
             is_settled = await self._verify_shares(self.accepted, [])
         await self._wait_for_background_tasks()
+        await self._held_out_audit.repeat_audits()
 
     async def create_report(self, needs_sums: bool) -> ReduceReport:
         """Describe the last round."""
         admitted, work_items = self.admitted, self._shares.work_items
         cases = (case for audit in self.accepted for case in audit.list_cases())
         self.auditor_ids = {worker_id for case in cases for worker_id in case.confirming_ids}
+        if len(self._add_contributors(self.auditor_ids)) < self._auditors.quorum.required_count:
+            self.auditor_ids = self._collect_reviewer_ids()  # Suspects complete the quorum.
         squared_norm = loss_sum = 0.0
         if needs_sums and not self._rejected:
             self.gradient_sum, squared_norm, loss_sum = await self._tasks.host.run_blocking(
@@ -172,28 +175,32 @@ class Reduction:
 
         Each of them audits a random group, and is added to `asked_ids`.
         """
-        quorum, worker_ids = self._auditors.quorum, self._collect_confirming_ids()
+        quorum, worker_ids = (
+            self._auditors.quorum,
+            self._add_contributors(self._collect_reviewer_ids()),
+        )
         if (missing_count := quorum.required_count - len(worker_ids)) <= 0:
             return False
         sizes = [len(audit.share) for audit in self.accepted]
-        audits = self._tasks.host.random.choices(self.accepted, sizes, k=missing_count)
-        cases = [await audit.draw_case() for audit in audits]
-        if not (drawn_ids := await self._auditors.add_auditors(cases, worker_ids | asked_ids)):
-            raise RequestError("stalled", quorum.describe_shortage(len(worker_ids), "answered"))
-        asked_ids |= drawn_ids
-        return True
+        sampled = self._tasks.host.random.choices(self.accepted, sizes, k=missing_count)
+        # The only workers left to ask can be the claimants of the sampled shares.
+        for audits in (sampled, self.accepted):
+            cases = [await audit.draw_case() for audit in audits]
+            if drawn_ids := await self._auditors.add_auditors(cases, worker_ids | asked_ids):
+                asked_ids |= drawn_ids
+                return True
+        raise RequestError("stalled", quorum.describe_shortage(len(worker_ids), "answered"))
 
     def _collect_reviewer_ids(self) -> set[int]:
         cases = (case for audit in self.accepted for case in audit.list_cases())
         return {worker_id for case in cases for worker_id in case.reviews}
 
-    def _collect_confirming_ids(self) -> set[int]:
+    def _add_contributors(self, auditor_ids: set[int]) -> set[int]:
         """Return the workers that count toward the quorum of the step.
 
         A contributor confirms no other's share, except through the cohort's statistics, on which
         a run with `audit_fraction` below 1 relies.
         """
-        auditor_ids = self._collect_reviewer_ids()
         contributor_ids = {audit.link.worker_id for audit in self.accepted}
         if len(contributor_ids) == 1 or self._tasks.verification.audit_fraction < 1:
             return auditor_ids | contributor_ids
