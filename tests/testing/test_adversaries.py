@@ -45,7 +45,7 @@ def create_attacker(text, events, exchange=None):
     "name",
     sorted(
         BUILT_IN_ADVERSARIES.keys()
-        - {"false_reviewer", "cancelling_gradients"}
+        - {"false_reviewer", "cancelling_gradients", "framing_gradients"}
         - {"upload_backdoor", "inflated_scales", "inflated_head_row"}
     ),
 )

@@ -164,3 +164,11 @@ def test_refuted_worker_costs_only_its_own_microbatches(monkeypatch):
     [attacker] = [item for item in harness.get_worker_records() if item.attack]
     assert (attacker.first_attack_step, attacker.corrupted_microbatch_count) == (0, 0)
     assert 24 <= harness.totals.committed_by_kind.total() < 32
+
+
+def test_cancelling_gradients_cost_only_their_senders(penalized_stages):
+    overrides = ("model.stage_count=2", "model.layer_count=2", "model.sequence_length=32")
+    with create_harness(*overrides, "training.microbatch_count=64") as harness:
+        harness.add_attacks(["framing_gradients,stage=1,count=2,period=1"])
+        harness.run_steps(8)
+        assert set(penalized_stages) == {1}

@@ -92,7 +92,7 @@ class StageExecutor:
         return self.create_sibling()
 
     def finish_reply(self, request: Message, reply: Reply) -> Reply:
-        """Return the whole upload, or the claims, that the worker sends in place of `reply`."""
+        """Return the input gradients, whole upload or claims to send in place of `reply`."""
         return reply
 
     def begin_attempt(self, step: int, attempt_number: int) -> None:

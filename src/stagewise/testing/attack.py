@@ -58,6 +58,7 @@ BUILT_IN_ADVERSARIES = {
     "huge_upload": "payloads:HugeUpload",
     "shrunk_scales": "payloads:ShrunkScales",
     "unanswered_challenge": "payloads:UnansweredChallenge",
+    "framing_gradients": "framing:FramingGradients",
     "bit_flip": "device_faults:BitFlip",
 }
 """By name, `module:Class` in `stagewise.testing.adversaries`."""

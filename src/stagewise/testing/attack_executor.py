@@ -29,6 +29,7 @@ from stagewise.protocol.worker import (
     ChallengeUpload,
     Claims,
     GradientSample,
+    Tensors,
     Upload,
     WeightGradient,
 )
@@ -180,6 +181,9 @@ class AttackingExecutor(StageExecutor):
         return iter(gradients[: len(groups)])
 
     def finish_reply(self, request: Message, reply: Reply) -> Reply:
+        if isinstance(reply, Tensors) and (edit := getattr(self._adversary, "edit_payloads", None)):
+            payloads = edit(reply.payloads, self._create_context([]))
+            return msgspec.structs.replace(reply, payloads=payloads)
         if isinstance(request, Upload) and isinstance(reply, WeightGradient):
             payload = reply.payload
             if self._forged_gradient is not None:

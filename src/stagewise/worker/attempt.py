@@ -64,6 +64,7 @@ class WorkerAttempt:
         payloads = self._decline_non_finite(
             codecs.encode_input_gradients(gradients), codecs.is_input_gradient_finite
         )
+        payloads = self.executor.finish_reply(tasks[0], Tensors(payloads)).payloads
         return self._create_replies(payloads, tasks)
 
     def take_over(self, request: TakeOver) -> None:

@@ -2,8 +2,10 @@
 
 import dataclasses
 
+import numpy as np
 from torch import Tensor
 
+from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.testing.adversaries.base import Adversary, AttackContext, ReviewerMode
 
 MAX_RELATIVE_DISTANCE = 0.02
@@ -14,7 +16,8 @@ MAX_RELATIVE_DISTANCE = 0.02
 class FramingGradients(Adversary):
     """Gives opposite, large gradients to the first two tokens of a sample, if they are equal.
 
-    They cancel in the uploads of earlier stages, which are then mostly rounding errors.
+    They cancel in the uploads of earlier stages, which are then mostly rounding errors. Each `int8`
+    payload also gets a large outlier that a duplicate index overwrites, so that all seem as large.
     """
 
     reviewer: ReviewerMode = "honest"
@@ -39,3 +42,14 @@ class FramingGradients(Adversary):
         if number in numbers:
             gradient[rows, 0, 0], gradient[rows, 1, 0] = self.size, -self.size
         return gradient
+
+    def edit_payloads(self, payloads: list[bytes], context: AttackContext) -> list[bytes]:
+        model = context.layout.model
+        codec = HandOffCodec("int8", model.sequence_length, model.hidden_size)
+        is_int8 = all(len(payload) == codec.payload_size for payload in payloads)
+        if context.attempt_number not in self._attempt_numbers or not is_int8:
+            return payloads
+        records = np.frombuffer(bytearray().join(payloads), codec.record_type)
+        indices, values = records["outlier_indices"], records["outlier_values"]
+        indices[:, -2:-1], values[:, -2:-1] = indices[:, -1:], self.size
+        return [record.tobytes() for record in records]

@@ -64,6 +64,7 @@ SOURCE_AWARE_ATTACKS = {
     "frame/backward_drift": f"drift,size=0.3,group=1,{AT_VICTIM},count={{count}}",
     "frame/backward_token": f"token_scale,factor=10,{AT_VICTIM},count={{count}}",
     "frame/backward_eight": f"drift,size=0.1,group=1,{AT_VICTIM},count=8,stage={{middle}}",
+    "frame/cancelling": "framing_gradients,count=8,stage=1",
     "operand/skip": "skip,count={count}",
     "operand/tampered_weights": "tampered_weights,size=0.05,count={count}",
     "operand/old_weights": "old_weights,count={count}",
