@@ -146,6 +146,19 @@ def test_claim_of_zeros_does_not_magnify_the_rounding_errors_of_its_reviewers():
     assert (list(outcome.outvoted), outcome.imprecise_ids) == ([CLAIMANT_ID], [CLAIMANT_ID])
 
 
+@pytest.mark.parametrize("quorum", [2, 3, 11])
+@pytest.mark.parametrize("excess", [-1.0, 1.25, 3.0])
+def test_colluders_at_the_edge_of_a_cell_outvote_no_honest_reviewer(quorum, excess):
+    radius = 0.01
+    claim = Claim(CLAIMANT_ID, "activation", np.arange(1), *np.array([[0], [radius], [1]]), False)
+    reviews = {
+        worker_id: Review(np.array([value]), np.array([[value + 1e-6]]))
+        for worker_id, value in enumerate([0, *[radius + excess * TOLERANCE] * (quorum - 1)], 1)
+    }
+    outcome = evaluate_dispute(claim, reviews, quorum)
+    assert {CLAIMANT_ID, 1}.isdisjoint([*outcome.outvoted, *outcome.imprecise_ids])
+
+
 def test_one_reviewer_cannot_widen_the_tolerance():
     assert not decide_dispute(0.005, [0], 3, rounding_error=0.01).is_confirmed
 

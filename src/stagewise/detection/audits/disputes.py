@@ -107,6 +107,17 @@ def _count_votes(claim: Claim, reviews: Mapping[int, Review], quorum: int) -> Di
     if len(reviews) < quorum and claim.is_violation and vote_count == 1:
         majority = len(reviews) // 2 + 1  # The statistics stand in for the missing reviewers.
     outvoted = _find_outvoted(claim, distances, rounding_errors, majority)
+    # A claim agrees with every value in its quantization cells, so the claimant's vote cannot
+    # decide between two reviews there.
+    review_distances = {
+        center_id: {key: row[key] for key in reviews} for center_id, row in distances.items()
+    }
+    outvoted_by_reviewers = _find_outvoted(claim, review_distances, rounding_errors, majority)
+    outvoted = {
+        key: error
+        for key, error in outvoted.items()
+        if key in outvoted_by_reviewers or deviations.get(key, math.inf) > tolerance
+    }
     is_refuted = claim.worker_id in outvoted
     is_confirmed = not is_refuted and 2 * vote_count > len(reviews) + 1
     is_final = is_refuted or (vote_count >= majority and bool(is_explained or imprecise_ids))
