@@ -49,9 +49,9 @@ def test_gross_upload_is_a_violation(stage_index, name):
 
 @STAGE_CASES
 def test_gradient_of_other_samples_is_flagged(stage_index):
-    """In the first steps, these gradients can differ by less than the noise of one bit."""
     batch, _ = get_share(stage_index)
-    assert batch.evaluate_upload(batch.compute_gradient([3, 4, 5]), SHARE_SIZE, "int4")
+    for name in list_checkable_codecs(batch.codecs.layout):
+        assert batch.evaluate_upload(batch.compute_gradient([3, 4, 5]), SHARE_SIZE, name), name
 
 
 @STAGE_CASES

@@ -2,14 +2,20 @@
 
 import asyncio
 import random
+import threading
 from collections.abc import Callable
 from unittest import mock
 
+import numpy as np
 import torch
 
 from stagewise.codecs.replica import hash_weights
 from stagewise.codecs.stage import StageCodecs
-from stagewise.config import RunConfig
+from stagewise.codecs.tokens import encode_tokens
+from stagewise.config import ModelConfig, RunConfig
+from stagewise.detection.detector import StageDetector
+from stagewise.detection.hand_offs.sketch import Sketcher
+from stagewise.detection.uploads.checksum import UploadChecksum
 from stagewise.model.executor import StageExecutor
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout
@@ -19,7 +25,7 @@ from stagewise.protocol.trusted import Direction
 from stagewise.protocol.worker import Tensors, WeightsChunk
 from stagewise.verifier.attempt.flow import Flow
 from stagewise.verifier.attempt.tasks import StageTasks
-from stagewise.verifier.attempt.work_items import WorkItem
+from stagewise.verifier.attempt.work_items import Result, WorkItem
 from stagewise.verifier.scheduling.replica_feed import Replica
 from stagewise.worker.engine import Engine
 
@@ -92,3 +98,31 @@ def test_backward_result_waits_for_a_running_forward_inspection():
 
     asyncio.run(inspect_both_results())
     assert calls == ["start FORWARD", "end FORWARD", "start BACKWARD", "end BACKWARD"]
+
+
+def test_large_stage_copies_its_tables_once_and_off_the_event_loop(monkeypatch):
+    config = RunConfig(model=ModelConfig(stage_count=1, layer_count=1, vocabulary_size=20_000))
+    codecs, threads = StageCodecs(create_layout(config.model, 0), config.compression), []
+
+    def record_thread(constructor):
+        def construct(*arguments):
+            threads.append(threading.current_thread())
+            constructor(*arguments)
+
+        return construct
+
+    for owner in (Sketcher, UploadChecksum):
+        monkeypatch.setattr(owner, "__init__", record_thread(owner.__init__))
+    host = mock.Mock(random=random.Random(0), run_blocking=asyncio.to_thread)
+    pool = mock.Mock(detector=StageDetector(codecs.layout, config, b"secret", None))
+    replica = Replica(0, "", create_initial_weights(codecs.layout, seed=0))
+    [tokens] = encode_tokens(np.arange(64)[None])
+    work = WorkItem(0, tokens, tokens, mock.Mock())
+    work.results[Direction.FORWARD] = Result(0, codecs.encode_outputs(torch.ones(1, 64))[0])
+
+    async def inspect_result():
+        arguments = AttemptId(0, 0, 0), 0, replica, codecs, pool, config.verification
+        await StageTasks(host, *arguments).inspect_results(Direction.FORWARD, [work])
+
+    asyncio.run(inspect_result())
+    assert len(threads) == 2 and threading.current_thread() not in threads

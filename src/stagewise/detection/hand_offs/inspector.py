@@ -68,7 +68,9 @@ class Inspector:
     ) -> None:
         """`baselines` are forward and backward. `is_untrained`: the weights are still random."""
         self._layout, self._baselines, self._is_untrained = layout, baselines, is_untrained
-        self._sketcher = Sketcher(layout, replica, create_projection(layout, secret))
+        self._secret = secret
+        self._sketcher: Sketcher | Tensor = replica
+        """The replica, until `load_sketcher` has copied what it needs."""
         self._weight_sample = sample_weights(replica)
         codec = HandOffCodec(hand_off_codec, 1, layout.model.hidden_size)
         energy = max(MIN_ROUNDING_ENERGY, 2 * codec.relative_error**2)
@@ -79,6 +81,13 @@ class Inspector:
         self._backward_predictor = fit_predictor(
             baselines[1].moments, size, BACKWARD_TOKEN_FLOOR, energy
         )
+
+    def load_sketcher(self) -> Sketcher:
+        """The first call copies the embedding or the head, and releases the replica."""
+        if isinstance(sketcher := self._sketcher, Tensor):
+            projection = create_projection(self._layout, self._secret)
+            self._sketcher = sketcher = Sketcher(self._layout, sketcher, projection)
+        return sketcher
 
     @np.errstate(all="ignore")
     def observe_forward(
@@ -92,14 +101,14 @@ class Inspector:
         """Measure a batch of activations, or of token losses at the last stage."""
         if self._layout.is_first:
             suffixes = np.asarray(inputs)
-            references = view_hand_offs(self._sketcher.get_embeddings(suffixes))
+            references = view_hand_offs(self.load_sketcher().get_embeddings(suffixes))
         else:
             references = view_hand_offs(inputs)
         observations = [Observation(*pair) for pair in zip(worker_ids, microbatches, strict=True)]
-        sketches = self._sketcher.project_rows(references)
+        sketches = self.load_sketcher().project_rows(references)
         if not self._layout.is_last:
             results = view_hand_offs(outputs)
-            pair = sketches, self._sketcher.project_rows(results)
+            pair = sketches, self.load_sketcher().project_rows(results)
             measurements = measure_hand_offs(*pair, self._forward_predictor)
             _attach_hand_offs(observations, measurements, *pair)
         elif labels is None:
@@ -124,11 +133,11 @@ class Inspector:
         ]
         if input_gradients is None:
             return observations
-        results = self._sketcher.project_rows(view_hand_offs(input_gradients))
+        results = self.load_sketcher().project_rows(view_hand_offs(input_gradients))
         if output_gradients is None:
             references = np.array([item.gradient_reference for item in forward])
         else:
-            references = self._sketcher.project_rows(view_hand_offs(output_gradients))
+            references = self.load_sketcher().project_rows(view_hand_offs(output_gradients))
         measurements = measure_hand_offs(references, results, self._backward_predictor)
         column = LossFeature.INPUT_SIZE if self._layout.is_last else Feature.INPUT_SIZE
         measurements.features[:, Feature.INPUT_SIZE] = _stack_features(forward)[:, column]
@@ -213,14 +222,14 @@ class Inspector:
         losses: np.ndarray,
         labels: np.ndarray,
     ) -> None:
-        alignments, gradients = self._sketcher.compute_label_references(
+        alignments, gradients = self.load_sketcher().compute_label_references(
             inputs, input_sketches, labels
         )
         gradients *= (LOSS_RESOLUTION - np.expm1(-losses))[..., None]
         features = measure_losses(input_sketches, alignments, losses, labels)
         _attach_features(observations, features)
         is_impossible = find_impossible_losses(
-            alignments, losses, features, self._sketcher.max_loss
+            alignments, losses, features, self.load_sketcher().max_loss
         )
         for row, observation in enumerate(observations):
             observation.gradient_reference = gradients[row]

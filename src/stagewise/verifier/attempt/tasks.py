@@ -7,6 +7,8 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
+from torch import Tensor
+
 from stagewise.codecs.errors import CodecError
 from stagewise.codecs.gradient_decoder import GradientDecoder
 from stagewise.codecs.stage import StageCodecs
@@ -54,6 +56,8 @@ INSPECTION_BATCH_ELEMENTS = 2**17
 MULTIPLICATIONS_PER_VALUE = 256
 # On a faster uplink, compressing a result takes longer than sending the bytes that it saves.
 MAX_COMPRESSING_UPLINK_BYTES_PER_SECOND = 20e6
+# The checks of a larger stage copy their tables in a thread, while the first tasks are running.
+MAX_INLINE_COPY_PARAMETERS = 2**20
 
 Value = TypeVar("Value")
 TensorRequest = Callable[[list[WorkItem]], Awaitable[list[WorkItem] | None]]
@@ -67,7 +71,8 @@ class EncodedGradient:
     seed: int
     payload: memoryview
     prefix_block_count: int | None = None
-    """Set if only these blocks' codes were fetched. The upload can then be audited only."""
+    """Set if only these blocks' codes were fetched. The other bytes are arbitrary, so the upload
+    can be audited only."""
 
 
 class StageTasks:
@@ -96,11 +101,20 @@ class StageTasks:
         self.inspector = pool.detector.begin_attempt(
             attempt.number, replica.version, replica.values
         )
-        self._checksum = UploadChecksum(codecs, replica.values, host.random.getrandbits(63))
+        self._table_copy: asyncio.Future[None] | None = None
+        arguments = replica.values, host.random.getrandbits(63)
+        if codecs.layout.parameter_count <= MAX_INLINE_COPY_PARAMETERS:
+            self._copy_tables(*arguments)
+        else:
+            self._table_copy = asyncio.ensure_future(
+                host.run_blocking(self._copy_tables, *arguments)
+            )
         self._checksum_lock = asyncio.Lock()
         self._has_confirmed_upload = False
         self._summed: dict[WorkerLink, set[int]] = defaultdict(set)
         """The microbatches of each worker's backward passes since its last upload."""
+        self._trained: dict[int, set[int]] = defaultdict(set)
+        """By worker ID, the microbatches whose weight gradient it has had the operands for."""
         self._oldest_attempt_number = oldest_attempt_number
         self._compressed_size = self._decompressed_size = 0
         element_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
@@ -135,6 +149,8 @@ class StageTasks:
             self._should_compress(work_items[0].link),
             self._oldest_attempt_number,
         )
+        if self.codecs.layout.is_last:
+            self._record_operands([work for work in work_items if not work.is_held_out])
         size = self.codecs.output_size
         return await self._request_results(work_items, Direction.FORWARD, request, size)
 
@@ -147,6 +163,7 @@ class StageTasks:
             self._should_compress(work_items[0].link),
         )
         self._summed[work_items[0].link].update(request.microbatches)
+        self._record_operands(work_items)
         size = self.codecs.input_gradient_size
         return await self._request_results(work_items, Direction.BACKWARD, request, size)
 
@@ -164,6 +181,16 @@ class StageTasks:
         work_items[0].link.send_request(request, Done, cost)
         if request.operands.output_gradients is not None:
             self._summed[work_items[0].link].update(microbatches)
+            self._record_operands(work_items)
+
+    def has_excluded_work(self, share: Sequence[WorkItem]) -> bool:
+        """Return whether the worker can add the gradient of a microbatch that `share` lacks."""
+        microbatches = {work.microbatch for work in share}
+        return not self._trained[share[0].link.worker_id] <= microbatches
+
+    def _record_operands(self, work_items: Sequence[WorkItem]) -> None:
+        for work in work_items:
+            self._trained[work.link.worker_id].add(work.microbatch)
 
     async def request_all(self, request: TensorRequest, work_items: list[WorkItem]) -> bool:
         """Send `work_items` of one worker in batches. Return whether every result came back."""
@@ -214,7 +241,6 @@ class StageTasks:
             if reply is None or not self.check_sizes(link, [reply.payload], [part_size]):
                 return None
             payload[index * stride :][:part_size] = reply.payload
-        array[sum(sizes) :] = 0
         return EncodedGradient(codec, seed, payload, prefix_block_count)
 
     async def map_batches(
@@ -233,6 +259,7 @@ class StageTasks:
         observe = (
             self._observe_forward if direction is Direction.FORWARD else self._observe_backward
         )
+        await self._wait_for_tables()
         observations = await self.map_batches(observe, work_items)
         for work, observation in zip(work_items, observations, strict=True):
             work.results[direction].observation = observation
@@ -263,6 +290,7 @@ class StageTasks:
         """
         if encoded.prefix_block_count is not None:
             return None
+        await self._wait_for_tables()
         if not relies_on_audits:
             return await self.host.run_blocking(self._evaluate_checksum, share, encoded)
         async with self._checksum_lock:
@@ -271,6 +299,14 @@ class StageTasks:
             flag = await self.host.run_blocking(self._evaluate_checksum, share, encoded)
             self._has_confirmed_upload = flag is None
         return flag
+
+    def _copy_tables(self, replica: Tensor, checksum_seed: int) -> None:
+        self.inspector.load_sketcher()
+        self._checksum = UploadChecksum(self.codecs, replica, checksum_seed)
+
+    async def _wait_for_tables(self) -> None:
+        if self._table_copy is not None:
+            await asyncio.shield(self._table_copy)
 
     def _evaluate_checksum(
         self, share: Sequence[WorkItem], encoded: EncodedGradient
