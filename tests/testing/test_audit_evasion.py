@@ -5,7 +5,7 @@ import collections
 import pytest
 
 from stagewise.detection.detector import StageDetector
-from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.attempt.auditors import ROUTINE_AUDITOR_COUNT, Auditors
 from tests.testing.harness_runs import assert_evicted_without_damage, create_harness, run_attacks
 
 TWO_STAGES = ("model.stage_count=2", "model.layer_count=2")
@@ -121,10 +121,10 @@ def test_large_input_gradient_gets_more_auditors(monkeypatch):
     monkeypatch.setattr(Auditors, "find_unconfirmed", confirm_claims)
     with create_harness(*TWO_STAGES) as harness:
         harness.run_steps(4)
-        assert max(auditor_counts) <= 3
+        assert max(auditor_counts) <= ROUTINE_AUDITOR_COUNT + 2
         harness.add_attacks(["token_scale,factor=1e4,target=input_gradient,stage=1"])
         harness.run_steps(9)
-    assert max(auditor_counts) == 6
+    assert max(auditor_counts) == ROUTINE_AUDITOR_COUNT + 5
 
 
 def test_shadow_shares_of_a_suspect_get_no_extra_auditors(audit_requests):

@@ -33,3 +33,13 @@ def test_worker_can_fail_only_twice_in_250_attempts():
             pool.deactivate_link(pool.links[0])
             failure_count += 1
     assert failure_count == 2
+
+
+def test_idle_reserve_workers_get_a_bounded_share_of_the_audits():
+    pool = OpenPool(worker_count=30)
+    cost, links = RequestCost(RequestKind.AUDIT, reply_size=100_000), list(pool.links.values())
+    pool.selected = {link.worker_id: link for link in links[7:]}
+    for link in links[15:]:
+        link.pending.append(PendingRequest(cost, mock.Mock(), None))
+    weights = Auditors(mock.Mock(pool=pool))._weigh_auditors(links, cost)
+    assert 7 / 30 < sum(weights[link] for link in links[:7]) / sum(weights.values()) < 1 / 3

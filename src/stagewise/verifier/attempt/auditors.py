@@ -80,7 +80,8 @@ class Auditors:
                     result.is_refuted = True
         else:
             unconfirmed = [] if self._accept_reviews(case, auditor_count) else case.claims
-        for claim in () if unconfirmed else case.claims:
+        is_confirmed = not unconfirmed and auditor_count >= self.routine_count
+        for claim in case.claims if is_confirmed else ():
             for result in list_claim_results(case, claim):
                 result.is_confirmed = True
         trusted_ids = self._select_trusted(case.reviews)

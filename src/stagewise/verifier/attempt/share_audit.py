@@ -107,7 +107,9 @@ class ShareAudit:
         record = tasks.pool.detector.get_record(self.link.worker_id)
         # A dispute without a quorum needs the checksum's verdict.
         is_doubted = (
-            tasks.pool.detector.is_suspect(self.link.worker_id) or record.needs_shadow_share
+            tasks.pool.detector.is_suspect(self.link.worker_id)
+            or record.needs_shadow_share
+            or record.needs_retest
         )
         relies_on_audits = all(draws) and not is_doubted
         inspection = asyncio.create_task(self._inspect_upload(relies_on_audits))
@@ -193,14 +195,16 @@ class ShareAudit:
         )
         is_flagged = self._flag is not None or any(work.is_flagged for work in group.work_items)
         extra_count = max(map(detector.count_extra_auditors, worker_ids)) + norm_count + is_flagged
+        auditor_count = self._auditors.routine_count + extra_count
+        needs_audit = extra_count or group.is_sampled or group.case or len(worker_ids) > 1
         if self._auditors.suspects_collusion:
-            # With the claimant and the first auditor, that is a quorum.
-            extra_count = max(extra_count, self._auditors.quorum.size - 2)
-        if not (extra_count or group.is_sampled or group.case or len(worker_ids) > 1):
+            # With the claimant, that is a quorum.
+            auditor_count = max(auditor_count, self._auditors.quorum.size - 1)
+        elif not needs_audit:
             return []
+        if self._is_shadow:  # It is never committed, and a suspect gets one in every attempt.
+            auditor_count = 1 + is_flagged
         case = await self._open_group_case(group)
-        # A shadow share is never committed, and a suspect gets one in every attempt.
-        auditor_count = 1 + (is_flagged if self._is_shadow else extra_count)
         return await self._auditors.find_unconfirmed(case, auditor_count)
 
     async def _open_group_case(self, group: _Group) -> AuditCase:

@@ -1,0 +1,74 @@
+"""What a few hostile or absent workers cannot take from a run."""
+
+import collections
+
+import pytest
+
+from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.attempt.reduction import Reduction
+from tests.testing.harness_runs import create_harness
+
+TWO_STAGES = ("model.stage_count=2", "model.layer_count=2", "training.microbatch_count=16")
+
+
+@pytest.mark.parametrize(("worker_count", "expected_count"), [(2, 1), (5, 1), (6, 2), (12, 2)])
+def test_committed_claim_has_two_auditors_or_a_quorum(monkeypatch, worker_count, expected_count):
+    review_counts, compute_sums = [], Reduction._compute_sums
+
+    def count_reviews(reduction):
+        cases = (case for audit in reduction.accepted for case in audit.list_cases())
+        review_counts.extend(len(case.reviews) for case in cases)
+        return compute_sums(reduction)
+
+    monkeypatch.setattr(Reduction, "_compute_sums", count_reviews)
+    with create_harness(*TWO_STAGES, f"local.workers_per_stage={worker_count}") as harness:
+        harness.run_steps(4, max_refusal_count=1)
+    assert (harness.totals.step_count, min(review_counts)) == (4, expected_count)
+
+
+def test_exactly_a_quorum_of_live_workers_refuses_no_attempt():
+    overrides = ("local.workers_per_stage=3", "verification.min_live_workers=3")
+    with create_harness(*TWO_STAGES, "training.microbatch_count=4", *overrides) as harness:
+        harness.run_steps(30, max_refusal_count=1)
+    assert harness.totals.step_count == 30
+
+
+def test_false_review_removes_no_microbatch_if_a_step_needs_more_than_a_quorum(monkeypatch):
+    outcome_counts, settle_dispute = collections.Counter(), Auditors._settle_dispute
+
+    async def count_outcome(*arguments):
+        unconfirmed = await settle_dispute(*arguments)
+        outcome_counts["unconfirmed" if unconfirmed else "confirmed"] += 1
+        return unconfirmed
+
+    monkeypatch.setattr(Auditors, "_settle_dispute", count_outcome)
+    overrides = ("local.workers_per_stage=10", "verification.min_live_workers=7")
+    with create_harness(*TWO_STAGES, *overrides) as harness:
+        harness.add_attacks(["false_reviewer,stage=0"])
+        harness.run_steps(3)
+    assert outcome_counts.keys() == {"confirmed"}
+
+
+@pytest.mark.parametrize("attack", ["zeros,stage=0", "zeros,stage=1,target=input_gradient"])
+def test_violations_of_a_refuted_worker_drop_no_sample(attack):
+    with create_harness(*TWO_STAGES, "training.max_sample_retries=0") as harness:
+        harness.add_attacks([attack])
+        harness.run_steps(1)
+    assert harness.totals.committed_by_kind.total() < 16
+    assert harness.totals.dropped_by_kind.total() == 0
+
+
+def test_suppressed_held_out_loss_is_measured_in_the_next_step():
+    overrides = ("training.validation_interval_steps=3", "training.max_steps_in_flight=1")
+    with create_harness(*TWO_STAGES, *overrides) as harness:
+        harness.add_attacks(["drift,size=0.02,stage=0,start_step=3"])
+        harness.run_steps(7)
+    assert [item.step_count for item in harness.totals.state.validations] == [4, 6]
+
+
+def test_refused_attempt_waits_for_the_disputes_that_explain_it(monkeypatch):
+    monkeypatch.setattr("stagewise.verifier.stage.Stage._compute_audit_timeout", lambda _: 1e-3)
+    with create_harness(*TWO_STAGES, "training.min_admitted_fraction=1") as harness:
+        harness.add_attacks(["zeros,stage=1,target=input_gradient,reviewer=honest"])
+        harness.run_steps(1, max_refusal_count=5)
+    assert (harness.totals.attempt_count, harness.totals.step_count) == (2, 1)
