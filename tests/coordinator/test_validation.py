@@ -49,7 +49,8 @@ def test_held_out_loss_matches_evaluate_and_omits_corrupt_results(tmp_path):
         status = cluster.wait_until_finished()
     validations = {item.step_count: item for item in status.validations}
     assert status.recent_steps[2].admitted_count == cluster.config.training.microbatch_count
-    assert sum(item.sample_count for item in validations.values()) < 7 * SAMPLE_COUNT
+    omitted_steps = set(range(2, 15, 2)) - validations.keys()
+    assert omitted_steps and min(omitted_steps) + 1 in validations
     assert {item.sample_count for item in validations.values()} == {SAMPLE_COUNT}
     for step in (2, 14):
         options = ["--step", step, "--samples", SAMPLE_COUNT, "--json"]

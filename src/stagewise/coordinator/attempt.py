@@ -15,17 +15,17 @@ from stagewise.coordinator.health import HealthMonitor
 from stagewise.coordinator.paths import compute_confirmed_prefix_lengths, merge_prefix_lengths
 from stagewise.coordinator.seal import AttemptSeal
 from stagewise.coordinator.stage_caller import AttemptRefusedError, StageCaller
-from stagewise.coordinator.validation import count_held_out_samples, create_validation
+from stagewise.coordinator.strikes import StrikeRecorder
+from stagewise.coordinator.validation import create_validation
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.paths import AuditPaths, PathReport, Settle, Settled, get_path_length
 from stagewise.protocol.records import (
     ROUTES_FORMAT_VERSION,
     AttemptId,
     Commit,
-    EvictionDecision,
     Refusal,
     StepRoutes,
-    create_eviction,
+    Validation,
     encode_ranges,
 )
 from stagewise.protocol.settings import hash_config
@@ -63,6 +63,7 @@ class AttemptPlan(NamedTuple):
     replica_hashes: tuple[str, ...]
     sample_ids: list[int]
     typical_uplink: float | None
+    held_out_count: int
 
 
 class _TooFewAdmittedError(AttemptRefusedError):
@@ -79,6 +80,7 @@ class Attempt:
         ledger: Ledger,
         peers: Peers,
         health: HealthMonitor,
+        strikes: StrikeRecorder,
         sampler: Sampler,
         plan: AttemptPlan,
     ) -> None:
@@ -87,6 +89,7 @@ class Attempt:
         self._config = config
         self._ledger = ledger
         self._caller = StageCaller(peers, health, state.placements)
+        self._strikes = strikes
         self._sampler = sampler
         self.plan = plan
         self._id = plan.id
@@ -95,6 +98,7 @@ class Attempt:
         self._sample_ids = plan.sample_ids
         self._seal: AttemptSeal | None = None
         self.refusal: Stall | None = None
+        self.validation: Validation | None = None
         self._has_too_few = False
         self._eviction_count = len(state.evictions)
         self._phase_seconds: dict[str, float] = {}
@@ -117,7 +121,7 @@ class Attempt:
             reports = await self._reduce_gradients(seal)
             self._end_phase("reduce")
             commit = await self._prepare_step(seal, reports)
-            await self._commit_step(commit)
+            await self._commit_step(commit, reports)
         except AttemptRefusedError as error:
             self._has_too_few = isinstance(error, _TooFewAdmittedError)
             await self._refuse_attempt(error.stall)
@@ -128,7 +132,7 @@ class Attempt:
 
     async def _seal_microbatches(self) -> AttemptSeal:
         samples = await self._host.run_blocking(self._sampler.get_samples, self._sample_ids)
-        if held_out_count := count_held_out_samples(self._config, self._id.step):
+        if held_out_count := self.plan.held_out_count:
             read_held_out = self._sampler.get_validation_samples
             held_out = await self._host.run_blocking(read_held_out, held_out_count)
             samples = np.concatenate([samples, held_out])
@@ -247,12 +251,16 @@ class Attempt:
             sample_ranges=encode_ranges(self._sample_ids),
             staleness=state.committed_step_count - self.plan.weight_version,
             settings_hash=hash_config(self._config),
-            validation=create_validation(self.plan.weight_version, reports),
         )
 
-    async def _commit_step(self, commit: Commit) -> None:
+    async def _commit_step(self, commit: Commit, reports: Sequence[ReduceReport]) -> None:
         try:
-            await self._ledger.append(commit)
+            async with self._strikes.eviction_lock:
+                evictions = self._ledger.state.evictions
+                self.validation = create_validation(self.plan.weight_version, reports, evictions)
+                await self._ledger.append(
+                    msgspec.structs.replace(commit, validation=self.validation)
+                )
         except RecordError as error:  # The operator evicted a contributor in the meantime.
             raise AttemptRefusedError(None, str(error)) from error
 
@@ -306,14 +314,8 @@ class Attempt:
     async def _record_evictions(
         self, reports: Iterable[FlowReport | ReduceReport | Settled | Aborted]
     ) -> None:
-        decisions: list[EvictionDecision] = [
-            decision
-            for report in reports
-            for decision in report.eviction_decisions
-            if decision.worker_id not in self._ledger.state.evictions
-        ]
-        if decisions:
-            await self._ledger.append(create_eviction(decisions, self._host.get_unix_time()))
+        decisions = (decision for report in reports for decision in report.eviction_decisions)
+        await self._strikes.record_evictions(decisions)
 
     def _check_admitted_count(self, seal: AttemptSeal) -> None:
         planned_count = len(self._sample_ids)

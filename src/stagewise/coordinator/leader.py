@@ -14,7 +14,7 @@ from stagewise.coordinator.public_text import hide_private_text
 from stagewise.coordinator.rebalancing import compute_typical_uplink
 from stagewise.coordinator.registry import WorkerRegistry
 from stagewise.coordinator.status import estimate_max_attempt_seconds, estimate_min_attempt_seconds
-from stagewise.coordinator.strikes import record_strikes
+from stagewise.coordinator.strikes import StrikeRecorder
 from stagewise.coordinator.window import AttemptWindow
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.records import (
@@ -54,6 +54,7 @@ class Leader:
         self.deferred_records = DeferredRecords(ledger)
         self._ledger = ledger
         self._peers = peers
+        self.strikes = StrikeRecorder(host, ledger)
         self._sampler = sampler
         self._machines = Quorum(config.cluster, ledger.state.topology.locations).machines
         self._health = HealthMonitor(
@@ -73,7 +74,7 @@ class Leader:
             group.create_task(self._health.run())
             group.create_task(self._enrol_workers())
             for name in self._machines:
-                group.create_task(record_strikes(self._ledger, self._peers, name))
+                group.create_task(self.strikes.record_strikes(self._peers, name))
             await self._run_attempts(group)
 
     def get_run_state(self) -> RunState:
@@ -123,9 +124,9 @@ class Leader:
             await self._wait_until_ready()
             state, training = self._ledger.state, self._config.training
             uplink = compute_typical_uplink(self._list_stage_reports())
-            plan = self._window.plan_attempt(state, training.microbatch_count, uplink)
+            plan = self._window.plan_attempt(state, self._config, uplink)
             context = (self._host, self._config, self._ledger, self._peers, self._health)
-            self._window.open_attempt(Attempt(*context, self._sampler, plan), group)
+            self._window.open_attempt(Attempt(*context, self.strikes, self._sampler, plan), group)
             if (depth := compute_depth(training, plan.id.step)) > 1:
                 # Attempts that start together would compete for the same links at every stage.
                 seconds = estimate_min_attempt_seconds(state.recent_steps)
@@ -155,8 +156,9 @@ class Leader:
             if (placements := self._find_new_placements()) is None:
                 if not self._registry.has_due_moves:
                     return
-                if await self._registry.move_workers(self._config):
-                    self._required_ledger_length = self._ledger.state.length
+                async with self.strikes.strike_lock:
+                    if await self._registry.move_workers(self._config):
+                        self._required_ledger_length = self._ledger.state.length
                 continue
             logger.info("assigning stages to %s", [placement.owner for placement in placements])
             await self._ledger.append(Assignment(placements))
@@ -251,6 +253,8 @@ class Leader:
             await asyncio.sleep(POLL_SECONDS)
             self._health.activity = self._describe_activity()
             self._registry.update_census(self._config)
+            if not self._window:  # An open attempt records evictions where they refuse no step.
+                await self.strikes.record_due_evictions()
             reports = self._health.get_reports()
             if applications := [item for report in reports for item in report.applications]:
                 await self._registry.enrol_workers(applications)

@@ -13,6 +13,7 @@ from stagewise.coordinator.enrolment import (
     list_unpinned_workers,
 )
 from stagewise.coordinator.rebalancing import WorkerCensus, plan_moves
+from stagewise.coordinator.strikes import has_later_strike
 from stagewise.protocol.records import (
     Enrolment,
     InvitationBinding,
@@ -67,9 +68,15 @@ class WorkerRegistry:
         if moves := self._plan_moves(config):
             logger.info("moving workers to stages: %s", {m.worker_id: m.stage_index for m in moves})
             with contextlib.suppress(RecordError):  # An eviction may overtake this record.
-                await self._ledger.append(Rebalance(moves))
+                await self._ledger.append(Rebalance(tuple(map(self._update_record, moves))))
         self.update_census(config)
         return bool(moves)
+
+    def _update_record(self, move: WorkerMove) -> WorkerMove:
+        """A strike can reach the ledger after the report from which `move` has its record."""
+        stored = self._ledger.state.worker_records.get(move.worker_id, b"")
+        record = stored if has_later_strike(stored, move.record) else move.record
+        return WorkerMove(move.worker_id, move.stage_index, record)
 
     def _plan_moves(self, config: RunConfig) -> tuple[WorkerMove, ...]:
         state = self._ledger.state

@@ -1,24 +1,30 @@
 """Decides which attempts carry held-out samples, and averages their losses. Pure."""
 
 import statistics
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 from stagewise.config import RunConfig
 from stagewise.protocol.records import Validation
 from stagewise.protocol.trusted import ReduceReport
 
 
-def count_held_out_samples(config: RunConfig, step: int) -> int:
-    is_due = step > 0 and step % config.training.validation_interval_steps == 0
+def count_held_out_samples(config: RunConfig, step: int, measured_step: int = 0) -> int:
+    """`measured_step` is the last step with a measurement, so a failed one is repeated at once."""
+    interval = config.training.validation_interval_steps
+    is_due = step // interval > measured_step // interval
     has_data = config.data.validation_fraction > 0
     return config.training.validation_sample_count if is_due and has_data else 0
 
 
-def create_validation(weight_version: int, reports: Sequence[ReduceReport]) -> Validation | None:
+def create_validation(
+    weight_version: int, reports: Sequence[ReduceReport], evicted_ids: Container[int] = ()
+) -> Validation | None:
     """Average the scheduled samples, or return None unless every stage confirmed all of them.
 
     A worker can cause any sample of its share to fail, and so could bias the mean of the others.
     """
+    if any(key in evicted_ids for report in reports for key in report.held_out_worker_ids):
+        return None
     scheduled = min((report.scheduled_held_out for report in reports), key=len)
     if not scheduled or any(scheduled - report.held_out_losses.keys() for report in reports):
         return None

@@ -9,7 +9,9 @@ import math
 from collections import deque
 from collections.abc import Callable
 
+from stagewise.config import RunConfig
 from stagewise.coordinator.attempt import Attempt, AttemptPlan
+from stagewise.coordinator.validation import count_held_out_samples
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.status import Stall
 from stagewise.storage.ledger_state import LedgerState
@@ -24,6 +26,7 @@ class AttemptWindow:
         self._attempts: deque[Attempt] = deque()
         self._last_end: asyncio.Future[None] | None = None
         self._commits_since_refusal = math.inf
+        self._last_measuring_attempt: Attempt | None = None
 
     def __len__(self) -> int:
         return len(self._attempts)
@@ -42,20 +45,33 @@ class AttemptWindow:
         return has_failed_attempt or len(self) > self._commits_since_refusal
 
     def plan_attempt(
-        self, state: LedgerState, microbatch_count: int, typical_uplink: float | None
+        self, state: LedgerState, config: RunConfig, typical_uplink: float | None
     ) -> AttemptPlan:
         """Plan on the newest committed weights, assuming that every open attempt commits."""
         # The oldest attempt stays in the window for a moment after its record is confirmed.
         plans = [item.plan for item in self._attempts if item.plan.id.number >= state.attempt_count]
         reserved = {sample_id for plan in plans for sample_id in plan.sample_ids}
         version = state.committed_step_count
+        measuring_steps = [plan.id.step for plan in plans if plan.held_out_count]
+        measured_step = max([self._find_measured_step(state), *measuring_steps])
         return AttemptPlan(
             AttemptId(state.epoch, state.attempt_count + len(plans), version + len(plans)),
             version,
             tuple(stage.replica_hash if stage else "" for stage in state.stages),
-            state.plan_samples(microbatch_count, reserved),
+            state.plan_samples(config.training.microbatch_count, reserved),
             typical_uplink,
+            count_held_out_samples(config, version + len(plans), measured_step),
         )
+
+    def _find_measured_step(self, state: LedgerState) -> int:
+        """Return the planned step of the last held-out loss. The ledger has only a lower bound."""
+        if not state.validations:
+            return 0
+        validation = state.validations[-1]
+        for attempt in (self.oldest, self._last_measuring_attempt):
+            if attempt is not None and attempt.validation == validation:
+                return attempt.plan.id.step
+        return validation.step_count
 
     def open_attempt(self, attempt: Attempt, group: asyncio.TaskGroup) -> None:
         self._attempts.append(attempt)
@@ -69,5 +85,7 @@ class AttemptWindow:
             await asyncio.shield(predecessor)
         await attempt.commit_or_refuse()
         self._attempts.popleft()
+        if attempt.validation is not None and attempt.refusal is None:
+            self._last_measuring_attempt = attempt
         self._commits_since_refusal = 0 if attempt.refusal else self._commits_since_refusal + 1
         self._on_end(attempt.refusal)

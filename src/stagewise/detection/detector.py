@@ -32,7 +32,8 @@ class StageDetector:
         self._hand_off_codec = config.compression.hand_off
         self._secret = secret
         self.state = DetectorState() if state is None else decode_state(state)
-        self._evicted_ids: Container[int] = ()
+        self.evicted_ids: Container[int] = ()
+        """The workers whose eviction is durable."""
         self.violation_attempts: dict[int, int] = {}
         """By worker ID, its last violation, unless a later share is confirmed. Not stored."""
         self.attempt_number = 0
@@ -142,12 +143,12 @@ class StageDetector:
     def is_evicted(self, worker_id: int) -> bool:
         """Return whether the eviction is decided, even if it is not durable yet."""
         decision = eviction_policy.decide_eviction(worker_id, self.get_record(worker_id))
-        return decision is not None or worker_id in self._evicted_ids
+        return decision is not None or worker_id in self.evicted_ids
 
     def follow_ledger(self, attempt_count: int, evicted_ids: Container[int]) -> None:
         """Delete the records of the workers whose eviction is durable."""
         self.attempt_number = max(self.attempt_number, attempt_count - 1)
-        self._evicted_ids, records = evicted_ids, self.state.records
+        self.evicted_ids, records = evicted_ids, self.state.records
         self.state.records = {key: item for key, item in records.items() if key not in evicted_ids}
 
     def reset_baselines(self) -> None:

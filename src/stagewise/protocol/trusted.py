@@ -111,6 +111,8 @@ class ReduceReport(Message, frozen=True):
     """By microbatch, the prefix of its path that must be confirmed before a worker is blamed."""
     requested_source_count: int = 0
     """How many admitted microbatches with a confirmed path the stage needs for shadow shares."""
+    held_out_worker_ids: list[int] = msgspec.field(default_factory=list)
+    """The workers on whose results or reviews `held_out_losses` relies."""
 
 
 class Prepare(StageMessage, frozen=True):

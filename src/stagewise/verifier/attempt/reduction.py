@@ -143,7 +143,13 @@ class Reduction:
         decisions = self._tasks.pool.detector.get_eviction_decisions()
         held_out = self._held_out_audit.compute_losses(), self._shares.scheduled_held_out
         return ReduceReport(
-            sorted(self._rejected), added_workers, squared_norm, loss_sum, decisions, *held_out
+            sorted(self._rejected),
+            added_workers,
+            squared_norm,
+            loss_sum,
+            decisions,
+            *held_out,
+            held_out_worker_ids=sorted(self._held_out_audit.collect_worker_ids()),
         )
 
     async def _wait_for_background_tasks(self) -> None:

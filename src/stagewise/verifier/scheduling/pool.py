@@ -80,6 +80,7 @@ class WorkerPool:
         """The workers whose last strike is not in the ledger yet."""
         self._adopted_records: dict[int, bytes] = {}
         self._eligible_ids: Set[int] = frozenset()
+        """Includes the workers that have moved away, whose last verdicts can still arrive."""
 
     def add_link(self, link: WorkerLink) -> None:
         if (previous := self.links.get(link.worker_id)) is not None:
@@ -235,9 +236,10 @@ class WorkerPool:
 
     def adopt_records(self, records: Mapping[int, bytes], eligible_ids: Set[int]) -> None:
         """Merge the ledger's new `records`, and tell their workers of the strikes."""
-        self._eligible_ids = eligible_ids
-        self.pending_strike_ids &= eligible_ids
-        for worker_id in sorted(filter(records.__contains__, eligible_ids)):
+        retained_ids = {key for key in self._eligible_ids if key not in self.detector.evicted_ids}
+        self._eligible_ids = retained_ids | eligible_ids
+        self.pending_strike_ids &= self._eligible_ids
+        for worker_id in sorted(filter(records.__contains__, self._eligible_ids)):
             if records[worker_id] == self._adopted_records.get(worker_id):
                 continue
             self._adopted_records[worker_id] = records[worker_id]

@@ -1,0 +1,149 @@
+"""An eviction gives one record, and nothing that is committed after it relies on its worker."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from stagewise.coordinator.registry import WorkerRegistry
+from stagewise.detection.eviction_policy import WorkerRecord
+from stagewise.protocol.records import AttemptId, Eviction, WorkerMove
+from stagewise.protocol.status import EvictWorker, SetPaused
+from stagewise.storage.ledger import Ledger
+from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.stage import Stage
+from tests.testing.harness_runs import create_harness
+
+SMALL_STAGES = (
+    *("model.stage_count=2", "model.layer_count=2", "local.workers_per_stage=7"),
+    *("training.microbatch_count=12", "training.overlap_ramp_steps=0"),
+)
+
+
+@pytest.fixture
+def pools(monkeypatch):
+    """By stage index, the worker pool of the last flow."""
+    pools, run_flow = {}, Stage.run_flow
+
+    def record_pool(stage, plan, *arguments):
+        pools[plan.stage_index] = stage.workers.pool
+        return run_flow(stage, plan, *arguments)
+
+    monkeypatch.setattr(Stage, "run_flow", record_pool)
+    return pools
+
+
+def run_for_seconds(harness, seconds):
+    end_time = harness.virtual_seconds + seconds
+    harness.run_until(lambda: harness.virtual_seconds > end_time)
+
+
+def add_independent_strike(pool, worker_id):
+    number = pool.detector.get_record(worker_id).last_strike_attempt + 1
+    pool.add_strike(worker_id, AttemptId(1, number, number), "audit", "a test")
+
+
+def delay_last_round(monkeypatch, on_round):
+    """Call `on_round` with the attempt once stage 0 has its sum, and then delay the report."""
+    reduce_gradients = Stage.reduce_gradients
+
+    async def reduce_and_wait(stage, request):
+        report = await reduce_gradients(stage, request)
+        if request.stage_index == 0 and report.squared_norm:
+            monkeypatch.setattr(Stage, "reduce_gradients", reduce_gradients)
+            on_round(stage._get_open_attempt(request.attempt))
+            await asyncio.sleep(1)
+        return report
+
+    monkeypatch.setattr(Stage, "reduce_gradients", reduce_and_wait)
+
+
+def test_concurrent_attempts_record_an_eviction_once(monkeypatch):
+    append_record, evicted_ids = Ledger.append, []
+
+    async def delay_evictions(ledger, record):
+        if isinstance(record, Eviction):
+            evicted_ids.extend(decision.worker_id for decision in record.decisions)
+            await asyncio.sleep(2)
+        await append_record(ledger, record)
+
+    monkeypatch.setattr(Ledger, "append", delay_evictions)
+    with create_harness(*SMALL_STAGES) as harness:
+        harness.add_attacks(["zeros,stage=0"])
+        harness.run_until(lambda: harness.totals.state.evictions)
+    assert len(evicted_ids) == 1
+
+
+def test_last_strike_during_a_pause_is_recorded_as_an_eviction(pools):
+    with create_harness(*SMALL_STAGES) as harness:
+        harness.run_steps(1)
+        harness.call_coordinator(SetPaused(is_paused=True))
+        run_for_seconds(harness, 5)
+        worker_id = min(pools[0].links)
+        while not pools[0].detector.is_evicted(worker_id):
+            harness.run_until(lambda: add_independent_strike(pools[0], worker_id) is None)
+            run_for_seconds(harness, 1)
+        assert harness.totals.state.evictions.keys() == {worker_id}
+
+
+def test_strike_of_a_worker_that_has_just_moved_reaches_its_new_stage(monkeypatch, pools):
+    def plan_move(registry, config):
+        is_moved = registry._ledger.state.workers[worker_id].stage_index == 1
+        return () if is_moved else (WorkerMove(worker_id, 1, b""),)
+
+    monkeypatch.setattr("stagewise.storage.record_rules._validate_rebalance", lambda *_: None)
+    with create_harness(*SMALL_STAGES) as harness:
+        harness.run_steps(1)
+        worker_id = min(pools[0].links)
+        monkeypatch.setattr(WorkerRegistry, "_plan_moves", plan_move)
+        harness.run_until(lambda: worker_id not in pools[0].links)
+        harness.run_until(lambda: add_independent_strike(pools[0], worker_id) is None)
+        run_for_seconds(harness, 1)
+        encoded = harness.totals.state.worker_records[worker_id]
+        assert msgspec.msgpack.decode(encoded, type=WorkerRecord).evidence.detail == "a test"
+        assert pools[1].detector.is_suspect(worker_id)
+
+
+def test_held_out_loss_of_an_evicted_auditor_is_measured_again(monkeypatch):
+    auditor_ids, attempts, find_unconfirmed = [], [], Auditors.find_unconfirmed
+
+    async def record_auditors(auditors, case, auditor_count):
+        unconfirmed = await find_unconfirmed(auditors, case, auditor_count)
+        if case.request.operands.output_gradients is None and auditors._tasks.codecs.layout.is_last:
+            auditor_ids.extend(case.reviews)
+        return unconfirmed
+
+    monkeypatch.setattr(Auditors, "find_unconfirmed", record_auditors)
+    overrides = ["training.max_steps_in_flight=1", "training.min_admitted_fraction=0.1"]
+    overrides += ["training.validation_interval_steps=3", "training.validation_sample_count=1"]
+    with create_harness(*SMALL_STAGES, "local.emulate_links=false", *overrides) as harness:
+        harness.run_steps(3)
+        delay_last_round(monkeypatch, attempts.append)
+        harness.run_until(lambda: attempts and auditor_ids)
+        run_for_seconds(harness, 0.3)
+        monkeypatch.setattr(
+            "stagewise.verifier.attempt.held_out.HeldOutAudit.repeat_audits", skip_audits
+        )
+        harness.call_coordinator(EvictWorker(auditor_ids[0], "a test"))
+        harness.run_steps(5)
+    assert [item.step_count for item in harness.totals.state.validations] == [4]
+
+
+async def skip_audits(*arguments):
+    """Replaces `repeat_audits`, as if the eviction had come after the last round."""
+
+
+def test_evicted_suspect_completes_no_quorum(monkeypatch, pools):
+    with create_harness(*SMALL_STAGES, "training.max_steps_in_flight=1") as harness:
+        harness.run_steps(2)
+        for worker in harness.cluster.list_workers(0)[3:]:
+            worker.machine.kill_process()
+        harness.run_steps(4)
+        suspect_id, attempts = min(pools[0].links), []
+        harness.run_until(lambda: add_independent_strike(pools[0], suspect_id) is None)
+        harness.run_steps(5)
+        delay_last_round(monkeypatch, attempts.append)
+        harness.run_until(lambda: attempts)
+        assert suspect_id not in attempts[0].count_contributions()
+        harness.call_coordinator(EvictWorker(suspect_id, "a test"))
+        assert not harness.run_attempt()
