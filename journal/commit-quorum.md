@@ -51,6 +51,7 @@ Otherwise the operator's repair would let two workers evict a third.
 
 It no longer suffices, and neither do fewer auditors than a group requires, unless they are a quorum.
 In a stage of two, one strike therefore leaves the other worker's shares unconfirmed for 50 attempts.
+[Later](blame-on-unconfirmed-operands.md), a quorum of suspects was allowed to confirm.
 
 ## Three attackers among four workers
 
@@ -85,6 +86,7 @@ The differences in *Committed* are within the noise. With four steps in flight a
 
 Only a second routine auditor would square the probability. It lowers a clean run's goodput from
 354 / 342 / 414 to 238 / 229 / 296. Without the quorum, that goodput was 354 / 330 / 414.
+It [became the default](second-routine-auditor.md) later.
 
 A withheld reply causes no further audit. Auditors are drawn after the claims are fixed, so withholding
 cannot hide a forgery from one, and honest timeouts are frequent.

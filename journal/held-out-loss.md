@@ -46,5 +46,5 @@ worker could lower that mean by corrupting the hard ones.
 
 ## What remains
 
-A worker can suppress a measurement, which costs it a strike or a backoff. With several steps in flight,
-a refusal can skip one too.
+A worker can delay a measurement, which costs it a strike or a backoff. A failed one is
+[repeated](suppressed-held-out-loss.md).

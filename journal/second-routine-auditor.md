@@ -1,0 +1,27 @@
+# A second routine auditor
+
+## Problem
+
+A forgery was committed if its one auditor colluded: 15 times in the [80 short runs](commit-quorum.md) that first showed
+it. A second auditor had been rejected for its cost.
+
+## Fix
+
+Every audited claim, of a share, a held-out sample or a path, needs two auditors without a recent strike. There is no
+setting, so upgraded runs get it too. In a stage of up to five workers, at most one is hostile, and one auditor is a quorum
+with the claimant. A shadow share is never committed, and keeps one auditor.
+
+The calculated probability that a forgery passes, among 30 workers:
+
+| Colluders | One auditor | Two, drawn uniformly | Two, with the [largest weights](steered-audit-draw.md) |
+|--:|--:|--:|--:|
+| 3 | 3% to 12% | 0.25% | 0.5% |
+| 8 | 10% to 41% | 5% | 10% |
+
+## What remains
+
+Only a quorum for every claim makes the probability zero. That is 10 auditors in a stage of 30, or 11 times the computation.
+
+## Test
+
+`test_committed_claim_has_two_auditors_or_a_quorum` in `tests/testing/test_hostile_minority.py`.
