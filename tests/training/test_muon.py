@@ -54,3 +54,14 @@ def test_vanishing_momentum_has_a_vanishing_direction(magnitude):
     values = torch.full((LAYOUT.parameter_count,), float(magnitude))
     muon.orthogonalize_matrices(LAYOUT, values.numpy(), allows_int16=True)
     assert values.abs().max() <= 1e10 * magnitude
+
+
+def test_untested_gpu_of_a_verifier_is_not_used(monkeypatch):
+    monkeypatch.setattr(parallel, "PARALLEL_MIN_ELEMENTS", 0)
+    expected = torch.randn(LAYOUT.parameter_count, generator=torch.manual_seed(0))
+    actual = expected.clone()
+    muon.orthogonalize_matrices(LAYOUT, expected.numpy(), allows_int16=False)
+    monkeypatch.setattr(torch.cuda, "is_available", lambda: True)
+    monkeypatch.setattr(torch.Tensor, "cuda", torch.Tensor.neg)
+    muon.orthogonalize_matrices(LAYOUT, actual.numpy(), allows_int16=False)
+    assert torch.equal(actual, expected)

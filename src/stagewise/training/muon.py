@@ -82,7 +82,7 @@ def orthogonalize_matrices(layout: StageLayout, flat: np.ndarray, allows_int16: 
             continue
         # The tasks of concurrent matrices use the threads that wait for the end of a product.
         for matrix in matrices:
-            call = functools.partial(_orthogonalize_large_matrix, matrix, multiply)
+            call = functools.partial(_orthogonalize_batch, matrix[None], multiply)
             calls.append(parallel.run_in_background(call))
     for finished in wait(calls).done:
         finished.result()
@@ -94,26 +94,17 @@ def _orthogonalize_small_matrices(matrices: list[Tensor], multiply: _Multiply) -
     torch._foreach_copy_(matrices, list(batch.unbind()))
 
 
-def _orthogonalize_large_matrix(matrix: Tensor, multiply: _Multiply) -> None:
-    if torch.cuda.is_available():
-        _orthogonalize_batch(batch := matrix.cuda()[None], _multiply_float32)
-        matrix.copy_(batch[0])
-    else:
-        _orthogonalize_batch(matrix[None], multiply)
-
-
 def _orthogonalize_batch(batch: Tensor, multiply: _Multiply) -> None:
     """`batch` is [matrices, rows, columns]."""
     is_tall = batch.shape[1] > batch.shape[2]
     count, size, length = (wide := batch.mT if is_tall else batch).shape
-    allocate = allocate_floats if batch.is_cpu else batch.new_empty
-    terms = allocate(3 * count * size * size).view(3, count, size, size)
+    terms = allocate_floats(3 * count * size * size).view(3, count, size, size)
     ones = np.ones((count, 1), np.float32)
     for index, (slope, coefficients) in enumerate(POLYNOMIALS):
         multiply(terms[0], wide, None, terms[:0], ones)
         gram_scales, scales = ones, ones * (DIRECTION_RMS * math.sqrt(length))
         if index == 0:
-            norms = terms[0].norm(dim=2).norm(dim=1, keepdim=True).cpu().numpy()
+            norms = terms[0].norm(dim=2).norm(dim=1, keepdim=True).numpy()
             gram_scales = 1 / np.maximum(norms, MIN_GRAM_NORM)
             scales = np.sqrt(gram_scales)
         for term, row in enumerate(coefficients):
@@ -137,7 +128,7 @@ def _multiply_int16(
 def _multiply_float32(
     output: Tensor, left: Tensor, right: Tensor | None, addends: Tensor, weights: np.ndarray
 ) -> None:
-    *factors, product_factor = torch.from_numpy(weights.T[..., None, None]).to(output.device)
+    *factors, product_factor = torch.from_numpy(weights.T[..., None, None])
     total = torch.bmm(left, left.mT if right is None else right).mul_(product_factor)
     for addend, factor in zip(addends, factors, strict=True):
         total.addcmul_(addend, factor)
