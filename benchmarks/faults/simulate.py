@@ -1,10 +1,11 @@
 """Run a range of simulator seeds on several processes, or replay one with its log.
 
 python -m benchmarks.faults.simulate --start 0 --count 10000 --processes 32
-python -m benchmarks.faults.simulate --replay 17 [--messages]
+python -m benchmarks.faults.simulate --replay 17 [--messages] [--scenario NAME]
 """
 
 import argparse
+import functools
 import logging
 import multiprocessing
 import os
@@ -14,11 +15,18 @@ from collections import Counter
 
 import torch
 
+from stagewise.testing.simulator.ledger_scenarios import HungLedgerSimulation, SharedHostSimulation
 from stagewise.testing.simulator.loop import get_current_process
-from stagewise.testing.simulator.simulation import Simulation, run_seed
+from stagewise.testing.simulator.simulation import Simulation
+
+SCENARIOS = {
+    "mixed": Simulation,
+    "shared-hosts": SharedHostSimulation,
+    "hung-ledger": HungLedgerSimulation,
+}
 
 
-def replay_seed(seed: int, shows_messages: bool) -> None:
+def replay_seed(scenario: str, seed: int, shows_messages: bool) -> None:
     """Print the faults, the records and the nodes' logs, with the simulated time."""
 
     def add_context(record: logging.LogRecord) -> bool:
@@ -26,7 +34,7 @@ def replay_seed(seed: int, shows_messages: bool) -> None:
         record.context = f"{simulation.world.loop.now:8.3f} {process.name if process else '':14}"
         return process is None or process.is_alive
 
-    simulation = Simulation(seed)
+    simulation = SCENARIOS[scenario](seed)
     handler = logging.StreamHandler(sys.stdout)
     handler.addFilter(add_context)
     level = logging.DEBUG if shows_messages else logging.INFO
@@ -34,22 +42,22 @@ def replay_seed(seed: int, shows_messages: bool) -> None:
     print(simulation.run())
 
 
-def try_seed(seed: int) -> tuple[int, Counter[str] | str]:
+def try_seed(scenario: str, seed: int) -> tuple[int, Counter[str] | str]:
     """Return the seed, and its counts or its failure."""
     try:
-        return seed, run_seed(seed).counts
+        return seed, SCENARIOS[scenario](seed).run().counts
     except BaseException as error:
         while isinstance(error, BaseExceptionGroup):
             error = error.exceptions[0]
         return seed, f"{type(error).__name__}: {error}"
 
 
-def run_seeds(seeds: range, process_count: int) -> int:
+def run_seeds(scenario: str, seeds: range, process_count: int) -> int:
     """Print each failure and the totals. Return the number of failures."""
     logging.disable()
     start_time, totals, failure_count = time.perf_counter(), Counter[str](), 0
     with multiprocessing.get_context("fork").Pool(process_count) as pool:
-        for seed, outcome in pool.imap_unordered(try_seed, seeds):
+        for seed, outcome in pool.imap_unordered(functools.partial(try_seed, scenario), seeds):
             if isinstance(outcome, str):
                 failure_count += 1
                 print(f"seed {seed}: {outcome:.400}", flush=True)
@@ -63,6 +71,7 @@ def run_seeds(seeds: range, process_count: int) -> int:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--scenario", choices=SCENARIOS, default="mixed")
     parser.add_argument("--start", type=int, default=0)
     parser.add_argument("--count", type=int, default=100)
     parser.add_argument("--processes", type=int, default=os.cpu_count())
@@ -70,9 +79,10 @@ def main() -> None:
     parser.add_argument("--messages", action="store_true", help="with --replay, log every message")
     arguments = parser.parse_args()
     torch.set_num_threads(1)
+    seeds = range(arguments.start, arguments.start + arguments.count)
     if arguments.replay is not None:
-        replay_seed(arguments.replay, arguments.messages)
-    elif run_seeds(range(arguments.start, arguments.start + arguments.count), arguments.processes):
+        replay_seed(arguments.scenario, arguments.replay, arguments.messages)
+    elif run_seeds(arguments.scenario, seeds, arguments.processes):
         sys.exit(1)
 
 

@@ -64,3 +64,20 @@ def test_backup_from_an_older_run_file_includes_the_added_verifiers(tmp_path):
         invoke_command("backup", tmp_path / "coordinator-0", "-o", tmp_path / "backup")
     expected = RunDirectory(machines.operator).read_config()
     assert RunDirectory(tmp_path / "backup").read_config() == expected
+
+
+def test_node_accepts_a_run_file_without_a_verifier_that_never_joined(tmp_path):
+    with Machines(tmp_path, 1) as machines:
+        (address,) = reserve_addresses([], 1, machines)
+        invoke_command("init", machines.operator, "--add-verifier", address)
+        machines.copy_bundles()
+        machines.start_run()
+        epoch = machines.wait_for_status(lambda status: status["settings"])["epoch"]
+        invoke_command("init", machines.operator, "--verifier", *machines.verifier_addresses)
+        machines.kill_nodes("coordinator-0")
+        run_file = machines.operator / "bundles" / "coordinator-0" / "run.toml"
+        (tmp_path / "coordinator-0" / "run.toml").write_bytes(run_file.read_bytes())
+        machines.start_nodes("coordinator-0")
+        process = machines.processes["coordinator-0"]
+        machines.wait_for_status(lambda status: process.poll() or status["epoch"] > epoch)
+        assert process.poll() is None, machines.read_output("coordinator-0")

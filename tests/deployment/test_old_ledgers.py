@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 from contextlib import closing
 
 import pytest
@@ -12,6 +13,7 @@ from stagewise.storage.chain import CHECKPOINT_KEY, CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import create_entry, encode_checked
 from stagewise.storage.files import iterate_entries, read_state
 from stagewise.storage.sqlite_log import LedgerFile
+from stagewise.verifier.admission import RECEIPT_INTERVAL_SECONDS
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines, wait_until
 
@@ -66,7 +68,10 @@ def check_sole_verifier_with_an_old_disk(machines):
             output = invoke_command(*arguments, directory, expected_status=1)
             assert f"has {step_count} committed steps, but" in output
     invoke_command("init", machines.root / "new", "--from-run", directory, expected_status=1)
-    assert export_step(machines.operator, output_directory, "--step", step_count) == step_count
+    arguments = (machines.operator, "-o", output_directory, "--step", step_count)
+    assert "--allow-outdated" in invoke_command("export", *arguments, expected_status=1)
+    options = ("--step", step_count, "--allow-outdated")
+    assert export_step(machines.operator, output_directory, *options) == step_count
 
 
 def check_power_loss(machines, step_count):
@@ -114,8 +119,10 @@ def test_directories_that_were_archived_before_the_start_train_nothing(tmp_path)
         archive = shutil.copytree(machines.operator, tmp_path / "archive")
         (archive / "bundles" / "coordinator-0" / "new-run").touch()  # As 0.3.0 wrote it.
         machines.start_run()
-        machines.start_worker("worker", machines.create_invitation())
+        machines.start_worker("worker", invitation := machines.create_invitation())
         machines.wait_for_more_steps(1)
+        time.sleep(RECEIPT_INTERVAL_SECONDS)
+        machines.wait_for_more_steps(10)  # The worker has read a receipt before the last of these.
         machines.kill_nodes()
         for name in machines.names:
             machines.replace_disk(name, archive / "bundles" / name)
@@ -123,8 +130,13 @@ def test_directories_that_were_archived_before_the_start_train_nothing(tmp_path)
         status = machines.wait_for_status(lambda s: "stagewise restore" in str(s["stalls"]))
         assert status["epoch"] == 0 and status["run_id"]
         assert "already started" in invoke_command("start", machines.operator, expected_status=1)
+        machines.wait_for_status(lambda status: "a worker has proof" in str(status["stalls"]))
+        assert "a worker has proof" in invoke_command("start", archive, expected_status=1)
         assert not any(read_state(path).length for path in tmp_path.glob("*/nodes/*"))
 
+        machines.kill_nodes("worker", *machines.names)  # A restarted worker has no receipt.
+        machines.start_nodes()
+        machines.start_worker("worker", invitation)
         invoke_command("start", archive)
         expected = "ledger has lost this worker's enrolment"
         wait_until(lambda: expected in " ".join(machines.read_output("worker").split()))
@@ -152,7 +164,20 @@ def test_init_changes_the_model_only_until_a_start_succeeds(machines, monkeypatc
     invoke_command("init", machines.operator, "--set=model.sequence_length=16")
     machines.copy_bundles()
     machines.start_nodes("coordinator-0")
+    monkeypatch.setattr(control, "FIRST_EPOCH_TIMEOUT_SECONDS", 0)
     invoke_command("start", machines.operator)
     machines.kill_nodes("coordinator-0")
     arguments = ("init", machines.operator, "--set=model.sequence_length=24")
     assert "was created with 16" in invoke_command(*arguments, expected_status=1)
+
+
+def test_start_can_be_repeated_until_the_verifiers_have_the_ledger(tmp_path, monkeypatch):
+    monkeypatch.setattr(control, "FIRST_EPOCH_TIMEOUT_SECONDS", 0)
+    with Machines(tmp_path, 1) as machines:
+        machines.start_nodes("coordinator-0")
+        assert "when all verifiers run" in invoke_command("start", machines.operator)
+        machines.kill_nodes("coordinator-0")
+        machines.copy_bundles()
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["leader_unix_time"])
+        assert "already started" in invoke_command("start", machines.operator, expected_status=1)

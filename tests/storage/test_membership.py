@@ -106,3 +106,22 @@ async def test_three_of_four_stall_if_two_restart_and_one_of_those_is_empty(is_e
         await cluster.assert_stalled()
         cluster.start("verifier-3")
     await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_two_verifiers_join_while_one_of_three_is_down():
+    cluster = await start_with_members(3, 5, 2)
+    cluster.crash_node("verifier-2", "coordinator-1")
+    ledger = cluster.nodes["coordinator-0"]
+    await ledger.add_verifiers(cluster.verifiers)
+    await cluster.check_convergence()
+    assert len(ledger.state.verifiers) == 5
+
+
+@use_virtual_time
+async def test_corrected_address_replaces_that_of_a_longer_list():
+    cluster = await start_with_members(2, 3)
+    cluster.crash_node("verifier-2")
+    ledger, members = cluster.nodes["coordinator-0"], cluster.verifiers[:2]
+    assert "at wrong:1" in await ledger.add_verifiers([*members, "wrong:1", "withdrawn:1"])
+    assert "does not answer at right:1" in await ledger.add_verifiers([*members, "right:1"])

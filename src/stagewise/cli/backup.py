@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from stagewise.cli.options import pass_run_directory
+from stagewise.cli.options import outdated_option, pass_run_directory
 from stagewise.deployment.backup import create_backup
 from stagewise.deployment.run_directory import RunDirectory
 
@@ -19,12 +19,13 @@ from stagewise.deployment.run_directory import RunDirectory
     type=click.Path(file_okay=False, path_type=Path),
     help="The backup directory to create.",
 )
-def command(run_directory: RunDirectory, output_directory: Path) -> None:
+@outdated_option
+def command(run_directory: RunDirectory, output_directory: Path, allows_outdated: bool) -> None:
     """Copy the last committed step, with all that `stagewise restore` needs to continue from it.
 
     The run may be stopped or running.
     """
-    manifest = create_backup(run_directory, output_directory)
+    manifest = create_backup(run_directory, output_directory, allows_outdated)
     click.echo(
         f"Backed up run {manifest.run_id} after {manifest.committed_step_count:,} steps to "
         f"{output_directory}. It holds the run's secret."

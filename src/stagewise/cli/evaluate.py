@@ -4,13 +4,14 @@ import json
 
 import click
 
-from stagewise.cli.options import pass_run_directory, step_option
+from stagewise.cli.options import outdated_option, pass_run_directory, step_option
 from stagewise.deployment.run_directory import RunDirectory
 
 
 @click.command()
 @pass_run_directory
 @step_option
+@outdated_option
 @click.option(
     "--samples",
     "sample_count",
@@ -28,7 +29,12 @@ from stagewise.deployment.run_directory import RunDirectory
 )
 @click.option("--json", "is_json", is_flag=True, help="Print one JSON object.")
 def command(
-    run_directory: RunDirectory, step: int | None, sample_count: int, device: str, is_json: bool
+    run_directory: RunDirectory,
+    step: int | None,
+    allows_outdated: bool,
+    sample_count: int,
+    device: str,
+    is_json: bool,
 ) -> None:
     """Compute the loss of the committed weights on held-out data.
 
@@ -41,7 +47,7 @@ def command(
 
     if not torch.get_device_module(device).is_available():
         raise click.BadParameter(f"PyTorch finds no {device} device", param_hint="--device")
-    with open_committed_model(run_directory, step) as model:
+    with open_committed_model(run_directory, step, allows_outdated) as model:
         loss = model.compute_validation_loss(sample_count, device)
     if is_json:
         result = {"step": model.step, "sample_count": sample_count, "validation_loss": loss}

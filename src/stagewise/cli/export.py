@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from stagewise.cli.options import pass_run_directory, step_option
+from stagewise.cli.options import outdated_option, pass_run_directory, step_option
 from stagewise.deployment.run_directory import RunDirectory
 
 
@@ -19,6 +19,7 @@ from stagewise.deployment.run_directory import RunDirectory
     help="The model directory to create.",
 )
 @step_option
+@outdated_option
 @click.option(
     "--dtype",
     "dtype_name",
@@ -36,6 +37,7 @@ def command(
     run_directory: RunDirectory,
     output_directory: Path,
     step: int | None,
+    allows_outdated: bool,
     dtype_name: str,
     tokenizer_name: str | None,
 ) -> None:
@@ -52,6 +54,6 @@ def command(
 
     check_output_directory(output_directory)
     tokenizer = load_tokenizer(tokenizer_name) if tokenizer_name else None
-    with open_committed_model(run_directory, step) as model:
+    with open_committed_model(run_directory, step, allows_outdated) as model:
         model.export(output_directory, getattr(torch, dtype_name), tokenizer)
     click.echo(f"Exported the model after {model.step:,} steps to {output_directory}.")

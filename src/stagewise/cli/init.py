@@ -97,7 +97,7 @@ def command(
     if from_step and not from_run:
         raise click.UsageError("--from-step needs --from-run.")
     run_directory = RunDirectory(directory)
-    if run_directory.has_ledger():
+    if run_directory.has_ledger() and not run_directory.bundles_directory.exists():
         raise DeploymentError(f"{directory} holds a run that has started. Use a new directory.")
     base = _read_base_config(run_directory)
     if from_run:

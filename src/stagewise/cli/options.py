@@ -43,6 +43,12 @@ def pass_run_directory(function: Callable[..., None]) -> Callable[..., None]:
     return invoke_command
 
 
+outdated_option = click.option(
+    "--allow-outdated",
+    "allows_outdated",
+    is_flag=True,
+    help="Use the reachable ledger even if it may lack later steps, evictions or a rollback.",
+)
 step_option = click.option(
     "--step",
     type=click.IntRange(min=0),

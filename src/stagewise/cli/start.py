@@ -14,5 +14,10 @@ def command(run_directory: RunDirectory) -> None:
 
     A run needs this once. Nodes that restart continue the run without it.
     """
-    start_run(run_directory)
-    click.echo("Started. Training begins when all verifiers run and each stage has its workers.")
+    if start_run(run_directory):
+        click.echo("Started. Training begins when each stage has its workers.")
+    else:
+        click.echo(
+            "The run starts when all verifiers run. Check `stagewise status`, and repeat this "
+            "command if that asks for it."
+        )

@@ -42,6 +42,7 @@ from stagewise.protocol.status import (
     StartRun,
     VerifiersAdded,
 )
+from stagewise.storage.election import RecordsLostError
 from stagewise.storage.errors import LeadershipLostError, RecordError
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.log import LocalLog, Log
@@ -59,6 +60,7 @@ from stagewise.transport.peers import (
 logger = logging.getLogger(__name__)
 
 EPOCH_POLL_SECONDS = 0.1
+LEASE_TIMEOUT_SECONDS = 1.0
 
 
 class Coordinator:
@@ -135,7 +137,12 @@ class Coordinator:
         reports = [leader.get_stage_report(index) for index in range(len(state.stages))]
         status = create_run_status(state, config, run_state, unix_time, stalls, reports)
         warnings = (*self._ledger.list_conflicts(), *leader.list_faults(), *status.warnings)
-        return replace(status, warnings=warnings, leader_unix_time=leader.start_unix_time)
+        return replace(
+            status,
+            warnings=warnings,
+            is_current=self._ledger.has_lease(),
+            leader_unix_time=leader.start_unix_time,
+        )
 
     def get_public_status(self) -> RunStatus | None:
         """Return the status for the dashboard, without addresses, credentials and paths."""
@@ -153,8 +160,8 @@ class Coordinator:
     def _handle_operator(
         self, connection: Connection, message: Message
     ) -> Message | Awaitable[Message]:
-        if isinstance(message, GetStatus) and (status := self.get_status()) is not None:
-            return status
+        if isinstance(message, GetStatus):
+            return self._report_status()
         if isinstance(message, StartRun):
             return self._start_run(message.run_id)
         if self._leader is None:
@@ -176,8 +183,19 @@ class Coordinator:
             return self._append_record(Revocation(message.invitation_ids))
         raise RequestError("unexpected_message", f"a coordinator does not accept {type(message)}")
 
+    async def _report_status(self) -> RunStatus:
+        """Under load, a leader's lease can lapse until the next replies of the mirrors."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(LEASE_TIMEOUT_SECONDS):
+                while self._leader is not None and not self._ledger.has_lease():
+                    await asyncio.sleep(EPOCH_POLL_SECONDS)
+        if (status := self.get_status()) is None:
+            raise RequestError("not_leader", f"{self._name} does not lead the run")
+        return status
+
     async def _start_run(self, run_id: str) -> Done:
-        await self._ledger.store_genesis(Genesis(run_id, self._config.model))
+        with _convert_ledger_errors():
+            await self._ledger.store_genesis(Genesis(run_id, self._config.model))
         return Done()
 
     async def _add_verifiers(self, verifiers: tuple[str, ...]) -> VerifiersAdded:
@@ -221,7 +239,7 @@ async def _append_between_attempts(
 def _convert_ledger_errors() -> Iterator[None]:
     try:
         yield
-    except RecordError as error:
+    except (RecordError, RecordsLostError) as error:
         raise RequestError("refused", str(error)) from error
     except LeadershipLostError as error:
         raise RequestError("not_leader", str(error)) from error

@@ -72,6 +72,7 @@ def create_run_status(
         ),
         step_seconds=step_seconds,
         validations=tuple(ledger.validations),
+        ledger_length=ledger.length,
         verifier_machine_count=len(set(group_by_machine(ledger.topology.locations))) or None,
         remaining_seconds=None
         if step_seconds is None or run_state == "diverged"

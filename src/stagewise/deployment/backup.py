@@ -30,7 +30,7 @@ from stagewise.deployment.checkpoint_metadata import METADATA_DIRECTORY_NAME
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.exclusions import list_missing_evictions, split_invitation_ids
 from stagewise.deployment.provisioning import update_run_files
-from stagewise.deployment.quorum_read import open_ledger
+from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
 from stagewise.deployment.rendering import update_run_file
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, OPERATOR_NAME, RunDirectory
 from stagewise.deployment.survivors import SurvivingExclusions
@@ -83,7 +83,9 @@ class RestoreResult(NamedTuple):
     warnings: list[str]
 
 
-def create_backup(run_directory: RunDirectory, output_directory: Path) -> Manifest:
+def create_backup(
+    run_directory: RunDirectory, output_directory: Path, allows_outdated: bool = False
+) -> Manifest:
     """Copy the last committed step. `output_directory` appears only when it is complete."""
     if not _is_empty(output_directory):
         raise DeploymentError(f"{output_directory} is not empty. Use a new directory.")
@@ -95,7 +97,7 @@ def create_backup(run_directory: RunDirectory, output_directory: Path) -> Manife
         # A fast run can delete a step's blobs between the reading of the ledger and their lease.
         for remaining_count in reversed(range(COPY_ATTEMPT_COUNT)):
             try:
-                manifest = _copy_last_step(run_directory, staging)
+                manifest = _copy_last_step(run_directory, staging, allows_outdated)
                 break
             except BlobUnavailableError:
                 if remaining_count == 0:
@@ -203,10 +205,10 @@ def _collect_exclusions(
     return exclusions
 
 
-def _copy_last_step(run_directory: RunDirectory, staging: Path) -> Manifest:
+def _copy_last_step(run_directory: RunDirectory, staging: Path, allows_outdated: bool) -> Manifest:
     unix_time = time.time()
     with open_ledger(run_directory) as ledger:
-        state = ledger.get_current_state()
+        state = ledger.get_current_state(OUTDATED_ALTERNATIVE, allows_outdated)
     blob_ids = [blob for i in range(len(state.stages)) for blob in state.get_current_blobs(i)]
     sources = run_directory.list_node_directories("verifier")
     verifiers = (ledger.running_names, state.verifiers)

@@ -30,7 +30,7 @@ from stagewise.deployment.checkpoint_metadata import (
     resolve_checkpoint,
 )
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.quorum_read import open_ledger
+from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.weight_sources import (
     StagedWeights,
@@ -160,7 +160,7 @@ class CommittedModel:
 
 @contextlib.contextmanager
 def open_committed_model(
-    run_directory: RunDirectory, step: int | None = None
+    run_directory: RunDirectory, step: int | None = None, allows_outdated: bool = False
 ) -> Iterator[CommittedModel]:
     """Opens the last committed step or a retained checkpoint, of a stopped or a running run."""
     config = run_directory.read_config()
@@ -170,7 +170,9 @@ def open_committed_model(
         # A fast run can delete a step's files between the reading of the ledger and their staging.
         for remaining_count in reversed(range(STAGING_ATTEMPT_COUNT)):
             try:
-                weights = _fetch_weights(run_directory, config, step, Path(staging))
+                weights = _fetch_weights(
+                    run_directory, config, step, Path(staging), allows_outdated
+                )
                 break
             except StageUnavailableError:
                 if remaining_count == 0:
@@ -182,12 +184,14 @@ def open_committed_model(
 
 
 def _fetch_weights(
-    run_directory: RunDirectory, config: RunConfig, step: int | None, staging: Path
+    run_directory: RunDirectory,
+    config: RunConfig,
+    step: int | None,
+    staging: Path,
+    allows_outdated: bool,
 ) -> StagedWeights:
     with open_ledger(run_directory) as ledger:
-        step_count = ledger.state.committed_step_count
-        if step is None or step > step_count or ledger.conflict:
-            ledger.get_current_state(f"Or pass --step {step_count}." if step_count else "")
+        ledger.get_current_state(OUTDATED_ALTERNATIVE, allows_outdated)
     try:
         weights = link_weights(
             run_directory, ledger.state, step, staging, is_running=bool(ledger.running_names)

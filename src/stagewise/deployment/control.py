@@ -8,9 +8,11 @@ from typing import cast
 import msgspec
 
 from stagewise.config import RunConfig
+from stagewise.deployment.copied_nodes import record_position
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.deployment.stored_status import read_stored_status
+from stagewise.files import replace_file
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.status import GetStatus, RunStatus, Stall, StartRun
 from stagewise.transport.connection import Reply
@@ -20,8 +22,10 @@ from stagewise.transport.system import create_host
 REQUEST_TIMEOUT_SECONDS = 60.0
 CHANGE_TIMEOUT_SECONDS = 3600.0
 STATUS_TIMEOUT_SECONDS = 5.0
-SUCCESSOR_TIMEOUT_SECONDS = 0.25
+FIRST_EPOCH_TIMEOUT_SECONDS = 30.0
 START_RETRY_SECONDS = 0.25
+PENDING_START = b"pending\n"
+"""The content of `new_run_marker` while the ledger may be on only one coordinator's disk."""
 
 
 class NoLeaderError(DeploymentError):
@@ -46,9 +50,15 @@ def call_leader(
     host = create_host(run_directory.path, run_directory.load_credentials(OPERATOR_NAME))
     names = list(get_coordinator_addresses(cluster))
     peers = Peers(host, cluster)
-    return asyncio.run(
-        _call_coordinators(run_directory, peers, names, request, reply_type, timeout_seconds)
-    )
+    reply = asyncio.run(_call_coordinators(peers, names, request, reply_type, timeout_seconds))
+    has_epoch = not isinstance(request, StartRun)
+    if isinstance(reply, RunStatus):
+        has_epoch = reply.epoch > 0
+        record_position(run_directory, reply.epoch, reply.ledger_length)
+    if has_epoch and run_directory.new_run_marker.exists():
+        with contextlib.suppress(OSError):  # The directory may be a read-only archive.
+            run_directory.mark_started()
+    return reply
 
 
 def request_change(run_directory: RunDirectory, request: Message, reply_type: type[Reply]) -> Reply:
@@ -67,10 +77,11 @@ def request_change(run_directory: RunDirectory, request: Message, reply_type: ty
         ) from None
 
 
-def start_run(run_directory: RunDirectory) -> None:
+def start_run(run_directory: RunDirectory) -> bool:
     """Have the coordinators create the ledger, which they never do by themselves.
 
-    To a node, the loss of every disk looks the same as the first start.
+    To a node, the loss of every disk looks the same as the first start. Return whether the
+    verifiers have confirmed the ledger. Until a command has seen that, this one can be repeated.
     """
     config = run_directory.read_config()
     if not run_directory.new_run_marker.exists():
@@ -88,16 +99,25 @@ def start_run(run_directory: RunDirectory) -> None:
             if time.monotonic() >= deadline:
                 raise DeploymentError(f"{error}. Start one, and repeat the command.") from error
             time.sleep(START_RETRY_SECONDS)
-    run_directory.mark_started()
+    replace_file(run_directory.new_run_marker, PENDING_START)
+    deadline = time.monotonic() + FIRST_EPOCH_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        with contextlib.suppress(NoLeaderError):
+            if call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS).epoch:
+                return True
+            # A coordinator refuses this once a worker has shown that the run had a ledger.
+            call_leader(run_directory, request, Done, STATUS_TIMEOUT_SECONDS)
+        time.sleep(START_RETRY_SECONDS)
+    return False
 
 
 def detect_start(run_directory: RunDirectory) -> bool:
     """Return whether the run has a ledger, which a copy of `run_directory` may have created."""
     if run_directory.new_run_marker.exists():
         with contextlib.suppress(NoLeaderError):
-            if call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS).epoch:
-                run_directory.mark_started()
-    return not run_directory.new_run_marker.exists()
+            call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS)
+    marker = run_directory.new_run_marker
+    return not marker.exists() or marker.read_bytes() == PENDING_START
 
 
 def get_run_status(run_directory: RunDirectory) -> RunStatus:
@@ -116,7 +136,6 @@ def get_run_status(run_directory: RunDirectory) -> RunStatus:
 
 
 async def _call_coordinators(
-    run_directory: RunDirectory,
     peers: Peers,
     names: list[str],
     request: Message,
@@ -138,11 +157,16 @@ async def _call_coordinators(
             causes[name] = error.detail
         return None
 
+    uncertain_statuses: list[RunStatus] = []
     calls = [asyncio.create_task(call_coordinator(name)) for name in names]
     try:
         for call in asyncio.as_completed(calls, timeout=timeout_seconds):
-            if (reply := await call) is not None:
-                return await _prefer_successor(reply, calls)
+            reply = await call
+            # A standby or a replaced leader that is cut off may answer before the leader does.
+            if isinstance(reply, RunStatus) and not reply.is_current:
+                uncertain_statuses.append(reply)
+            elif reply is not None:
+                return reply
     except TimeoutError:
         pass
     finally:
@@ -151,13 +175,10 @@ async def _call_coordinators(
         peers.close()
         # Lets the transports send their last frames and release their sockets.
         await asyncio.sleep(0.005)
+    if uncertain_statuses:
+        return cast(Reply, max(uncertain_statuses, key=_rank_status))
     raise NoLeaderError(causes, is_stopped=len(unreachable_names) == len(names))
 
 
-async def _prefer_successor(reply: Reply, calls: list[asyncio.Task[Reply | None]]) -> Reply:
-    """A replaced leader that is cut off from the verifiers reports a stall in its old epoch."""
-    if not isinstance(reply, RunStatus) or reply.state != "stalled":
-        return reply
-    finished, _ = await asyncio.wait(calls, timeout=SUCCESSOR_TIMEOUT_SECONDS)
-    statuses = [status for call in finished if isinstance(status := call.result(), RunStatus)]
-    return cast(Reply, max(statuses, key=lambda status: (status.epoch, status.state != "stalled")))
+def _rank_status(status: RunStatus) -> tuple[int, bool, int]:
+    return status.epoch, status.leader_unix_time is not None, status.ledger_length

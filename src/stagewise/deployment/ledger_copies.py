@@ -8,13 +8,17 @@ from pathlib import Path
 
 import msgspec
 
+from stagewise.deployment.copied_nodes import list_copied_nodes
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.storage import (
+    CoordinatorStatus,
     EncodedLedgerState,
     Entries,
+    GetCoordinatorStatus,
     GetLedgerState,
     GetMirrorStatus,
+    LedgerPosition,
     MirrorStatus,
     ReadEntries,
 )
@@ -29,6 +33,7 @@ from stagewise.storage.witnesses import COLOCATED_KEY, decode_colocated
 from stagewise.transport.peers import Peers
 
 REPLY_TIMEOUT_SECONDS = 5.0
+LEADER_TIMEOUT_SECONDS = 2.0
 
 
 @dataclass(frozen=True)
@@ -48,6 +53,10 @@ class LedgerCopy:
     """Of a running verifier."""
     colocated_verifiers: tuple[str, ...] | None = ()
     """Of a coordinator. See `CoordinatorStatus`."""
+    receipts: tuple[LedgerPosition, ...] = ()
+    """Of a running verifier. See `MirrorStatus`."""
+    is_copied: bool = False
+    """The files are not the node's own, so the node may have continued since they were copied."""
 
     def get_position(self) -> tuple[int, int]:
         """Return (last epoch, length), by which an election ranks logs."""
@@ -74,14 +83,27 @@ async def collect_copies(
     if any(await asyncio.gather(*map(request_copy, verifier_names))):
         # The verifiers may have deleted the blobs that their first replies name.
         await asyncio.gather(*map(request_copy, list(copies)))
+    copied_names = list_copied_nodes(run_directory)
     for role in ("verifier", "coordinator"):
         for directory in run_directory.list_node_directories(role):
             if directory.name not in copies and (directory / LEDGER_FILE_NAME).exists():
                 try:
-                    copies[directory.name] = _read_copy(directory)
+                    copies[directory.name] = _read_copy(directory, directory.name in copied_names)
                 except LogDamagedError as error:
                     errors[directory.name] = str(error)
     return list(copies.values()), {name: errors[name] for name in sorted(errors.keys() - copies)}
+
+
+async def request_leader_status(peers: Peers, copies: list[LedgerCopy]) -> CoordinatorStatus | None:
+    """Ask the last known leader what it has confirmed, if `copies` leave that open."""
+    if not any(copy.is_running and copy.tail for copy in copies):
+        return None
+    name = max(copies, key=lambda copy: copy.state.length).state.leader
+    try:
+        async with asyncio.timeout(LEADER_TIMEOUT_SECONDS):
+            return await peers.call(name or "", GetCoordinatorStatus(), CoordinatorStatus)
+    except (OSError, RequestError):
+        return None
 
 
 async def _download_copy(peers: Peers, name: str) -> LedgerCopy:
@@ -99,10 +121,19 @@ async def _download_copy(peers: Peers, name: str) -> LedgerCopy:
     # An entry that arrived after the first reply was not reported before this command started.
     tail = await read_batch(state.length) if status.length > state.length else ()
     entries = parse_entries(state.length, tail)
-    return LedgerCopy(name, state, entries, read_batch, True, status.is_current, status.location)
+    return LedgerCopy(
+        name,
+        state,
+        entries,
+        read_batch,
+        True,
+        status.is_current,
+        status.location,
+        receipts=status.receipts,
+    )
 
 
-def _read_copy(directory: Path) -> LedgerCopy:
+def _read_copy(directory: Path, is_copied: bool) -> LedgerCopy:
     async def read_batch(start: int) -> Sequence[bytes]:
         with closing(LedgerFile(directory, is_read_only=True)) as file:
             return file.read(start, MAX_BATCH_COUNT)
@@ -111,4 +142,6 @@ def _read_copy(directory: Path) -> LedgerCopy:
     with closing(LedgerFile(directory, is_read_only=True)) as file:
         tail = list(iterate_entries(file, state.length, file.get_length()))
         colocated = decode_colocated(file.read_metadata(COLOCATED_KEY))
-    return LedgerCopy(directory.name, state, tail, read_batch, colocated_verifiers=colocated)
+    return LedgerCopy(
+        directory.name, state, tail, read_batch, colocated_verifiers=colocated, is_copied=is_copied
+    )

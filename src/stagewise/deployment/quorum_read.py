@@ -10,22 +10,31 @@ beyond its confirmed length count too.
 """
 
 import asyncio
+import logging
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from itertools import pairwise
 
 from stagewise.config import ClusterConfig
+from stagewise.deployment.copied_nodes import read_latest_position, record_position
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.ledger_copies import LedgerCopy, collect_copies
+from stagewise.deployment.ledger_copies import LedgerCopy, collect_copies, request_leader_status
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.protocol.storage import CoordinatorStatus
 from stagewise.storage.entry import Entry, parse_entries
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.quorum import Quorum, has_moved
+from stagewise.storage.receipts import find_later_position
 from stagewise.transport.peers import Peers, get_coordinator_addresses, select_members
 from stagewise.transport.system import create_host
 
 READ_ATTEMPT_COUNT = 5
 RETRY_SECONDS = 0.05
+OUTDATED_ALTERNATIVE = (
+    "Or pass --allow-outdated to use this ledger, whose steps a later rollback may have deleted."
+)
+
+logger = logging.getLogger(__name__)
 
 
 class LedgerView:
@@ -37,7 +46,12 @@ class LedgerView:
         cluster: ClusterConfig,
         copies: list[LedgerCopy],
         errors: dict[str, str],
+        leader: CoordinatorStatus | None = None,
+        min_position: tuple[int, int] = (0, 0),
     ) -> None:
+        """`min_position` is an (epoch, length) that an earlier command has seen confirmed."""
+        self._leader = leader
+        self._min_position = min_position
         self._runner = runner
         self._cluster = cluster
         self._coordinator_names = set(get_coordinator_addresses(cluster))
@@ -58,25 +72,51 @@ class LedgerView:
 
     def describe_uncertainty(self) -> str | None:
         """Return why `state` may lack a reported record, or None if it cannot."""
-        if self.conflict or (self.is_tail_decided and self._include_holder(self._copies)):
+        is_outdated = self._is_outdated()
+        if self.conflict or (
+            self.is_tail_decided and self._include_holder(self._copies) and not is_outdated
+        ):
             return self.conflict
         names = ", ".join(sorted(copy.name for copy in self._copies if copy.state.length))
         finding = (
             f"the ledger on {names} has {self.state.committed_step_count:,} committed steps, but "
-            "these copies are too few to rule out later ones"
+            + (
+                "the run is known to have confirmed later records"
+                if is_outdated
+                else "these copies are too few to rule out later ones"
+            )
             if names
             else "no reachable node has a ledger"
         )
         causes = "; ".join(f"{name}: {cause}" for name, cause in self._errors.items())
         return f"the last committed step is unknown: {finding}" + (causes and f" ({causes})")
 
-    def get_current_state(self, alternative: str = "") -> LedgerState:
-        """Return `state` if it is certain. Otherwise raise an error that ends in `alternative`."""
+    def describe_copied_sources(self) -> str | None:
+        """Return a warning if `state` is the latest only as of the copying of node directories."""
+        if self._include_holder([copy for copy in self._copies if not copy.is_copied]):
+            return None
+        names = ", ".join(sorted(copy.name for copy in self._copies if copy.is_copied))
+        return (
+            f"the run had {self.state.committed_step_count:,} committed steps when the directories "
+            f"of {names} were copied into nodes/, and has more if it has continued since"
+        )
+
+    def get_current_state(
+        self, alternative: str = "", allows_outdated: bool = False
+    ) -> LedgerState:
+        """Return `state` if it is certain. Otherwise raise an error that ends in `alternative`.
+
+        With `allows_outdated`, an uncertain state that has records causes only a warning.
+        """
         if self.conflict is not None:
             raise DeploymentError(self.conflict)
-        if (uncertainty := self.describe_uncertainty()) is not None:
+        uncertainty = self.describe_uncertainty()
+        if uncertainty is not None and not (allows_outdated and self.state.length):
             remedy = "Start the verifiers, or copy their nodes/ directories into the run directory."
+            alternative = alternative if self.state.length else ""
             raise DeploymentError(f"{uncertainty}. {remedy} {alternative}".rstrip())
+        if (warning := uncertainty or self.describe_copied_sources()) is not None:
+            logger.warning("Warning: %s.", warning)
         return self.state
 
     def iterate_entries(self) -> Iterator[Entry]:
@@ -95,6 +135,15 @@ class LedgerView:
         if not (entries := parse_entries(start, self._runner.run(read_batch()))):
             raise DeploymentError(f"{self._copies[0].name} is refilling its ledger. Try again.")
         return entries
+
+    def _is_outdated(self) -> bool:
+        """Return whether a worker or an earlier command has seen records after `state`."""
+        state = self.state
+        receipts = (receipt for copy in self._copies for receipt in copy.receipts)
+        return find_later_position(receipts, state, state.epoch, state.length) is not None or (
+            (state.epoch, state.length) < self._min_position
+            and self.describe_copied_sources() is not None
+        )
 
     def _find_conflict(self) -> str | None:
         hashes = {0: "", self.state.length: self.state.head_hash}
@@ -117,12 +166,25 @@ class LedgerView:
         for entry in tail:
             if entry.previous_hash != self.state.head_hash:
                 continue
+            if self._is_awaited_by_leader(entry):
+                return True
             holders = {copy.name for copy in self._copies if entry in copy.tail}
             if entry.index >= inferred_length and not self._quorum.can_confirm(holders):
                 return self._is_unreported(entry, holders)
             self.state.apply(entry.decode_record(), entry.hash)
             self._confirmed_tail.append(entry)
         return True
+
+    def _is_awaited_by_leader(self, entry: Entry) -> bool:
+        """A quorum can hold the last entry while its leader still waits for etcd or its disk."""
+        leader, position = self._leader, (entry.epoch, entry.index + 1)
+        return (
+            leader is not None
+            and leader.is_current
+            and (leader.confirmed_epoch, leader.confirmed_length) == (entry.epoch, entry.index)
+            and leader.candidacy_epoch >= entry.epoch
+            and all(copy.get_position() <= position for copy in self._copies)
+        )
 
     def _is_unreported(self, entry: Entry, holders: set[str]) -> bool:
         """A coordinator stores a confirmation before it reports it, and none has this one."""
@@ -185,13 +247,17 @@ def open_ledger(run_directory: RunDirectory) -> Iterator[LedgerView]:
             # In a live run, an undecided entry is on its way to the other verifiers.
             for _ in range(READ_ATTEMPT_COUNT):
                 names = Quorum(peers.cluster).names
-                result = runner.run(collect_copies(run_directory, peers, names))
-                ledger = LedgerView(runner, cluster, *result)
+                copies, errors = runner.run(collect_copies(run_directory, peers, names))
+                leader = runner.run(request_leader_status(peers, copies))
+                min_position = read_latest_position(run_directory)
+                ledger = LedgerView(runner, cluster, copies, errors, leader, min_position)
                 if len(ledger.state.verifiers) > len(names):
                     peers.add_verifiers(ledger.state.verifiers)
                 elif ledger.is_tail_decided or not ledger.running_names:
                     break
                 runner.run(asyncio.sleep(RETRY_SECONDS))
+            if ledger.running_names and ledger.conflict is None:
+                record_position(run_directory, ledger.state.epoch, ledger.state.length)
             yield ledger
         finally:
             runner.run(close_peers())

@@ -38,7 +38,8 @@ def read_longest_ledger(run_directory: RunDirectory) -> tuple[Path | None, Ledge
 def read_stored_status(run_directory: RunDirectory) -> RunStatus:
     config = run_directory.read_config()
     with open_ledger(run_directory) as ledger:
-        state, uncertainty = ledger.state, ledger.describe_uncertainty()
+        state = ledger.state
+        uncertainty = ledger.describe_uncertainty() or ledger.describe_copied_sources()
     if state.length == 0:
         state.apply(Genesis(run_directory.load_any_credentials().run_id, config.model))
     is_finished = state.committed_step_count >= config.training.step_count

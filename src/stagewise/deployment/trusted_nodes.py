@@ -219,8 +219,14 @@ def _check_origin(run_directory: RunDirectory, name: str, run_id: str, config: R
             f"{current.run_id}. Copy the bundle of a new run into an empty directory."
         )
     first_config = apply_stored_settings(config, flatten_sections(origin.config))
-    check_continuation(first_config, config)
-    first_count = len(first_config.cluster.verifiers)
-    if name.startswith("coordinator") and len(config.cluster.verifiers) > first_count:
+    first_count, state = len(first_config.cluster.verifiers), LedgerState()
+    if len(config.cluster.verifiers) != first_count:
         with contextlib.suppress(LogDamagedError):
-            check_verifier_addition(read_state(path.parent), first_count)
+            state = read_state(path.parent)
+    if state.verifiers or not state.epoch:  # The first run file may have had withdrawn verifiers.
+        members = first_config.cluster.verifiers[: len(state.verifiers)]
+        cluster = msgspec.structs.replace(first_config.cluster, verifiers=members)
+        first_config = msgspec.structs.replace(first_config, cluster=cluster)
+    check_continuation(first_config, config)
+    if name.startswith("coordinator") and len(config.cluster.verifiers) > first_count:
+        check_verifier_addition(state, first_count)

@@ -105,6 +105,8 @@ class RunStatus(Message, frozen=True):
     """Whether a rollback can return to step 0."""
     verifier_machine_count: int | None = None
     """With 1, the loss of that machine loses the run. None until an epoch has recorded it."""
+    ledger_length: int = 0
+    """The number of confirmed records."""
 
 
 class GetStatus(Message, frozen=True):

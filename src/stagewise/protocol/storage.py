@@ -1,8 +1,19 @@
 """The messages that replicate the ledger and the blobs between trusted nodes."""
 
+import msgspec
+
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import BlobId
 from stagewise.protocol.topology import NodeLocation
+
+
+class LedgerPosition(msgspec.Struct, frozen=True, order=True, array_like=True):
+    """The end of the confirmed records at one time. Within a history, later ones are greater."""
+
+    history_id: int
+    epoch: int
+    length: int
+    committed_step_count: int
 
 
 class GetMirrorStatus(Message, frozen=True):
@@ -37,6 +48,9 @@ class MirrorStatus(Message, frozen=True):
     location: NodeLocation | None = None
     leader_location_hash: str = ""
     """Of `live_leader`. Empty until this incarnation has heard it."""
+    receipts: tuple[LedgerPosition, ...] = ()
+    """Until `is_current`, the latest position of each history that a worker has proved."""
+    is_restored: bool = False
 
     def follows_other(self, coordinator: str, location_hash: str) -> bool:
         """Return whether the live leader is another process than the given one."""
@@ -46,7 +60,7 @@ class MirrorStatus(Message, frozen=True):
 
 
 class GetCoordinatorStatus(Message, frozen=True):
-    """Coordinator to coordinator. Changes nothing. The reply is `CoordinatorStatus`."""
+    """Coordinator or operator to coordinator. Changes nothing. The reply is `CoordinatorStatus`."""
 
 
 class CoordinatorStatus(Message, frozen=True):

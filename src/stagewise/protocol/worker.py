@@ -14,8 +14,9 @@ from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import AttemptId, Evidence
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 MAX_NAME_LENGTH = 64
+MAX_RECEIPT_BYTES = 128
 MAX_DOWNLOAD_RATE = 2**31 - 1
 MAX_OWNER_WAIT_SECONDS = 1.0
 MAX_PAYLOAD_COUNT = 1024
@@ -58,6 +59,8 @@ class Join(Message, frozen=True):
     wait_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_OWNER_WAIT_SECONDS)] = 0.0
     is_enrolled: bool = False
     """This run has admitted the key before, so a ledger that lacks it has lost records."""
+    receipt: Annotated[bytes, msgspec.Meta(max_length=MAX_RECEIPT_BYTES)] = b""
+    """The content of the worker's latest `LedgerReceipt`."""
 
 
 class Admission(Message, frozen=True):
@@ -107,6 +110,12 @@ class Progress(Message, frozen=True):
     """False while the verifier cannot follow the ledger, so that it may have lost the stage."""
     audited_count: int = 0
     """Like `accepted_count`, for the microbatches of its peers that it repeated."""
+
+
+class LedgerReceipt(Message, frozen=True):
+    """A notification with proof of the ledger's progress, which the worker presents in `Join`."""
+
+    content: bytes
 
 
 class MeasureLink(Message, frozen=True):

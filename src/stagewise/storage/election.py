@@ -31,6 +31,7 @@ from stagewise.storage.log import MAX_BATCH_COUNT, Log
 from stagewise.storage.machines import Membership, update_locations
 from stagewise.storage.mirror import STALE_EPOCH_CODE
 from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum, create_quorums, has_moved
+from stagewise.storage.receipts import find_later_position
 from stagewise.storage.unused_epoch import draw_unused_epoch
 from stagewise.storage.witnesses import GRACE_FACTOR, Witnesses
 from stagewise.transport.host import Host
@@ -46,6 +47,10 @@ SPLIT_VOTE_WAIT_FACTOR = 0.25
 
 class ElectionBlockedError(StorageError):
     """This round cannot elect the coordinator. The message is the stall cause."""
+
+
+class RecordsLostError(ElectionBlockedError):
+    """A worker has proved that more records were confirmed than any reachable log has."""
 
 
 @dataclass(frozen=True)
@@ -85,7 +90,10 @@ class Election:
         self._location_hash = witnesses.location.compute_hash()
         self._cluster = cluster
         self._failover_seconds = cluster.failover_seconds
+        self.activity: str | None = None
+        """The progress of a long transfer in the current round."""
         self._grace_start_time: float | None = None
+        self._evidence_deadline: float | None = None
         self._read_timeout_factor = 1
         """Starts low, because the mirror that is read may fail together with the leader."""
 
@@ -104,9 +112,11 @@ class Election:
                 return None
             errors |= dict.fromkeys(statuses.keys() - available, "follows another coordinator")
         min_epoch = await self._check_quorum(available, errors)
-        await self._synchronize_shared_log(may_truncate=False)
+        shared_length = await self._adopt_shared_log()
+        self._check_receipts(statuses)
         await self._check_confirmed_heads(statuses)
         await self._check_other_coordinators(available)
+        await self._refill_shared_log(shared_length, may_truncate=False)
         etcd_addresses = await self._witnesses.resolve_etcd_addresses()
         promised_epoch = max(status.promised_epoch for status in statuses.values())
         epoch = max(promised_epoch + 1, self._chain.last_epoch + 1, min_epoch)
@@ -123,7 +133,7 @@ class Election:
         return ElectionResult(epoch, incarnations, self._locations, etcd_addresses)
 
     async def _follow_leader(self, statuses: dict[str, MirrorStatus]) -> None:
-        self._grace_start_time = None
+        self._grace_start_time = self._evidence_deadline = None
         self._locations = {name: item.location for name, item in statuses.items() if item.location}
         followers = {
             name: status
@@ -149,7 +159,7 @@ class Election:
         if await self._check_quorum(promises, errors) > epoch:
             raise ElectionBlockedError(f"another coordinator has requested epoch {epoch} or later")
         await self._check_confirmed_heads(promises)
-        await self._synchronize_shared_log(may_truncate=True)
+        await self._refill_shared_log(await self._adopt_shared_log(), may_truncate=True)
         best_position = max(map(_get_position, promises.values()))
         if self._chain.last_epoch >= epoch or self._get_own_position() < best_position:
             raise ElectionBlockedError(f"another coordinator was elected after epoch {epoch}")
@@ -183,11 +193,32 @@ class Election:
             item.is_sufficient(item.select_replies(statuses)) for item in self._get_quorums()
         )
 
+    def _check_receipts(self, statuses: dict[str, MirrorStatus]) -> None:
+        positions = (position for status in statuses.values() for position in status.receipts)
+        state = self._chain.state
+        if (position := find_later_position(positions, state, *self._get_own_position())) is None:
+            return
+        finding, source = "no reachable node has a ledger", "a backup"
+        if self._chain.last_epoch:
+            finding = f"the best reachable ledger has {self._chain.length:,} records"
+            source += ", which `stagewise backup --allow-outdated` can make from what remains"
+        raise RecordsLostError(
+            f"{finding}, but a worker has proof that the ledger had {position.length:,} records "
+            f"and {position.committed_step_count:,} committed steps. Start the nodes with their "
+            f"latest disks. If those are lost, use `stagewise restore` with {source}"
+        )
+
     async def _check_other_coordinators(self, statuses: dict[str, MirrorStatus]) -> None:
-        """If the mirrors may have lost two disks, a coordinator can have the only complete log."""
-        quorum = self._get_quorums()[-1]
+        """If the mirrors may have lost two disks, only other nodes can show a missing record."""
+        quorum, now = self._get_quorums()[-1], asyncio.get_running_loop().time()
         replies = quorum.select_replies(statuses)
-        if any(item.is_voter for item in replies.values()) and quorum.list_critical_sets(replies):
+        if len(replies) < len(quorum.names) or not quorum.list_critical_sets(replies):
+            return
+        if self._evidence_deadline is None:
+            self._evidence_deadline = now + GRACE_FACTOR * self._failover_seconds
+        if quorum.spans_machines and now < self._evidence_deadline:
+            raise ElectionBlockedError("waiting briefly for evidence of a later ledger")
+        if not self._chain.state.needs_unused_epoch:  # A restore discards records on purpose.
             others = await self._witnesses.poll_coordinators()
             if names := self._witnesses.find_newer_coordinators(others):
                 raise self._create_missing_records_error(names)
@@ -272,7 +303,7 @@ class Election:
         name = max(statuses, key=lambda name: _get_position(statuses[name]))
         if _get_position(statuses[name]) > self._get_own_position():
             await self._copy_log(name, partial(self._read_mirror, name), statuses[name].length)
-        if await self._has_confirmed_head(name, statuses[name]):
+        if await self._has_confirmed_head(name, statuses):
             self._chain.confirm(statuses[name].confirmed_length)
             await self._chain.save_confirmation()
 
@@ -304,11 +335,31 @@ class Election:
             await self._chain.save_confirmation()
             start += len(entries)
 
-    async def _has_confirmed_head(self, name: str, status: MirrorStatus) -> bool:
+    async def _has_confirmed_head(self, name: str, statuses: dict[str, MirrorStatus]) -> bool:
+        status = statuses[name]
         try:
             return await self._chain.has_prefix(status.confirmed_length, status.confirmed_hash)
         except LedgerConflictError as error:
-            raise ElectionBlockedError(f"{name} and {self._name}: {error}") from None
+            histories = await self._describe_histories(statuses, status.confirmed_length)
+            raise ElectionBlockedError(f"{name} and {self._name}: {error} ({histories})") from None
+
+    async def _describe_histories(self, statuses: dict[str, MirrorStatus], min_length: int) -> str:
+        """Name the nodes on each side of a conflict within the first `min_length` records.
+
+        This coordinator may only have copied its side from a mirror.
+        """
+        agreeing, conflicting = [self._name], []
+        for name, status in sorted(statuses.items()):
+            label = f"{name} [restored from a backup]" if status.is_restored else name
+            length = status.confirmed_length
+            try:
+                is_prefix = await self._chain.has_prefix(length, status.confirmed_hash)
+            except LedgerConflictError:
+                conflicting.append(label)
+            else:
+                if is_prefix and length >= min_length:
+                    agreeing.append(label)
+        return f"one history is on {', '.join(agreeing)}, and another on {', '.join(conflicting)}"
 
     async def _check_confirmed_heads(self, statuses: dict[str, MirrorStatus]) -> None:
         if self._chain.length == 0:
@@ -317,8 +368,8 @@ class Election:
                 "lost its disks needs `stagewise restore`"
             )
         missing = [self._name] if self._chain.length < self._chain.state.length else []
-        for name, status in statuses.items():
-            if not await self._has_confirmed_head(name, status):
+        for name in statuses:
+            if not await self._has_confirmed_head(name, statuses):
                 missing.append(name)
         if missing:
             raise self._create_missing_records_error(missing)
@@ -329,16 +380,22 @@ class Election:
             f"that are confirmed on {', '.join(holder_names)}"
         )
 
-    async def _synchronize_shared_log(self, may_truncate: bool) -> None:
-        """Adopt the shared log if it is the best, then make it equal to the local log.
+    async def _adopt_shared_log(self) -> int:
+        """Copy the shared log if it is the best. Return its length."""
+        if (log := self._shared_log) is None:
+            return 0
+        length = await log.get_length()
+        if await _read_position(log, length) > self._get_own_position():
+            await self._copy_log("etcd", lambda start: log.read(start, MAX_BATCH_COUNT), length)
+        return length
+
+    async def _refill_shared_log(self, length: int, may_truncate: bool) -> None:
+        """Make the shared log, which has `length` entries, equal to the local log.
 
         Before the promises, only confirmed entries are added and none is removed.
         """
         if (log := self._shared_log) is None:
             return
-        length = await log.get_length()
-        if await _read_position(log, length) > self._get_own_position():
-            await self._copy_log("etcd", lambda start: log.read(start, MAX_BATCH_COUNT), length)
         start = await self._find_common_length(log, min(length, self._chain.length))
         if start < length:
             if not may_truncate:
@@ -346,6 +403,7 @@ class Election:
             for entry in await log.read(start, 1):
                 await log.truncate(start, entry)
         while start < (self._chain.length if may_truncate else self._chain.confirmed_length):
+            self.activity = f"refilling etcd, which has {start:,} of {self._chain.length:,} records"
             entries = await self._chain.read(start)
             if not may_truncate:
                 del entries[self._chain.confirmed_length - start :]

@@ -5,7 +5,11 @@ grow beyond the ledger. The gateway omits false, zero and empty fields, and send
 strings.
 """
 
+import asyncio
 import base64
+import logging
+import os
+import re
 import ssl
 from collections.abc import Sequence
 from typing import Any, TypeVar
@@ -15,12 +19,21 @@ import msgspec
 
 from stagewise.config import ClusterConfig
 from stagewise.storage.errors import StorageError
+from stagewise.storage.log import MAX_BATCH_COUNT
 
 MAX_TIMEOUT_DOUBLINGS = 3
+MIN_UPLOAD_BYTES_PER_SECOND = 32_000
+"""Extends the timeout of a large request. Socket buffers hide the progress of an upload."""
 # A member without a leader then fails a request at once, instead of holding it until the timeout.
 _HEADERS = {"Grpc-Metadata-Hasleader": "true"}
 
 Reply = TypeVar("Reply")
+
+logger = logging.getLogger(__name__)
+
+
+class _StatusError(ConnectionError):
+    """An endpoint replied with an HTTP error. The message contains no address."""
 
 
 class _KeyValue(msgspec.Struct):
@@ -66,6 +79,9 @@ class EtcdLog:
         self._ssl_context = _create_ssl_context(cluster)
         self._base_timeout_seconds = cluster.failover_seconds / 2
         self._timeout_doublings = 0
+        self._page_count = MAX_BATCH_COUNT
+        """The entries in one reply. Some versions of etcd refuse a reply above 4 MiB."""
+        self._logged_causes: dict[int, str] = {}
         self._endpoint_index = 0
         self._session: aiohttp.ClientSession | None = None
 
@@ -75,10 +91,24 @@ class EtcdLog:
         return (await self._post_request("kv/range", request, _RangeReply)).count
 
     async def read(self, start: int, count: int) -> list[bytes]:
-        request = self._create_range(start, start + count)
-        return [
-            item.value for item in (await self._post_request("kv/range", request, _RangeReply)).kvs
-        ]
+        entries: list[bytes] = []
+        while len(entries) < count:
+            index, page_count = start + len(entries), min(count - len(entries), self._page_count)
+            request = self._create_range(index, index + page_count)
+            try:
+                reply = await self._post_request("kv/range", request, _RangeReply)
+            except ConnectionError as error:
+                if page_count > 1:
+                    self._page_count = page_count // 2
+                if page_count == 1 or not isinstance(error, _StatusError):
+                    raise
+                continue
+            entries += (item.value for item in reply.kvs)
+            if len(reply.kvs) < page_count:
+                break
+            if page_count == self._page_count < MAX_BATCH_COUNT:
+                self._page_count += 1
+        return entries
 
     async def append(self, index: int, entries: Sequence[bytes]) -> bool:
         conditions = [self._compare_creation(index, "EQUAL")]
@@ -125,37 +155,73 @@ class EtcdLog:
         return {"key": key, "target": "CREATE", "result": result, "create_revision": "0"}
 
     async def _post_request(self, method: str, request: object, reply_type: type[Reply]) -> Reply:
-        body, errors, has_timed_out = msgspec.json.encode(request), [], False
-        for _ in self.endpoints:
-            endpoint = self.endpoints[self._endpoint_index]
+        """Volunteers see the message of an error, so it identifies endpoints only by index."""
+        body, errors = msgspec.json.encode(request), dict[int, Exception]()
+        first_index = self._endpoint_index
+        for offset in range(len(self.endpoints)):
+            index = (first_index + offset) % len(self.endpoints)
             try:
-                data = await self._post_to_endpoint(f"{endpoint}/v3/{method}", body)
+                data = await self._post_to_endpoint(f"{self.endpoints[index]}/v3/{method}", body)
                 reply = msgspec.json.decode(data, type=reply_type, strict=False)
             except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-                has_timed_out |= isinstance(error, TimeoutError)
-                errors.append(f"{endpoint}: {str(error) or 'timeout'}")
-                self._endpoint_index = (self._endpoint_index + 1) % len(self.endpoints)
+                errors[index] = error
+                self._log_failure(index, error)
+                self._endpoint_index = (index + 1) % len(self.endpoints)
             else:
                 self._timeout_doublings = 0
+                self._logged_causes.pop(index, None)
                 return reply
-        if has_timed_out:
+        if any(isinstance(error, TimeoutError) for error in errors.values()):
             self._timeout_doublings = min(self._timeout_doublings + 1, MAX_TIMEOUT_DOUBLINGS)
-        raise ConnectionError(f"no etcd endpoint accepts requests ({'; '.join(errors)})")
+        causes = (f"cluster.etcd_endpoints[{i}]: {_describe_error(errors[i])}" for i in errors)
+        has_status = any(isinstance(error, _StatusError) for error in errors.values())
+        error_type = _StatusError if has_status else ConnectionError
+        raise error_type(f"no etcd endpoint accepts requests ({'; '.join(causes)})")
+
+    def _log_failure(self, index: int, error: Exception) -> None:
+        """The node's own log has the details, except for the credentials in a URL."""
+        if (cause := _describe_error(error)) != self._logged_causes.get(index):
+            self._logged_causes[index] = cause
+            detail = re.sub(r"://\S*@", "://", str(error)) or cause
+            logger.warning("cluster.etcd_endpoints[%d] fails: %s", index, detail)
 
     async def _post_to_endpoint(self, url: str, body: bytes) -> bytes:
         if self._session is None:
-            self._session = aiohttp.ClientSession(headers=_HEADERS)
-        timeout = aiohttp.ClientTimeout(self._base_timeout_seconds * 2**self._timeout_doublings)
-        async with self._session.post(
-            url, data=body, ssl=self._ssl_context, timeout=timeout, allow_redirects=False
-        ) as response:
-            data = await response.read()
+            self._session = aiohttp.ClientSession(headers=_HEADERS, timeout=aiohttp.ClientTimeout())
+        seconds, chunks = self._base_timeout_seconds * 2**self._timeout_doublings, []
+        async with (
+            asyncio.timeout(seconds + len(body) / MIN_UPLOAD_BYTES_PER_SECOND) as timeout,
+            self._session.post(
+                url, data=body, ssl=self._ssl_context, allow_redirects=False
+            ) as response,
+        ):
+            async for chunk in response.content.iter_any():
+                chunks.append(chunk)
+                timeout.reschedule(asyncio.get_running_loop().time() + seconds)
+        data = b"".join(chunks)
         if response.status == 404:
             # etcd 3.4 disables the gateway by default if it is started with `--config-file`.
-            raise ConnectionError("HTTP 404; set enable-grpc-gateway: true in etcd's configuration")
+            raise _StatusError("HTTP 404; set enable-grpc-gateway: true in etcd's configuration")
         if response.status != 200:
-            raise ConnectionError(f"HTTP {response.status} {data[:200]!r}")
+            # The page of a proxy, and a transport error of the gateway, can contain addresses.
+            message = re.search(rb"(etcdserver|grpc): [A-Za-z :,]+(?=[\"(])", data)
+            raise _StatusError(
+                f"HTTP {response.status} {message[0].decode() if message else ''}".strip()
+            )
         return data
+
+
+def _describe_error(error: Exception) -> str:
+    """Return the kind of `error`. Its own text can contain the endpoint's host or whole URL."""
+    if isinstance(error, _StatusError):
+        return str(error)
+    if isinstance(error, TimeoutError):
+        return "timeout"
+    if isinstance(error, aiohttp.ClientSSLError) or isinstance(error.__cause__, ssl.SSLError):
+        return "TLS failed; see the coordinator's log"
+    if isinstance(error, OSError) and error.errno is not None and error.errno > 0:
+        return os.strerror(error.errno)
+    return type(error).__name__
 
 
 def _create_ssl_context(cluster: ClusterConfig) -> ssl.SSLContext:

@@ -21,7 +21,12 @@ from stagewise.protocol.records import AnyRecord, DataVersion, Epoch, Genesis, R
 from stagewise.protocol.storage import GetCoordinatorStatus
 from stagewise.protocol.topology import NodeLocation, Topology
 from stagewise.storage.chain import Chain
-from stagewise.storage.election import Election, ElectionBlockedError, ElectionResult
+from stagewise.storage.election import (
+    Election,
+    ElectionBlockedError,
+    ElectionResult,
+    RecordsLostError,
+)
 from stagewise.storage.entry import create_entry
 from stagewise.storage.errors import LeadershipLostError, LogDamagedError, SettingsConflictError
 from stagewise.storage.ledger_state import LedgerState
@@ -31,6 +36,7 @@ from stagewise.storage.membership import find_new_members
 from stagewise.storage.quorum import create_quorums
 from stagewise.storage.replication import Replicator
 from stagewise.storage.settings import check_file_settings
+from stagewise.storage.timed_log import TimedLog
 from stagewise.storage.witnesses import Witnesses
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers, select_members
@@ -64,11 +70,14 @@ class Ledger:
         self._peers = peers
         self._shared_log = shared_log
         self._data_version = data_version
-        self._chain = Chain(local_log, lambda record: self.on_record(record))
+        self._log = TimedLog(local_log)
+        self._chain = Chain(self._log, lambda record: self.on_record(record))
         locator = locator or ConfiguredLocator(config.cluster, name)
         self._witnesses = Witnesses(config.cluster, name, peers, self._chain, shared_log, locator)
         self._replicator: Replicator | None = None
+        self._election: Election | None = None
         self._election_stall_cause: str | None = None
+        self._loss: RecordsLostError | None = None
         self._next_members: tuple[str, ...] = ()
         self._next_locations: dict[str, NodeLocation] = {}
         self._genesis: Genesis | None = None
@@ -83,12 +92,18 @@ class Ledger:
     @property
     def stall_cause(self) -> str | None:
         """Why the ledger accepts no record. None on a standby that sees a live leader."""
+        if delay := self._log.describe_delay(self._config.cluster.failover_seconds):
+            return f"{self._name}: {delay}"
         if self._replicator is not None and not self._replicator.stopped.done():
             return self._replicator.get_stall_cause()
-        return self._election_stall_cause
+        return (self._election and self._election.activity) or self._election_stall_cause
+
+    def has_lease(self) -> bool:
+        """Return whether this coordinator leads, and cannot have been replaced unknowingly."""
+        return self._replicator is not None and self._replicator.has_lease()
 
     def list_conflicts(self) -> tuple[str, ...]:
-        """Describe each mirror whose confirmed records contradict those of this leader."""
+        """Describe each node whose confirmed records contradict those of this leader."""
         return self._replicator.list_conflicts() if self._replicator else ()
 
     async def handle_request(self, message: Message) -> Message:
@@ -124,7 +139,10 @@ class Ledger:
         """Make `genesis` the first record of an empty log, and return once a record is durable.
 
         A concurrent `acquire_leadership` writes it, because writes to the log must be serial.
+        Raises `RecordsLostError` if the workers have shown that the run had a later ledger.
         """
+        if self._loss is not None:
+            raise self._loss
         self._genesis = genesis
         while not self.state.length:
             await self._sleep_between_rounds()
@@ -173,7 +191,7 @@ class Ledger:
         self._next_members = ()
         self._peers.add_verifiers(members.verifiers)
         context = (cluster, self._name, self._peers, self._chain, self._shared_log)
-        self._replicator = Replicator(*context, election, quorums, self._witnesses)
+        self._replicator = Replicator(*context, election, quorums, self._witnesses, self._log)
         await self.append(
             Epoch(
                 election.epoch,
@@ -205,7 +223,7 @@ class Ledger:
     async def _wait_for_election(self) -> ElectionResult:
         context = (self._config.cluster, self._name, self._peers, self._chain, self._shared_log)
         election = Election(self._host, *context, self._witnesses, self._next_locations)
-        self._next_locations = {}
+        self._election, self._next_locations = election, {}
         while True:
             try:
                 await self._load_chain()
@@ -218,6 +236,7 @@ class Ledger:
                 self._next_members = ()
             except ElectionBlockedError as error:
                 self._set_stall_cause(str(error))
+                self._loss = error if isinstance(error, RecordsLostError) else None
             except LogDamagedError as error:
                 self._damage = error
             except OSError as error:
@@ -244,4 +263,6 @@ class Ledger:
     def _set_stall_cause(self, cause: str | None) -> None:
         if cause is not None and cause != self._election_stall_cause:
             logger.warning("%s cannot lead: %s", self._name, cause)
-        self._election_stall_cause = cause
+        self._election_stall_cause, self._loss = cause, None
+        if self._election is not None:
+            self._election.activity = None

@@ -95,6 +95,8 @@ class LedgerState(msgspec.Struct):
     is_restored: bool = False
     needs_unused_epoch: bool = False
     """No `Epoch` has followed the last `Restore`, so a lost history may have used the next ones."""
+    history_id: int = 0
+    """The first epoch after the last `Restore`, or 0 without one."""
     copy_id: str = ""
     """Of the last `Restore`."""
     placements: tuple[Placement, ...] = ()
@@ -258,7 +260,8 @@ class LedgerState(msgspec.Struct):
         self.epoch, self.leader, self.verifiers = record.epoch, record.coordinator, record.verifiers
         self.topology = record.topology
         self.storage = record.storage or self.storage
-        self.needs_unused_epoch = False
+        if self.needs_unused_epoch:
+            self.history_id, self.needs_unused_epoch = record.epoch, False
         if record.data and (self.data is None or record.data.revision > self.data.revision):
             self.data = record.data
 

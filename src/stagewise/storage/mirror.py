@@ -20,6 +20,7 @@ from stagewise.protocol.storage import (
     Entries,
     GetLedgerState,
     GetMirrorStatus,
+    LedgerPosition,
     MirrorStatus,
     ReadEntries,
     RequestPromise,
@@ -30,6 +31,7 @@ from stagewise.storage.entry import decode_checked, encode_checked, parse_entrie
 from stagewise.storage.errors import LedgerConflictError, LogDamagedError
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import LocalLog
+from stagewise.storage.timed_log import HUNG_DISK_FACTOR, TimedLog
 from stagewise.transport.host import Host
 
 PROMISE_KEY = "promise"
@@ -62,7 +64,8 @@ class LedgerMirror:
         self._host = host
         self._location = location
         self._failover_seconds = config.cluster.failover_seconds
-        self._chain = Chain(local_log, lambda record: None)
+        self._log = TimedLog(local_log)
+        self._chain = Chain(self._log, lambda record: None)
         self._promise = Promise()
         self._incarnation = host.random.getrandbits(63)
         self._is_current = False
@@ -74,13 +77,20 @@ class LedgerMirror:
         self._lock = asyncio.Lock()
         self._changed = asyncio.Event()
         self._reported = (0, False)
-        self.error: str | None = None
+        self._receipts: dict[int, LedgerPosition] = {}
+        """By history, the latest position that a worker has proved."""
+        self._error: str | None = None
         """Why a request failed, until the mirror has stored all of the leader's entries again."""
 
     @property
     def state(self) -> LedgerState:
         """The fold of the confirmed records. It never moves backward."""
         return self._chain.state
+
+    @property
+    def error(self) -> str | None:
+        """Why the mirror cannot follow the ledger, if that is its own fault."""
+        return self._error or self._log.describe_delay(HUNG_DISK_FACTOR * self._failover_seconds)
 
     @property
     def has_live_leader(self) -> bool:
@@ -111,6 +121,11 @@ class LedgerMirror:
         """Return once `state` is as recent as that of a leader that a quorum still follows."""
         while not self.is_current:
             await self._changed.wait()
+
+    def add_receipt(self, position: LedgerPosition) -> None:
+        """Report `position`, from a worker's receipt, to candidates and commands."""
+        previous = self._receipts.get(position.history_id, position)
+        self._receipts[position.history_id] = max(previous, position)
 
     async def handle_request(self, message: Message) -> Message:
         """Return the reply to `message`, or raise `RequestError`."""
@@ -184,6 +199,8 @@ class LedgerMirror:
             confirmed_hash=self.state.head_hash,
             location=self._location,
             leader_location_hash=self._leader_location_hash,
+            receipts=() if self._is_current else tuple(self._receipts.values()),
+            is_restored=self.state.is_restored,
         )
 
     def _check_epoch(self, epoch: int, min_epoch: int) -> None:
@@ -215,7 +232,7 @@ class LedgerMirror:
             has_caught_up = matched_length >= max(request.leader_length, self.state.length)
             if has_caught_up and request.accepted_incarnation == self._incarnation:
                 await self._become_current()
-                self.error = None
+                self._error = None
         if not request.entries:  # No confirmation waits for this reply.
             await self._chain.scrub_when_due()
         self._leader, self._leader_location_hash = request.coordinator, request.location_hash
@@ -239,7 +256,7 @@ class LedgerMirror:
             self.on_change()
 
     def _report_failure(self, code: str, error: Exception) -> RequestError:
-        if str(error) != self.error:
-            self.error = str(error)
+        if str(error) != self._error:
+            self._error = str(error)
             logger.error("The ledger mirror refuses a request: %s", error)
         return RequestError(code, str(error))

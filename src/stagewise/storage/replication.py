@@ -15,6 +15,7 @@ counts only after the others have stored its `Epoch`, because its predecessor ma
 import asyncio
 import contextlib
 import copy
+import math
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 
@@ -31,6 +32,7 @@ from stagewise.storage.log import MAX_BATCH_BYTES, Log
 from stagewise.storage.mirror import STALE_EPOCH_CODE
 from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum, create_quorums, has_moved
 from stagewise.storage.record_rules import validate_record
+from stagewise.storage.timed_log import HUNG_DISK_FACTOR, TimedLog
 from stagewise.storage.witnesses import GRACE_FACTOR, Witnesses
 from stagewise.transport.peers import Peers
 
@@ -39,6 +41,10 @@ RETRY_FACTOR = 0.1
 STEP_DOWN_FACTOR = 2.5
 """The intervals of heartbeats and retries, and the time without a majority or without etcd after
 which a leader steps down for a standby; all in units of `failover_seconds`."""
+ETCD_CHECK_FACTOR = 2.5
+"""The interval at which an idle leader checks etcd, in the same units."""
+LEASE_FACTOR = 0.9
+"""A mirror promises no epoch for `failover_seconds` after a request. Clocks differ in rate."""
 
 
 @dataclass
@@ -54,6 +60,8 @@ class _Follower:
     """Whether `incarnation` may become current."""
     min_peer_length: int
     """A reply counts toward the acceptance only if its mirror has this many entries."""
+    request_time: float = -math.inf
+    """When the last request that the mirror has answered was sent."""
     is_voter: bool = False
     is_current: bool = False
     matched_length: int = 0
@@ -81,6 +89,7 @@ class Replicator:
         election: ElectionResult,
         quorums: list[Quorum],
         witnesses: Witnesses,
+        local_log: TimedLog,
     ) -> None:
         """All `quorums` confirm the first record, and the last one confirms the others."""
         self._loop = asyncio.get_running_loop()
@@ -91,6 +100,7 @@ class Replicator:
         self._name = name
         self._peers = peers
         self._chain = chain
+        self._local_log = local_log
         self._shared_log = shared_log
         self._epoch = election.epoch
         self._quorums = quorums
@@ -105,6 +115,7 @@ class Replicator:
         """Increases when a restart is seen, which orders messages relative to that restart."""
         self._shared_log_error: str | None = None
         self._shared_append_time: float | None = None
+        self._conflicting_standbys: list[str] = []
         self._append_lock = asyncio.Lock()
         self._work_available = asyncio.Event()
         self._reply_received = asyncio.Event()
@@ -127,7 +138,10 @@ class Replicator:
         witnesses.is_leading = True
         self._start_task(self._scrub_log())
         self._start_task(self._consult_witnesses())
+        if shared_log is not None:
+            self._start_task(self._check_shared_log())
         if self._has_standby:
+            self._start_task(self._check_standbys())
             self._start_task(self._monitor_leadership())
 
     async def append(self, record: Record) -> None:
@@ -160,6 +174,9 @@ class Replicator:
         """Return why no record can be confirmed now, if that is the case."""
         if self._shared_log_error is not None:
             return self._shared_log_error
+        min_time = self._loop.time() - self._failover_seconds
+        if self._shared_append_time is not None and self._shared_append_time < min_time:
+            return "etcd has not stored the last record yet"
         return next(filter(None, map(self._describe_shortage, self._quorums)), None)
 
     def _describe_shortage(self, quorum: Quorum) -> str | None:
@@ -180,12 +197,18 @@ class Replicator:
             cause = quorum.describe_uncertainty(replies) or cause
         return f"{cause} ({'; '.join(problems.values())})"
 
-    def list_conflicts(self) -> tuple[str, ...]:
-        return tuple(
-            f"ledger conflict with {item.name}: {item.error}"
-            for item in self._followers
-            if item.has_conflict
+    def has_lease(self) -> bool:
+        """Return whether no other coordinator can have been elected yet."""
+        min_time = self._loop.time() - LEASE_FACTOR * self._failover_seconds
+        return not self._has_standby or self._has_majority(
+            lambda follower: follower.is_current and follower.request_time >= min_time
         )
+
+    def list_conflicts(self) -> tuple[str, ...]:
+        causes = {item.name: item.error for item in self._followers if item.has_conflict}
+        standby_cause = "it has another history. Stop it, delete its ledger.sqlite*, and start it"
+        causes |= dict.fromkeys(self._conflicting_standbys, standby_cause)
+        return tuple(f"ledger conflict with {name}: {cause}" for name, cause in causes.items())
 
     def _describe_problem(self, follower: _Follower) -> str | None:
         return self._describe_failure(follower) or (None if follower.is_current else "catching up")
@@ -266,6 +289,20 @@ class Replicator:
             await asyncio.sleep(HEARTBEAT_FACTOR * self._failover_seconds)
             await self._chain.scrub_when_due()
 
+    async def _check_shared_log(self) -> None:
+        """Without appends, nothing else notices an emptied etcd. The next election refills it."""
+        while True:
+            length = self._get_length()
+            await asyncio.sleep(ETCD_CHECK_FACTOR * self._failover_seconds)
+            is_idle = length == self._get_length()
+            if is_idle and await self._witnesses.has_etcd_confirmed_head() is False:
+                raise LeadershipLostError("etcd lacks the last confirmed record")
+
+    async def _check_standbys(self) -> None:
+        while True:
+            await asyncio.sleep(self._failover_seconds)
+            self._conflicting_standbys = await self._witnesses.find_conflicting_coordinators()
+
     async def _consult_witnesses(self) -> None:
         """Accept each restarted mirror for which the other mirrors' replies remain too few."""
         while True:
@@ -297,12 +334,15 @@ class Replicator:
             min_time = self._loop.time() - STEP_DOWN_FACTOR * self._failover_seconds
             if self._shared_append_time is not None and self._shared_append_time < min_time:
                 raise LeadershipLostError(self._shared_log_error or "etcd does not reply")
+            if delay := self._local_log.describe_delay(HUNG_DISK_FACTOR * self._failover_seconds):
+                raise LeadershipLostError(delay)
             if not self._has_majority(has_replied):
                 raise LeadershipLostError(self.get_stall_cause())
 
     async def _run_follower(self, follower: _Follower) -> None:
         while True:
             request, round_number = await self._create_request(follower), self._round
+            request_time = self._loop.time()
             try:
                 result = await self._peers.call(
                     follower.name, request, AppendResult, LEDGER_CHANNEL
@@ -317,6 +357,7 @@ class Replicator:
                 await asyncio.sleep(RETRY_FACTOR * self._failover_seconds)
                 continue
             follower.sent_confirmed_length = request.confirmed_length
+            follower.request_time = request_time
             self._process_result(follower, result, round_number)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(HEARTBEAT_FACTOR * self._failover_seconds):

@@ -15,6 +15,7 @@ from stagewise.protocol.base import RequestError
 from stagewise.protocol.storage import CoordinatorStatus, GetCoordinatorStatus
 from stagewise.storage.chain import Chain
 from stagewise.storage.entry import decode_checked, encode_checked
+from stagewise.storage.errors import LedgerConflictError
 from stagewise.storage.log import Log
 from stagewise.storage.machines import Locator
 from stagewise.storage.quorum import LEDGER_CHANNEL, MirrorReply, Quorum
@@ -148,6 +149,27 @@ class Witnesses:
             if (status.confirmed_epoch, status.confirmed_length) > position
         ]
 
+    async def find_conflicting_coordinators(self) -> list[str]:
+        """Return the standbys whose confirmed records contradict those of this leader."""
+        names = []
+        for name, status in sorted((await self.poll_coordinators()).items()):
+            with contextlib.suppress(LedgerConflictError):
+                if status.confirmed_epoch > self._chain.last_epoch or await self._chain.has_prefix(
+                    status.confirmed_length, status.confirmed_hash
+                ):
+                    continue
+            names.append(name)
+        return names
+
+    async def has_etcd_confirmed_head(self) -> bool | None:
+        """Return whether etcd has the last confirmed entry, or None if that cannot be checked."""
+        if self._shared_log is None or not self._chain.confirmed_length:
+            return None
+        head = await self._chain.read_entry(self._chain.confirmed_length - 1)
+        with contextlib.suppress(OSError):
+            return await self._shared_log.read(head.index, 1) == [head.data]
+        return None
+
     def _include_every_leader(self, others: Mapping[str, CoordinatorStatus]) -> bool:
         """Return whether no coordinator can have confirmed a record that the local log lacks."""
         counts = [item.topology.coordinator_count for item in self._chain.list_memberships()]
@@ -166,7 +188,7 @@ class Witnesses:
     ) -> set[str] | None:
         """Return the verifiers that fail together with etcd, or None if etcd is no witness."""
         recorded = [item.topology.etcd_addresses for item in self._chain.list_memberships()]
-        if not all(recorded) or not await self._has_etcd_confirmed_head():
+        if not all(recorded) or not await self.has_etcd_confirmed_head():
             return None
         if not (resolved := await self.resolve_etcd_addresses()):
             return None
@@ -181,14 +203,6 @@ class Witnesses:
             if status.is_current:
                 names -= quorums[-1].select_colocated(status.location.shares_machine)
         return names
-
-    async def _has_etcd_confirmed_head(self) -> bool:
-        if self._shared_log is None or not self._chain.confirmed_length:
-            return False
-        head = await self._chain.read_entry(self._chain.confirmed_length - 1)
-        with contextlib.suppress(OSError):
-            return await self._shared_log.read(head.index, 1) == [head.data]
-        return False
 
 
 def _find_coordinator_dependencies(

@@ -180,6 +180,11 @@ class Connection:
         """Return memory, possibly none, in which the next chunk can be received without a copy."""
         return self._parser.get_receive_buffer()
 
+    def send_keepalive(self) -> None:
+        """Send an empty frame. A machine that has rebooted answers it with a reset."""
+        if not self.is_closed:
+            self._write_frame([encode_control_frame(FrameKind.KEEPALIVE)])
+
     def receive_bytes(self, chunk: bytes | memoryview) -> None:
         """Dispatch every message that `chunk` completes."""
         if self.close_reason is not None:
@@ -318,7 +323,7 @@ class Connection:
         elif self.is_anonymous and self._tick_count >= MAX_ANONYMOUS_TICKS:
             self.close(f"the peer did not authenticate in {self._tick_count * TICK_SECONDS:g} s")
         elif self.sent_byte_count == sent:
-            self._write_frame([encode_control_frame(FrameKind.KEEPALIVE)])
+            self.send_keepalive()
 
 
 def _fail_future(future: asyncio.Future[Any], error: Exception) -> None:

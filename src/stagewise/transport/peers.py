@@ -124,6 +124,10 @@ class Peers:
         if error is not None:
             _fail_waiters(waiters, str(error))
             return
+        # If the peer has rebooted, a call on another channel waits on a dead connection.
+        for (name, _), connection in list(self._connections.items()):
+            if name == key[0]:
+                connection.send_keepalive()
         self._connections[key] = task.result()
         for waiter in waiters:
             if not waiter.done():

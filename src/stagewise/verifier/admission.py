@@ -16,11 +16,13 @@ from stagewise.protocol.worker import (
     Challenge,
     Hello,
     Join,
+    LedgerReceipt,
     Ready,
     create_join_statement,
 )
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import LedgerMirror
+from stagewise.storage.receipts import create_receipt, open_receipt
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.identity import is_signature_valid
@@ -33,6 +35,7 @@ ADMITTED_MAX_FRAME_BYTES = 8192
 JOIN_TIMEOUT_SECONDS = 30.0
 # Between `Join` and `Ready`, a new worker allocates its stage and tests its device.
 READY_TIMEOUT_SECONDS = 600.0
+RECEIPT_INTERVAL_SECONDS = 1.0
 
 
 class Admissions:
@@ -54,6 +57,8 @@ class Admissions:
         self._mirror = mirror
         self._stages = stages
         self._admitted: dict[int, Connection] = {}
+        self._sent_receipts: dict[Connection, bytes] = {}
+        """The last one that each served worker got."""
         self.applications: dict[str, Application] = {}
         """By invitation ID. The coordinator collects these when it polls."""
 
@@ -101,10 +106,24 @@ class Admissions:
 
         connection.handler = handle_message
 
+    async def send_receipts(self) -> None:
+        """Keep the receipts of the served workers up to date, until cancelled."""
+        while True:
+            await asyncio.sleep(RECEIPT_INTERVAL_SECONDS)
+            receipt = create_receipt(self._run_secret, self._mirror.state)
+            for connection, sent_receipt in list(self._sent_receipts.items()):
+                if connection.is_closed:
+                    del self._sent_receipts[connection]
+                elif receipt != sent_receipt:
+                    connection.notify(LedgerReceipt(receipt))
+                    self._sent_receipts[connection] = receipt
+
     async def _authenticate_worker(self, request: Join, nonce: bytes) -> WorkerIdentity:
         statement = create_join_statement(self._name, nonce)
         if not is_signature_valid(request.public_key, statement, request.signature):
             raise RequestError("invalid_signature", "the signature does not match the public key")
+        if (position := open_receipt(self._run_secret, request.receipt)) is not None:
+            self._mirror.add_receipt(position)
         async with asyncio.timeout(JOIN_TIMEOUT_SECONDS):
             await self._mirror.wait_until_current()
             while not self._mirror.state.placements:
@@ -187,6 +206,7 @@ class Admissions:
         if settings_hash != self._mirror.state.settings_hash:
             raise RequestError("unavailable", "the settings have changed since the admission")
         hosted.stage.workers.add_worker(identity.worker_id, connection, declared)
+        self._sent_receipts[connection] = b""
         return Done()
 
 

@@ -108,6 +108,7 @@ class Verifier:
             async with self._group:
                 self._group.create_task(self._scrub_disk())
                 self._group.create_task(self._prober.run())
+                self._group.create_task(self._admissions.send_receipts())
                 await self._check_resources()  # An export needs the capacity, and no leader.
                 # An old ledger could assign stages that have moved, and admit evicted workers.
                 await self._mirror.wait_until_current()

@@ -55,6 +55,8 @@ class Joiner:
         )
         self._lost_owner: str | None = None
         self.last_error: str | None = None
+        self.receipt = b""
+        """The content of the latest `LedgerReceipt`."""
 
     async def join_owner(self, first_choice: str | None) -> tuple[Connection, Admission]:
         """Retry until the owner admits the worker. Raise `WorkerError` on a permanent refusal.
@@ -138,6 +140,7 @@ class Joiner:
                 self._lost_owner,
                 wait_seconds,
                 self._is_enrolled,
+                receipt=self.receipt,
             )
             admission = await connection.call(request, Admission)
             if admission.eviction is not None:

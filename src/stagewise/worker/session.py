@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Sequence
 
 from stagewise.protocol.base import Done, Message, RequestError
-from stagewise.protocol.worker import Drain, Progress, ShareLimit, WeightsChunk
+from stagewise.protocol.worker import Drain, LedgerReceipt, Progress, ShareLimit, WeightsChunk
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.worker.costs import count_flops
@@ -55,6 +55,7 @@ class Session:
         self._leaderless_count = 0
         self._declared_share_size = engine.max_share_size
         self._failure: WorkerError | None = None
+        self._receipt = b""
         engine.forget_attempts()
         connection.handler = self._accept_request
 
@@ -73,6 +74,7 @@ class Session:
             self._has_requests.set()
             # The executor is not thread-safe, so its call must end before the next session.
             await executing
+        joiner.receipt = self._receipt or joiner.receipt
         if self._failure is not None:
             raise self._failure
         return next_owner
@@ -91,6 +93,9 @@ class Session:
             self._progress.accepted_count = message.accepted_count
             self._progress.audited_count = message.audited_count
             self._leaderless_count = 0 if message.has_leader else self._leaderless_count + 1
+            return None
+        if isinstance(message, LedgerReceipt):
+            self._receipt = message.content
             return None
         if isinstance(message, WeightsChunk):
             self._progress.downloaded_bytes = message.offset + len(message.content)

@@ -27,7 +27,7 @@ from stagewise.testing.simulator.network import FakeNetwork
 from stagewise.testing.simulator.scenario import Scenario
 from stagewise.transport.identity import SECRET_BYTES, Credentials, WorkerKey
 from stagewise.transport.invitation import Invitation, create_invitation
-from stagewise.transport.peers import Peers
+from stagewise.transport.peers import Peers, get_node_addresses, parse_address
 from stagewise.verifier.node import run_verifier
 from stagewise.worker.errors import EvictedError, WorkerError
 from stagewise.worker.node import run_worker
@@ -66,6 +66,9 @@ class Cluster:
             for index in range(config.model.stage_count)
         ]
         self.trusted_machines = [*self.coordinators, *self.verifiers]
+        addresses = get_node_addresses(config.cluster)
+        self.hosts = {name: parse_address(address)[0] for name, address in addresses.items()}
+        """By trusted node. Nodes with one host have separate fake disks, which count as one."""
         self.file_configs = {machine.name: config for machine in self.trusted_machines}
         """The run file that each node reads at its next start."""
         self._operator_request: Message | None = None

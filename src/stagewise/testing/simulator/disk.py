@@ -62,6 +62,8 @@ class FakeDisk:
         self.size_bytes = UNLIMITED_BYTES
         self.is_full = False
         self.is_log_writable = True
+        self.suspended_log_operations: list[Callable[[], None]] | None = None
+        """While the log hangs, the functions that start its waiting operations."""
         self.restore_image(DiskImage())
 
     def get_durable_image(self) -> DiskImage:
@@ -77,6 +79,14 @@ class FakeDisk:
         for name in [*self.files, *self.durable_files]:
             if posixpath.dirname(name) == directory:
                 self._sync_entry(name)
+
+    def suspend_log(self) -> None:
+        self.suspended_log_operations = []
+
+    def resume_log(self) -> None:
+        operations, self.suspended_log_operations = self.suspended_log_operations or [], None
+        for start_operation in operations:
+            start_operation()
 
     def sync_log(self) -> None:
         del self.log_versions[:-1]
@@ -145,15 +155,18 @@ class _DiskClient:
         return start_time + self._world.draw_delay(self._disk.latency_seconds)
 
     def _submit_operation(
-        self, end_time: float, operation: Callable[[], Result]
+        self,
+        end_time: float,
+        operation: Callable[[], Result],
+        future: asyncio.Future[Result] | None = None,
     ) -> asyncio.Future[Result]:
         def complete_operation() -> None:
             if self._process.is_alive:
-                self._world.complete_operation(future, operation)
+                self._world.complete_operation(result, operation)
 
-        future: asyncio.Future[Result] = self._world.loop.create_future()
+        result = future or self._world.loop.create_future()
         self._world.schedule(end_time, complete_operation)
-        return future
+        return result
 
 
 class FakeFiles(_DiskClient):
@@ -252,8 +265,16 @@ class FakeLocalLog(_DiskClient):
         """The fake holds no resources."""
 
     def _run_operation(self, operation: Callable[[], Any]) -> asyncio.Future[Any]:
-        self._end_time = self._draw_end_time(max(self._end_time, self._world.loop.now))
-        return self._submit_operation(self._end_time, operation)
+        def start_operation() -> None:
+            self._end_time = self._draw_end_time(max(self._end_time, self._world.loop.now))
+            self._submit_operation(self._end_time, operation, future)
+
+        future: asyncio.Future[Any] = self._world.loop.create_future()
+        if self._disk.suspended_log_operations is None:
+            start_operation()
+        else:
+            self._disk.suspended_log_operations.append(start_operation)
+        return future
 
     def _get_image(self) -> LogImage:
         if self._disk.log_versions[-1].is_unreadable:

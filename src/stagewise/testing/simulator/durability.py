@@ -25,16 +25,16 @@ class DurabilityChecker:
         self._timeline = timeline
         self._commits: list[Commit] = []
         self._encoded_records: list[bytes] = []
-        self._lost_machine: Machine | None = None
+        self._lost_machines: tuple[Machine, ...] = ()
         self._loss_commit_count = 0
 
     @property
     def is_repaired(self) -> bool:
         """Whether the guarantees cover the loss of one more trusted disk."""
-        return self._lost_machine is None and bool(self._commits)
+        return not self._lost_machines and bool(self._commits)
 
-    def note_disk_loss(self, machine: Machine) -> None:
-        self._lost_machine, self._loss_commit_count = machine, len(self._commits)
+    def note_disk_loss(self, *machines: Machine) -> None:
+        self._lost_machines, self._loss_commit_count = machines, len(self._commits)
 
     def add_record(self, record: Record) -> None:
         """Check a record at the time of its first report."""
@@ -49,14 +49,15 @@ class DurabilityChecker:
 
     def check_copies(self) -> None:
         """Check the latest record, and the weights and detector state of every stage."""
-        lost = self._lost_machine
+        lost = self._lost_machines
         # The second commit after a loss is the first that cannot have relied on the lost disk.
-        if lost is not None and len(self._commits) >= self._loss_commit_count + 2:
+        if lost and len(self._commits) >= self._loss_commit_count + 2:
             second_commit = msgspec.msgpack.encode(self._commits[self._loss_commit_count + 1])
             records = enumerate(self._encoded_records[: self._encoded_records.index(second_commit)])
-            if all(_has_record(lost, *item) for item in records) and not self._find_shortage(2):
-                self._lost_machine = None
-        if shortage := self._find_shortage(2 if self._lost_machine is None else 1):
+            is_refilled = all(_has_record(machine, *item) for item in records for machine in lost)
+            if is_refilled and not self._find_shortage(2):
+                self._lost_machines = ()
+        if shortage := self._find_shortage(1 if self._lost_machines else 2):
             raise ViolationError("P2", shortage)
 
     def rebuild_states(self) -> list[StageState]:
@@ -86,16 +87,16 @@ class DurabilityChecker:
         return [stage.snapshot, *filter(None, updates)]
 
     def _find_shortage(self, required_count: int) -> str | None:
-        machines = self._cluster.trusted_machines
+        machines, hosts = self._cluster.trusted_machines, self._cluster.hosts
         if len(self._encoded_records) > 1:  # `Genesis` starts on one machine.
             index, record = len(self._encoded_records) - 1, self._encoded_records[-1]
             holders = [machine.name for machine in machines if _has_record(machine, index, record)]
-            if len(holders) < required_count:
+            if len({hosts[name] for name in holders}) < required_count:
                 return f"the last reported record is durable only on {holders}"
         for stage_index, detector_id in enumerate(self.detector_ids):
             for blob_id in filter(None, [*self._list_state_blobs(stage_index), detector_id]):
                 holders = [machine.name for machine in _find_holders(machines, blob_id)]
-                if len(holders) < required_count:
+                if len({hosts[name] for name in holders}) < required_count:
                     return f"blob {blob_id} of stage {stage_index} is durable only on {holders}"
         return None
 

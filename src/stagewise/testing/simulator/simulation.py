@@ -25,7 +25,7 @@ from stagewise.testing.simulator.faults import Fault, FaultInjector, Heal
 from stagewise.testing.simulator.loop import Process, get_current_process
 from stagewise.testing.simulator.machine import Machine
 from stagewise.testing.simulator.network import FakeNetwork
-from stagewise.testing.simulator.scenario import create_scenario
+from stagewise.testing.simulator.scenario import Scenario, create_scenario
 from stagewise.testing.simulator.world import ViolationError, World
 
 logger = logging.getLogger(__name__)
@@ -69,7 +69,7 @@ class Simulation:
 
     def __init__(self, seed: int) -> None:
         self.world = world = World(seed)
-        self.scenario = create_scenario(world.random)
+        self.scenario = self.draw_scenario()
         sampler = Sampler(self.scenario.config)
         self.cluster = Cluster(FakeNetwork(world, self._check_message), self.scenario, sampler)
         self.cluster.on_record = self._check_record
@@ -82,6 +82,9 @@ class Simulation:
         """A slow machine's delay, or a delayed restart, outlasts the healing of its fault."""
         self._trace = blake3()
         self._counts: Counter[str] = Counter()
+
+    def draw_scenario(self) -> Scenario:
+        return create_scenario(self.world.random)
 
     def run(self) -> SimulationResult:
         logger.info("%s", self.scenario.describe())

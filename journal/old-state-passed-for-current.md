@@ -1,0 +1,25 @@
+# Commands presented an old, deleted or unconfirmed state as current
+
+Found by independent model testers of the ledger, of operations and of recovery, on real processes.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `status` said step 4 while the run was at 134, and `rollback` refused a retained step. | A cut-off standby answered first, and the command waited only 0.25 s for the leader. | A reply that is not current never ends the wait for the others. |
+| A replaced leader said `paused` and current, after its successor had confirmed `resume`. | A leader was current until it stepped down. | It is current only while a quorum has answered a request from within `failover_seconds`, during which they promise no other epoch. |
+| `export --step 20` returned weights that a rollback had deleted. | `--step` skipped the quorum check, as if a step number always had the same weights. | It needs a certain ledger, or `--allow-outdated`. |
+| Copies of `nodes/` gave step 20 of 60 as the last. | Files in the run directory counted as the nodes' disks. | `status` says "at least", and other commands warn. A command that sees a later state records it beside the copies, which are then refused. |
+| With etcd down, `backup` had one step more than a later `status`. | A quorum of mirrors passed for a confirmation. | The reader asks the leader whether it still waits for that entry. |
+| After a restore that missed one verifier, `status` blamed two other nodes. A missed standby went unreported, or filled etcd with the lost history. | The coordinator copied the longest log, and named only itself and the first other node. Nothing checked standbys. | A conflict lists both sides. The leader checks the standbys' heads, and a candidate writes to etcd only after it has checked the mirrors'. |
+
+Refusing copied directories altogether was rejected, because they are the documented way to read a stopped run. If the run
+continues and no command in that directory sees it, only the warning remains.
+
+## Cost
+
+`export --step` and `evaluate --step` need `--allow-outdated` if too few verifiers answer. Without a current leader, `status`
+waits up to 5 s for a silent coordinator.
+
+## Tests
+
+`tests/deployment/test_outdated_answers.py`, `tests/storage/test_leadership_reports.py`, and
+`check_sole_verifier_with_an_old_disk`.

@@ -1,0 +1,72 @@
+"""No cut-off coordinator, copied directory or unconfirmed entry passes for the current state."""
+
+import asyncio
+import dataclasses
+import shutil
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from stagewise.config import ClusterConfig, RunConfig
+from stagewise.coordinator.status import create_run_status
+from stagewise.deployment.control import _call_coordinators
+from stagewise.deployment.quorum_read import LedgerView
+from stagewise.protocol.status import GetStatus, RunStatus
+from stagewise.protocol.storage import CoordinatorStatus, LedgerPosition
+from stagewise.protocol.topology import NodeLocation
+from stagewise.storage.ledger_state import LedgerState
+from tests.cluster import invoke_command
+from tests.deployment.machines import Machines
+from tests.deployment.test_quorum_read import RECORDS, create_copy
+
+CLUSTER = ClusterConfig(coordinators=("c:1",), verifiers=("a:1", "b:1"))
+
+
+@pytest.mark.parametrize("first_state", ["stalled", "paused"])
+def test_distant_leader_is_preferred_to_a_cut_off_coordinator(first_state):
+    expected = create_run_status(LedgerState(), RunConfig(), "stalled", 0.0)
+
+    async def call(name, *_):
+        if name == "near":
+            return replace(expected, state=first_state, is_current=False)
+        await asyncio.sleep(0.5)
+        return expected
+
+    peers, names = SimpleNamespace(call=call, close=lambda: None), ["near", "far"]
+    assert asyncio.run(_call_coordinators(peers, names, GetStatus(), RunStatus, 60)) is expected
+
+
+@pytest.mark.parametrize("confirmed_length", [4, 5])
+def test_entry_on_every_mirror_counts_only_if_its_running_leader_confirmed_it(confirmed_length):
+    copies = [create_copy(RECORDS, f"verifier-{index}", 4, 5) for index in range(2)]
+    leader = CoordinatorStatus(NodeLocation(()), True, True, (), 1, 1, confirmed_length, "")
+    with asyncio.Runner() as runner:
+        state = LedgerView(runner, CLUSTER, copies, {}, leader).get_current_state()
+    assert state.length == confirmed_length
+
+
+def test_workers_receipt_shows_that_all_copies_are_old():
+    copies = [create_copy(RECORDS, f"verifier-{index}", 4, 4) for index in range(2)]
+    copies[0] = dataclasses.replace(copies[0], receipts=(LedgerPosition(0, 1, 5, 0),))
+    with asyncio.Runner() as runner:
+        assert "later records" in LedgerView(runner, CLUSTER, copies, {}).describe_uncertainty()
+
+
+def test_copied_directories_are_a_lower_bound(tmp_path):
+    with Machines(tmp_path, 2) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"])
+        machines.kill_nodes()
+        for name in machines.names:
+            shutil.copytree(tmp_path / name / "nodes" / name, machines.operator / "nodes" / name)
+        status = machines.get_status()
+        assert not status["is_current"] and "were copied" in str(status["warnings"])
+        invoke_command("backup", machines.operator, "-o", tmp_path / "first")
+        machines.start_nodes()
+        machines.wait_for_status(lambda status: status["leader_unix_time"])
+        invoke_command("init", machines.operator)
+        machines.kill_nodes()
+        arguments = ("backup", machines.operator, "-o", tmp_path / "second")
+        assert "later records" in invoke_command(*arguments, expected_status=1)
+        invoke_command(*arguments, "--allow-outdated")

@@ -1,0 +1,51 @@
+"""What a coordinator claims about its leadership and about conflicts. All times are virtual."""
+
+from stagewise.protocol.records import Epoch, Pause
+from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
+from stagewise.storage.entry import encode_checked
+from tests.storage.records import GENESIS, encode_records
+from tests.storage.test_replication import get_stall_cause, start_cluster, use_virtual_time
+
+LOST_HISTORY = list(encode_records([GENESIS, Epoch(1, "coordinator-0"), *[Pause(True)] * 200]))
+
+
+def store_lost_history(log):
+    log.entries = list(LOST_HISTORY)
+    log.metadata[CONFIRMED_LENGTH_KEY] = encode_checked(len(LOST_HISTORY))
+
+
+@use_virtual_time
+async def test_lease_ends_before_a_successor_is_elected():
+    cluster = await start_cluster(3, 2)
+    old_name, old_leader = cluster.leader, cluster.nodes[cluster.leader]
+    assert old_leader.has_lease()
+    cluster.isolate_node(old_name)
+    await cluster.wait_until(lambda: not old_leader.has_lease())
+    assert {cluster.nodes[name]._promise.epoch for name in cluster.verifiers} == {1}
+    await cluster.wait_until(lambda: cluster.leader != old_name)
+
+
+@use_virtual_time
+async def test_leader_names_a_standby_with_another_history():
+    cluster = await start_cluster(3, 2)
+    cluster.erase("coordinator-1")
+    store_lost_history(cluster.logs["coordinator-1"])
+    cluster.start()
+    leader = cluster.nodes["coordinator-0"]
+    await cluster.wait_until(lambda: "conflict with coordinator-1" in str(leader.list_conflicts()))
+    cluster.erase("coordinator-1")
+    cluster.start()
+    await cluster.wait_until(lambda: not leader.list_conflicts())
+
+
+@use_virtual_time
+async def test_conflict_names_the_mirror_whose_history_the_coordinator_has():
+    cluster = await start_cluster(3)
+    cluster.crash_node()
+    cluster.erase("coordinator-0", "verifier-1", "verifier-2")
+    for name in ("coordinator-0", "verifier-2"):
+        store_lost_history(cluster.logs[name])
+    cluster.unchecked_names.add("verifier-2")
+    cluster.start()
+    await cluster.assert_stalled()
+    assert "on coordinator-0, verifier-2, and another on verifier-0" in get_stall_cause(cluster)

@@ -1,0 +1,94 @@
+"""After the loss of two disks, other nodes show that records are missing. Times are virtual."""
+
+import pytest
+
+from stagewise.protocol.records import Epoch, Pause, Restore
+from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.receipts import (
+    create_receipt,
+    find_later_position,
+    get_position,
+    open_receipt,
+)
+from tests.storage.records import GENESIS
+from tests.storage.test_replication import get_stall_cause, use_virtual_time
+from tests.storage.test_shared_machines import list_nodes, restore_old_disks, start_on_machines
+
+SECRET = bytes(32)
+
+
+def create_state(*records):
+    state = LedgerState()
+    for record in (GENESIS, *records):
+        state.apply(record)
+    return state
+
+
+async def lose_both_holders():
+    """Return a stopped cluster with an old and an empty disk, its last position, and that disk."""
+    cluster = await start_on_machines("abc", "a")
+    ledger = cluster.nodes["coordinator-0"]
+    await restore_old_disks(cluster, "a", "b")
+    disk = cluster.copy_disk("verifier-2")
+    cluster.erase("verifier-2")
+    return cluster, get_position(ledger.state), disk
+
+
+def test_receipt_cannot_be_forged():
+    state = create_state(Epoch(1, "coordinator-0"))
+    receipt = create_receipt(SECRET, state)
+    assert open_receipt(SECRET, receipt) == get_position(state)
+    assert open_receipt(b"another run", receipt) is None
+    for index, value in enumerate(receipt):
+        assert open_receipt(SECRET, receipt[:index]) is None
+        changed = receipt[:index] + bytes([value ^ 1]) + receipt[index + 1 :]
+        assert open_receipt(SECRET, changed) is None
+
+
+def test_receipt_of_another_history_blocks_no_run():
+    backup = Epoch(1, "coordinator-0")
+    states = [
+        create_state(backup, *[Pause(True)] * 9),
+        create_state(backup, Restore(0.0)),
+        create_state(backup, Restore(0.0), Epoch(10**9, "coordinator-0")),
+        create_state(backup, Restore(0.0), Epoch(10**8, "coordinator-0")),
+    ]
+    positions = list(map(get_position, states))
+    for state in states:
+        assert find_later_position(positions, state, state.epoch, state.length) is None
+    assert find_later_position(positions[2:], create_state(), 0, 1) is not None
+
+
+@use_virtual_time
+async def test_receipt_blocks_the_election_until_the_latest_disk_returns():
+    cluster, position, disk = await lose_both_holders()
+    cluster.start()
+    await cluster.assert_stalled(2)
+    cluster.nodes["verifier-1"].add_receipt(position)
+    await cluster.assert_stalled()
+    assert f"proof that the ledger had {position.length} records" in get_stall_cause(cluster)
+    cluster.crash_node("verifier-2")
+    cluster.logs["verifier-2"] = disk
+    cluster.start()
+    await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_lagging_standby_leaves_the_lead_to_the_only_complete_log():
+    cluster = await start_on_machines("abc", "eb")
+    await restore_old_disks(cluster, "a", "b")
+    cluster.erase("verifier-2")
+    cluster.cut_links = {("coordinator-0", name) for name in cluster.verifiers}
+    cluster.start(*list_nodes(cluster, "abce"))
+    await cluster.assert_stalled()
+    assert "confirmed on coordinator-0" in get_stall_cause(cluster, "coordinator-1")
+    cluster.cut_links.clear()
+    await cluster.check_convergence()
+
+
+@pytest.mark.xfail(strict=True, reason="without any evidence, two lost disks look like one")
+@use_virtual_time
+async def test_old_and_empty_disk_are_noticed_without_a_worker():
+    cluster, _, _ = await lose_both_holders()
+    cluster.start()
+    await cluster.assert_stalled()
