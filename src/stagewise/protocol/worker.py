@@ -14,7 +14,7 @@ from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import AttemptId, Evidence
 
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 5
 MAX_NAME_LENGTH = 64
 MAX_RECEIPT_BYTES = 128
 MAX_DOWNLOAD_RATE = 2**31 - 1
