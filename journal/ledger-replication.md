@@ -78,6 +78,8 @@ mirrors in one process, and 54 ms on tmpfs: that figure is the interpreter lock,
 
 ## The stall of a bare majority
 
+[Witnesses](run-file-made-a-complete-copy.md) later replaced the rules of this section, and do ask the standbys.
+
 With an odd number of verifiers and no etcd, a bare majority waited without limit after one of them
 restarted, if there were standbys or if the coordinator shared a verifier's host. We tried to remove
 the wait. Take verifiers A, B and C, with C down and B restarted.

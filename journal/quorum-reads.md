@@ -28,7 +28,8 @@ A majority takes precedence over the coordinator's log. In the other order, an e
 verifiers of a killed run could give one more step than a later export from its files.
 
 Running verifiers take precedence over files. Files that were copied into the operator's directory
-for an export would otherwise pass for current for the rest of the run.
+for an export would otherwise pass for current for the rest of the run. Later finds added
+[machines](copies-on-one-machine.md) and [further checks](old-state-passed-for-current.md) to these rules.
 
 ## One ledger for each run
 

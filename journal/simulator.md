@@ -120,6 +120,4 @@ With the corrected checks on `89edf4f`, these seven seeds pass, and the two with
 | `417b70f`, which merges consecutive strikes | 2,000 | Seed 11089, below. The strike rule had to accept merges first: 15 of 500 seeds failed it, and now pass. |
 | `efe1236`, the release | 10,005 | None |
 
-Seed 11089 is not fixed. A verifier lost power three times in 4 s, and its mirror rejoined 10.4 s after its last start,
-which exceeds the check's 40 attempts. Steps committed meanwhile, and the seed passes with a limit of 400. The leader
-probably waited for a timeout on a dead connection.
+Seed 11089 is in [its own entry](dead-connection-after-reboots.md): the leader waited on a dead connection.
