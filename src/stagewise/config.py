@@ -112,6 +112,9 @@ class DataConfig(Section, frozen=True, kw_only=True):
     validation_fraction: Fraction = 0.02
     revision: NonNegativeInt = 0
     """Increase it to change the data of a run that has started. Any other change is refused."""
+    reader_version: Literal[1, 2] = 2
+    """1 keeps the samples of a run that began before release 0.5.0: a directory of text holds out
+    its last files, and rows keep their carriage returns."""
 
 
 class SchedulingConfig(Section, frozen=True, kw_only=True):

@@ -123,6 +123,7 @@ class Leader:
         while True:
             await self._wait_until_ready()
             state, training = self._ledger.state, self._config.training
+            self._sampler.follow_periods(state.data_periods)
             uplink = compute_typical_uplink(self._list_stage_reports())
             plan = self._window.plan_attempt(state, self._config, uplink)
             context = (self._host, self._config, self._ledger, self._peers, self._health)

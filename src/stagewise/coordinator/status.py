@@ -49,6 +49,7 @@ def create_run_status(
     remaining_count = max(0, target_step_count - ledger.committed_step_count)
     step = min(ledger.committed_step_count, target_step_count - 1)
     step_seconds = estimate_step_seconds(ledger.recent_steps)
+    resumed_steps = [item for item in ledger.recent_steps if item.step >= ledger.resumed_step]
     return RunStatus(
         run_id=ledger.run_id,
         state=run_state,
@@ -57,7 +58,7 @@ def create_run_status(
         committed_step_count=ledger.committed_step_count,
         target_step_count=target_step_count,
         refused_attempt_count=ledger.refusal_count,
-        goodput=estimate_goodput(ledger.recent_steps, run_state, unix_time),
+        goodput=estimate_goodput(resumed_steps, run_state, unix_time),
         stalls=tuple(stalls),
         stages=tuple(stages),
         workers=tuple(workers),
@@ -130,5 +131,5 @@ def _create_stage_status(
         live_worker_count=sum(state not in ("offline", "evicted") for state in states),
         active_worker_count=states.count("active"),
         stall_cause=stall_cause,
-        audit_count=sum(worker.audited_microbatch_count for worker in workers),
+        audit_count=ledger.stage_audit_counts.get(stage_index, 0),
     )

@@ -1,6 +1,9 @@
 """Checks a run's data completely before the run starts, and finds the run's tokenizer."""
 
+import contextlib
+
 from stagewise.config import RunConfig
+from stagewise.data.directory_contents import check_omitted_documents
 from stagewise.data.errors import DataError
 from stagewise.data.preparation import read_metadata
 from stagewise.data.sampler import Sampler, check_token_range
@@ -14,17 +17,21 @@ from stagewise.data.tokenizer import (
 )
 
 SCAN_TOKEN_COUNT = 1 << 20
+SAME_TOKENIZER_ADVICE = "Tokenize every source with the same `stagewise prepare-data --tokenizer`."
 
 
 def check_data(config: RunConfig) -> Sampler:
     """Returns the sampler. Raises `DataError` for any problem that the run would meet later.
 
     Token files without metadata are scanned in full, so this is for the creation of a run. A
-    restarting coordinator needs only the constant-time checks of `Sampler`.
+    restarting coordinator needs only the checks of `Sampler`.
     """
     sampler = Sampler(config)
     shards = [shard for source in sampler.sources for shard in source.shards]
     _check_tokenizers(config, shards)
+    for source in config.data.sources if config.data.reader_version > 1 else ():
+        if token_files := find_token_files(source.path):
+            check_omitted_documents(source.path, token_files)
     for shard in shards:
         if shard.metadata is None:
             for start in range(0, len(shard.tokens), SCAN_TOKEN_COUNT):
@@ -43,6 +50,40 @@ def find_run_tokenizer(config: RunConfig) -> Tokenizer | None:
     return None if token_files else ByteTokenizer()
 
 
+def match_data_tokenizer(config: RunConfig, tokenizer: Tokenizer) -> list[int]:
+    """Returns the end tokens of the data. Raises `DataError` if another tokenizer encoded it.
+
+    Sources that have been deleted are ignored.
+    """
+    end_token_ids: dict[int, None] = {}
+    for source in config.data.sources:
+        token_files = []
+        with contextlib.suppress(DataError):
+            token_files = find_token_files(source.path)
+        for metadata in filter(None, map(read_metadata, token_files)):
+            has_added_tokens = metadata.added_tokens.items() <= tokenizer.added_tokens.items()
+            if metadata.tokenizer_fingerprint != tokenizer.fingerprint or not has_added_tokens:
+                raise DataError(
+                    f"the tokenizer {tokenizer.name} has another vocabulary than the one that "
+                    f"encoded {source.path}. Give the original one with --tokenizer."
+                )
+            end_token_ids[metadata.end_token_id] = None
+    return list(end_token_ids) or [tokenizer.end_token_id]
+
+
+def _check_added_tokens(tables: dict[str, dict[int, str]]) -> None:
+    """`tables` has the added tokens by the name of their shard or tokenizer."""
+    meanings: dict[int, tuple[str, str]] = {}
+    for name, added_tokens in tables.items():
+        for token_id, text in added_tokens.items():
+            first_name, first_text = meanings.setdefault(token_id, (name, text))
+            if first_text != text:
+                raise DataError(
+                    f"token ID {token_id} is {first_text!r} in {first_name}, but {text!r} in "
+                    f"{name}. {SAME_TOKENIZER_ADVICE}"
+                )
+
+
 def _check_tokenizers(config: RunConfig, shards: list[Shard]) -> None:
     """Refuses a run in which one token ID would have two meanings."""
     descriptions: dict[str, str] = {}
@@ -59,7 +100,7 @@ def _check_tokenizers(config: RunConfig, shards: list[Shard]) -> None:
     if BYTES_NAME in descriptions and unidentified and not is_byte_model:
         descriptions["unknown"] = f"{unidentified[0]} has a larger vocabulary"
     if len(descriptions) > 1:
-        raise DataError(
-            f"{', but '.join(list(descriptions.values())[:2])}. Tokenize every source with the "
-            "same `stagewise prepare-data --tokenizer`."
-        )
+        conflict = ", but ".join(list(descriptions.values())[:2])
+        raise DataError(f"{conflict}. {SAME_TOKENIZER_ADVICE}")
+    tables = {shard.name: shard.metadata.added_tokens for shard in shards if shard.metadata}
+    _check_added_tokens({"model.checkpoint": tokenizer.added_tokens if tokenizer else {}} | tables)

@@ -5,8 +5,8 @@ documents are cut into fragments, because a tokenizer needs far more memory than
 """
 
 import bz2
+import contextlib
 import functools
-import glob
 import gzip
 import io
 import json
@@ -17,25 +17,28 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from types import ModuleType
-from typing import IO, Any, NamedTuple
+from typing import IO, NamedTuple
 
 from stagewise.data.errors import DataError
+from stagewise.data.multi_stream import DecompressorFactory, MultiStreamReader
+from stagewise.data.paths import (
+    COMPRESSION_SUFFIXES,
+    FORMATS_BY_SUFFIX,
+    expand_path,
+    get_format_suffix,
+)
 
 FRAGMENT_LENGTH = 1 << 14
 MAX_FRAGMENT_LENGTH = 1 << 22
 MAX_LINE_LENGTH = 1 << 28
-FORMATS_BY_SUFFIX = {
-    ".txt": "text",
-    ".jsonl": "jsonl",
-    ".ndjson": "jsonl",
-    ".json": "jsonl",
-    ".parquet": "parquet",
-}
 UNSUPPORTED_SUFFIXES = (
     *(".csv", ".tsv", ".xlsx", ".docx", ".pdf", ".arrow", ".zip", ".tar"),
-    *(".bin", ".npy", ".npz", ".pt", ".safetensors", ".h5", ".pkl"),
+    *(".bin", ".npy", ".npz", ".pt", ".safetensors", ".h5", ".pkl", ".ds"),
 )
-COMPRESSION_SUFFIXES = (".gz", ".bz2", ".xz", ".zst")
+DECOMPRESSORS: dict[str, DecompressorFactory] = {
+    ".bz2": bz2.BZ2Decompressor,
+    ".xz": lzma.LZMADecompressor,
+}
 
 BoundaryFinder = Callable[[str, int, int], int | None]
 """See `Tokenizer.find_boundary`."""
@@ -57,18 +60,8 @@ class ReadOptions:
     """`text`, `jsonl` or `parquet`. Default: by suffix, and `text` for an unknown suffix."""
     field: str = "text"
     encoding: str = "utf-8-sig"
-
-
-def expand_path(path: str) -> list[Path]:
-    """Returns a file, the matches of a glob pattern, or the non-hidden files below a directory."""
-    location = Path(os.path.expanduser(path))
-    if location.is_file():
-        return [location]
-    pattern = f"{glob.escape(str(location))}/**" if location.is_dir() else str(location)
-    files = [Path(name) for name in sorted(glob.glob(pattern, recursive=True))]
-    if files := [file for file in files if file.is_file()]:
-        return files
-    raise DataError(f"{path} does not exist or matches no files")
+    normalizes_rows: bool = True
+    """Whether rows lose byte-order marks and carriage returns, as text files do."""
 
 
 def find_document_files(path: str, options: ReadOptions) -> tuple[list[Path], list[Path]]:
@@ -86,14 +79,14 @@ def find_document_files(path: str, options: ReadOptions) -> tuple[list[Path], li
 
 
 def is_document_file(path: Path) -> bool:
-    return _get_format_suffix(path) in FORMATS_BY_SUFFIX
+    return get_format_suffix(path) in FORMATS_BY_SUFFIX
 
 
 def read_fragments(
     path: Path, options: ReadOptions, find_boundary: BoundaryFinder
 ) -> Iterator[Fragment]:
     """Yields the documents of one file in order. Empty and null documents are omitted."""
-    suffix = _get_format_suffix(path)
+    suffix = get_format_suffix(path)
     if options.format_name is None and suffix in UNSUPPORTED_SUFFIXES:
         raise DataError(
             f"{path}: {suffix} files are not a supported corpus format. Convert the file to text, "
@@ -103,10 +96,13 @@ def read_fragments(
     format_name = options.format_name or FORMATS_BY_SUFFIX.get(suffix, "text")
     try:
         if format_name == "text":
+            if options.format_name is None and suffix not in FORMATS_BY_SUFFIX:
+                _check_plain_text(path, options)
             yield from _split_document(_read_text_blocks(path, options), find_boundary, path)
             return
         read_documents = _read_parquet if format_name == "parquet" else _read_json_lines
         for text in read_documents(path, options):
+            text = _normalize_document(text) if options.normalizes_rows else text
             yield from _split_document([text], find_boundary, path)
     except UnicodeError as error:
         raise DataError(
@@ -117,9 +113,19 @@ def read_fragments(
         raise DataError(f"{path} cannot be read as {format_name}: {error}") from error
 
 
-def _get_format_suffix(path: Path) -> str:
-    is_compressed = path.suffix.lower() in COMPRESSION_SUFFIXES
-    return (path.with_suffix("") if is_compressed else path).suffix.lower()
+def _check_plain_text(path: Path, options: ReadOptions) -> None:
+    """An unknown suffix means text, unless the file starts with a JSON object."""
+    with _open_text(path, options.encoding) as file:
+        line = file.readline(MAX_LINE_LENGTH)
+    with contextlib.suppress(ValueError, RecursionError):
+        if not isinstance(json.loads(line), dict):
+            return
+        raise OSError("it starts with a JSON object. Give it the suffix .jsonl, or give --format.")
+
+
+def _normalize_document(text: str) -> str:
+    """Does to a row what `open` does to a text file."""
+    return text.removeprefix("\ufeff").replace("\r\n", "\n").replace("\r", "\n")
 
 
 def _split_document(
@@ -149,11 +155,17 @@ def _split_document(
 
 def _open_text(path: Path, encoding: str) -> IO[str]:
     suffix = path.suffix.lower()
-    if suffix == ".zst":
+    if suffix in COMPRESSION_SUFFIXES and path.stat().st_size == 0:
+        raise EOFError("a compressed file cannot have 0 bytes")
+    if suffix in (".zst", ".zstd"):
         stream = _import_pyarrow(path).input_stream(str(path), compression="zstd")
         return io.TextIOWrapper(stream, encoding=encoding)
-    openers: dict[str, Any] = {".gz": gzip.open, ".bz2": bz2.open, ".xz": lzma.open}
-    return openers.get(suffix, open)(path, "rt", encoding=encoding)
+    if suffix in DECOMPRESSORS:
+        reader = io.BufferedReader(MultiStreamReader(path, DECOMPRESSORS[suffix]))
+        return io.TextIOWrapper(reader, encoding=encoding)
+    if suffix == ".gz":
+        return gzip.open(path, "rt", encoding=encoding)
+    return path.open(encoding=encoding)
 
 
 def _read_text_blocks(path: Path, options: ReadOptions) -> Iterator[str]:

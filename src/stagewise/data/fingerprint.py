@@ -1,9 +1,12 @@
-"""Identifies the mapping from sample IDs to tokens, in a time that is independent of file sizes.
+"""Identifies the mapping from sample IDs to tokens.
 
-Paths and modification times are excluded, so a corpus can be moved or copied. Each shard
-contributes its length, evenly spaced blocks of its tokens, and the hash of all its tokens if that
-is known from tokenization. A sparse, same-length edit of a large token file can go undetected.
+Paths and modification times are excluded, so a corpus can be moved or copied. To the fingerprint,
+each shard contributes its length, evenly spaced blocks of its tokens, and the hash of all its
+tokens if that is known from tokenization. The content hash covers every token of the token files.
 """
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
 
 import msgspec
 import numpy as np
@@ -19,16 +22,32 @@ MIN_SHARD_BLOCK_COUNT = 4
 
 
 def compute_data_version(config: RunConfig, sources: list[Source]) -> DataVersion:
+    shard_descriptions = [_describe_shards(source.shards) for source in sources]
+    weights = [float(source.weight) for source in sources]
     description = [
         config.training.seed,
         float(config.data.validation_fraction),
-        [(float(source.weight), _describe_shards(source.shards)) for source in sources],
+        list(zip(weights, shard_descriptions, strict=True)),
     ]
+    shards = [shard for source in sources for shard in source.shards]
+    description += [shard.file_lengths for shard in shards if shard.file_lengths]
     return DataVersion(
         config.data.revision,
         blake3(msgspec.msgpack.encode(description)).hexdigest(),
-        sum(len(shard.tokens) for source in sources for shard in source.shards),
+        sum(len(shard.tokens) for shard in shards),
+        blake3(
+            "".join(shard.file.content_hash for shard in shards if shard.file).encode()
+        ).hexdigest(),
+        tuple(zip(_identify_sources(shard_descriptions), weights, strict=True)),
     )
+
+
+def _identify_sources(descriptions: Iterable[object]) -> Iterator[str]:
+    """Sources with the same content are told apart by their order."""
+    counts: Counter[bytes] = Counter()
+    for content in map(msgspec.msgpack.encode, descriptions):
+        counts[content] += 1
+        yield blake3(b"%d/%b" % (counts[content], content)).hexdigest(8)
 
 
 def _describe_shards(shards: list[Shard]) -> list[tuple[int, str, str | None]]:

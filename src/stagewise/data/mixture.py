@@ -28,7 +28,7 @@ class Mixture:
         sums = self._weight_sums
         start, stop, position = 0, len(sums) - 1, int(sample_id)
         while stop - start > 1:
-            middle = start + 1 if stop - start <= MAX_CHAIN_LENGTH else (start + stop) // 2
+            middle = _split_range(start, stop)
             left_weight, total_weight = sums[middle] - sums[start], sums[stop] - sums[start]
             left_count, remainder = divmod(position * left_weight, total_weight)
             if remainder + left_weight >= total_weight:
@@ -36,3 +36,20 @@ class Mixture:
             else:
                 start, position = middle, position - left_count
         return start, position
+
+    def count_samples(
+        self, sample_count: int, start: int = 0, stop: int | None = None
+    ) -> list[int]:
+        """Returns how many of the first samples of the sources `start:stop` each one has."""
+        sums = self._weight_sums
+        stop = len(sums) - 1 if stop is None else stop
+        if stop - start == 1:
+            return [sample_count]
+        middle = _split_range(start, stop)
+        left_count = sample_count * (sums[middle] - sums[start]) // (sums[stop] - sums[start])
+        left = self.count_samples(left_count, start, middle)
+        return left + self.count_samples(sample_count - left_count, middle, stop)
+
+
+def _split_range(start: int, stop: int) -> int:
+    return start + 1 if stop - start <= MAX_CHAIN_LENGTH else (start + stop) // 2

@@ -7,7 +7,7 @@ native thread pool, a bounded number ahead of the writer. The output depends onl
 import collections
 import tempfile
 from array import array
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
@@ -41,6 +41,12 @@ class TokenFileMetadata(msgspec.Struct, frozen=True):
     document_count: int
     content_hash: str | None = None
     """The BLAKE3 hash of `NAME.bin`."""
+    added_tokens: dict[int, str] = {}
+    """Those that occur in the file, by ID. `tokenizer_fingerprint` does not cover them."""
+
+
+FileBatch = tuple[Sequence[Path], Sequence[Fragment], EncodedBatch]
+"""The file of each fragment, the fragments, and their tokens."""
 
 
 def read_metadata(token_file: Path) -> TokenFileMetadata | None:
@@ -59,22 +65,26 @@ def read_metadata(token_file: Path) -> TokenFileMetadata | None:
 
 def encode_files(
     paths: Iterable[Path], options: ReadOptions, tokenizer: Tokenizer
-) -> Iterator[tuple[list[Fragment], EncodedBatch]]:
+) -> Iterator[FileBatch]:
     """Yields the fragments of `paths` with their tokens, in order."""
     fragments = (
-        fragment
+        (path, fragment)
         for path in paths
         for fragment in read_fragments(path, options, tokenizer.find_boundary)
     )
-    pending: collections.deque[tuple[list[Fragment], Future[EncodedBatch]]] = collections.deque()
+    pending: collections.deque[Future[FileBatch]] = collections.deque()
+
+    def encode_batch(batch: list[tuple[Path, Fragment]]) -> FileBatch:
+        files, batch_fragments = zip(*batch, strict=True)
+        return files, batch_fragments, tokenizer.encode_fragments(batch_fragments)
+
     with ThreadPoolExecutor(PENDING_BATCH_COUNT - 1) as executor:
         for batch in _batch_fragments(fragments):
-            pending.append((batch, executor.submit(tokenizer.encode_fragments, batch)))
+            pending.append(executor.submit(encode_batch, batch))
             if len(pending) == PENDING_BATCH_COUNT:
-                oldest, future = pending.popleft()
-                yield oldest, future.result()
-        for batch, future in pending:
-            yield batch, future.result()
+                yield pending.popleft().result()
+        for future in pending:
+            yield future.result()
 
 
 def prepare_token_file(
@@ -104,16 +114,21 @@ def prepare_token_file(
 
 
 def _write_tokens(
-    batches: Iterable[tuple[list[Fragment], EncodedBatch]],
+    batches: Iterable[FileBatch],
     tokenizer: Tokenizer,
     token_file: Path,
     on_progress: Callable[[int], None],
 ) -> TokenFileMetadata:
     sequence_lengths = array("i")
     sequence_length = token_count = document_count = max_token_id = 0
-    hasher = blake3()
+    hasher, is_used = (
+        blake3(),
+        np.zeros(max(tokenizer.vocabulary_size, tokenizer.end_token_id + 1), bool),
+    )
     with token_file.open("wb") as file:
-        for fragments, (tokens, lengths) in batches:
+        for _, fragments, (tokens, lengths) in batches:
+            if tokenizer.added_tokens:
+                is_used[tokens] = True
             file.write(tokens.data)
             hasher.update(tokens.view(np.uint8).data)
             for fragment, length in zip(fragments, lengths, strict=True):
@@ -137,14 +152,17 @@ def _write_tokens(
         token_count=token_count,
         document_count=document_count,
         content_hash=hasher.hexdigest(),
+        added_tokens={key: text for key, text in tokenizer.added_tokens.items() if is_used[key]},
     )
 
 
-def _batch_fragments(fragments: Iterable[Fragment]) -> Iterator[list[Fragment]]:
-    batch: list[Fragment] = []
+def _batch_fragments(
+    fragments: Iterable[tuple[Path, Fragment]],
+) -> Iterator[list[tuple[Path, Fragment]]]:
+    batch: list[tuple[Path, Fragment]] = []
     character_count = 0
-    for fragment in fragments:
-        batch.append(fragment)
+    for path, fragment in fragments:
+        batch.append((path, fragment))
         character_count += len(fragment.text)
         if character_count >= BATCH_CHARACTER_COUNT or len(batch) >= BATCH_FRAGMENT_COUNT:
             yield batch

@@ -1,4 +1,4 @@
-"""Maps sample IDs to token sequences, as a pure function of the configuration and the ID.
+"""Maps sample IDs to token sequences, as a pure function of the data's history and the ID.
 
 The ledger's data cursor is therefore one integer, and a requeued sample, a standby coordinator and
 a single-process reference run all read the same tokens.
@@ -18,9 +18,10 @@ import numpy as np
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
 from stagewise.data.fingerprint import compute_data_version
-from stagewise.data.mixture import Mixture
+from stagewise.data.periods import MixtureHistory
 from stagewise.data.permutation import permute_indices
 from stagewise.data.sources import Shard, open_sources
+from stagewise.protocol.records import DataPeriod
 
 STARTUP_CHECK_TOKEN_COUNT = 1 << 16
 """Checked in each shard on construction. This detects a wrong tokenizer without a full scan."""
@@ -32,16 +33,23 @@ class Sampler:
     def __init__(self, config: RunConfig) -> None:
         self._config = config
         self.sources = open_sources(config)
-        self._mixture = Mixture([source.weight for source in self.sources])
         self._training: list[_Split] = []
         self._validation: list[_Split] = []
-        for index, source in enumerate(self.sources):
-            self._add_source(index, source.name, source.shards)
+        for source in self.sources:
+            self._add_source(source.name, source.shards)
         self.version = compute_data_version(config, self.sources)
+        self._history = self._initial_history = MixtureHistory(
+            [DataPeriod(0, self.version.sources)]
+        )
+
+    def follow_periods(self, periods: list[DataPeriod]) -> None:
+        """Adopts the ledger's changes of the mixture, of which the last must be to this data."""
+        if periods and periods != self._history.periods:
+            self._history = MixtureHistory(periods)
 
     def get_samples(self, sample_ids: Sequence[int]) -> np.ndarray:
         """Returns int64 tokens of shape `[len(sample_ids), sequence_length + 1]`."""
-        return self._read_mixture(self._training, sample_ids)
+        return self._read_mixture(self._history, self._training, sample_ids)
 
     def get_validation_samples(self, count: int) -> np.ndarray:
         """Returns `count` held-out samples, independent of `training.seed`.
@@ -50,7 +58,7 @@ class Sampler:
         """
         if self._config.data.validation_fraction == 0:
             raise DataError("there is no held-out data, because data.validation_fraction = 0")
-        return self._read_mixture(self._validation, range(count))
+        return self._read_mixture(self._initial_history, self._validation, range(count))
 
     def compute_pass_counts(self, sample_count: int) -> list[float]:
         """Returns how often each source is read in the first `sample_count` training samples."""
@@ -60,7 +68,7 @@ class Sampler:
             for source, split in zip(self.sources, self._training, strict=True)
         ]
 
-    def _add_source(self, index: int, name: str, shards: list[Shard]) -> None:
+    def _add_source(self, name: str, shards: list[Shard]) -> None:
         model, fraction = self._config.model, self._config.data.validation_fraction
         window_length = model.sequence_length + 1
         training, validation = [], []
@@ -69,12 +77,12 @@ class Sampler:
             held_out_count = round(len(shard.tokens) * fraction)
             if fraction > 0 and len(shard.tokens) >= 2 * window_length:
                 held_out_count = max(held_out_count, window_length)
-            boundary = len(shard.tokens) - held_out_count
-            training.append(replace(shard, tokens=shard.tokens[:boundary]))
-            validation.append(replace(shard, tokens=shard.tokens[boundary:]))
+            head, tail = _split_tokens(shard, held_out_count)
+            training.append(replace(shard, tokens=head))
+            validation.append(replace(shard, tokens=tail))
         seed = self._config.training.seed
-        self._training.append(_Split(training, self._config, f"training/{seed}/{index}"))
-        self._validation.append(_Split(validation, self._config, f"validation/{index}"))
+        self._training.append(_Split(training, self._config, f"training/{seed}"))
+        self._validation.append(_Split(validation, self._config, "validation"))
         if not self._training[-1].window_count or (
             fraction > 0 and not self._validation[-1].window_count
         ):
@@ -85,20 +93,22 @@ class Sampler:
                 "model.sequence_length or data.validation_fraction."
             )
 
-    def _read_mixture(self, splits: list["_Split"], sample_ids: Sequence[int]) -> np.ndarray:
+    def _read_mixture(
+        self, history: MixtureHistory, splits: list["_Split"], sample_ids: Sequence[int]
+    ) -> np.ndarray:
         model = self._config.model
         selected, indices, keys = [], [], []
-        for source_index, position in map(self._mixture.locate_sample, sample_ids):
+        for source_index, position in map(history.locate_sample, sample_ids):
             split = splits[source_index]
             pass_index, index = divmod(position, split.window_count)
             selected.append(split)
             indices.append(index)
-            keys.append(f"{split.shuffle_key}/{pass_index}")
+            keys.append(f"{split.shuffle_key}/{history.shuffle_indices[source_index]}/{pass_index}")
         sizes = [split.window_count for split in selected]
         window_indices = permute_indices(np.array(indices), sizes, keys).tolist()
         windows = list(map(_Split.locate_window, selected, window_indices))
-        for shard in {shard.name: shard for shard, _ in windows}.values():
-            shard.check_unmodified()
+        for file in dict.fromkeys(shard.file for shard, _ in windows if shard.file):
+            file.check_unmodified()
         samples = np.empty((len(windows), model.sequence_length + 1), np.int64)
         for sample, (shard, offset) in zip(samples, windows, strict=True):
             sample[:] = shard.tokens[offset : offset + len(sample)]
@@ -122,6 +132,19 @@ class _Split:
         """Returns the shard of a window, and the offset of its first token."""
         index = bisect.bisect_right(self._first_windows, window_index) - 1
         return self._shards[index], (window_index - self._first_windows[index]) * self._stride
+
+
+def _split_tokens(shard: Shard, held_out_count: int) -> tuple[np.ndarray, np.ndarray]:
+    """Returns the training and the held-out tokens. Each file gives its share from its end."""
+    token_count = len(shard.tokens)
+    if not shard.file_lengths or not token_count:
+        boundary = token_count - held_out_count
+        return shard.tokens[:boundary], shard.tokens[boundary:]
+    is_held_out, ends = np.zeros(token_count, bool), np.cumsum(shard.file_lengths)
+    counts = np.diff(ends * held_out_count // token_count, prepend=0)
+    for end, count in zip(ends, counts, strict=True):
+        is_held_out[end - count : end] = True
+    return shard.tokens[~is_held_out], shard.tokens[is_held_out]
 
 
 def check_token_range(tokens: np.ndarray, shard_name: str, vocabulary_size: int) -> None:

@@ -6,19 +6,22 @@ tokenizer of `model.checkpoint`, or as bytes if there is none.
 
 import functools
 import os
-import re
 import sysconfig
 import zlib
+from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
 from blake3 import blake3
 
 from stagewise.config import RunConfig
-from stagewise.data.documents import ReadOptions, expand_path, find_document_files, is_document_file
+from stagewise.data.content_hash import get_change_marker, hash_tokens
+from stagewise.data.directory_contents import check_evaluation_data
+from stagewise.data.documents import ReadOptions, find_document_files, is_document_file
 from stagewise.data.errors import DataError
+from stagewise.data.paths import expand_path
 from stagewise.data.preparation import TokenFileMetadata, encode_files, read_metadata
 from stagewise.data.token_files import open_token_file
 from stagewise.data.tokenizer import (
@@ -35,7 +38,34 @@ EXCLUDED_LIBRARY_DIRECTORIES = frozenset(
 )
 MEGATRON_CACHE_SUFFIXES = ("_idx", "_index")
 """Of the `.npy` files in which Megatron-LM caches its sample order beside the tokens."""
-HELD_OUT_FILE_PATTERN = re.compile(r"(?<![a-z])(val|valid|validation|test)(?![a-z])")
+
+
+class MappedFile:
+    """Notices a write to a memory-mapped token file."""
+
+    def __init__(self, path: Path, tokens: np.ndarray) -> None:
+        self._path, self._tokens, self._status = path, tokens, path.stat()
+        self.content_hash = hash_tokens(tokens, self._status)
+
+    def check_unmodified(self) -> None:
+        """Raises `DataError` if the tokens have changed.
+
+        A file that was deleted, or replaced by a rename, stays mapped with its original content.
+        """
+        try:
+            current = self._path.stat()
+        except OSError:
+            return
+        is_unchanged = get_change_marker(current) == get_change_marker(self._status)
+        if is_unchanged or not os.path.samestat(current, self._status):
+            return
+        has_same_size = current.st_size == self._status.st_size
+        if not has_same_size or hash_tokens(self._tokens, current) != self.content_hash:
+            raise DataError(
+                f"{self._path} was modified while the run was reading it. Restore the file, or "
+                "increase data.revision to continue with the new data. Then restart."
+            )
+        self._status = current
 
 
 @dataclass(frozen=True)
@@ -46,28 +76,9 @@ class Shard:
     tokens: np.ndarray
     metadata: TokenFileMetadata | None
     """None for a token file from another tool, whose tokenizer is unknown."""
-    file_status: os.stat_result | None = None
-    """For a memory-mapped shard, the status of the file `name` when it was opened."""
-
-    def check_unmodified(self) -> None:
-        """Raises `DataError` after a write to the mapped file.
-
-        A file that was deleted, or replaced by a rename, stays mapped with its original content.
-        """
-        if (original := self.file_status) is None:
-            return
-        try:
-            current = os.stat(self.name)
-        except FileNotFoundError:
-            return
-        is_modified = current.st_mtime_ns != original.st_mtime_ns
-        if os.path.samestat(current, original) and (
-            is_modified or current.st_size != original.st_size
-        ):
-            raise DataError(
-                f"{self.name} was modified while the run was reading it. Restore the file, or "
-                "increase data.revision to continue with the new data. Then restart."
-            )
+    file: MappedFile | None = None
+    file_lengths: tuple[int, ...] = ()
+    """The token count of each text file, if the end of each is held out separately."""
 
 
 @dataclass(frozen=True)
@@ -86,7 +97,11 @@ def open_sources(config: RunConfig) -> list[Source]:
         return [Source("the default corpus", 1.0, [_load_default_corpus(checkpoint)])]
     get_tokenizer = functools.cache(lambda: load_checkpoint_tokenizer(checkpoint))
     return [
-        Source(source.path, source.weight, _open_shards(source.path, get_tokenizer))
+        Source(
+            source.path,
+            source.weight,
+            _open_shards(source.path, get_tokenizer, config.data.reader_version),
+        )
         for source in config.data.sources
     ]
 
@@ -94,18 +109,10 @@ def open_sources(config: RunConfig) -> list[Source]:
 def find_token_files(path: str) -> list[Path]:
     """Returns the token files that a source's path names. A text corpus has none."""
     prefix = path.removesuffix(".idx")
-    if Path(os.path.expanduser(f"{prefix}.bin")).is_file():
+    is_prefix = prefix != path or not os.path.exists(os.path.expanduser(path))
+    if is_prefix and Path(os.path.expanduser(f"{prefix}.bin")).is_file():
         return expand_path(f"{prefix}.bin")
-    files = expand_path(path)
-    token_files = _select_token_files(path, files)
-    held_out_files = [f for f in token_files if HELD_OUT_FILE_PATTERN.search(f.stem.lower())]
-    if held_out_files and Path(os.path.expanduser(path)).is_dir():
-        raise DataError(
-            f"{path} contains {held_out_files[0].name}, which appears to be evaluation data. "
-            "Select the training files with a pattern, such as "
-            f"'{path}/*train*{held_out_files[0].suffix}'."
-        )
-    return token_files
+    return _select_token_files(path, expand_path(path))
 
 
 def _select_token_files(path: str, files: list[Path]) -> list[Path]:
@@ -125,21 +132,35 @@ def _select_token_files(path: str, files: list[Path]) -> list[Path]:
     return bin_files or array_files
 
 
-def _open_shards(path: str, get_tokenizer: Callable[[], Tokenizer | None]) -> list[Shard]:
-    if token_files := find_token_files(path):
+def _open_shards(
+    path: str, get_tokenizer: Callable[[], Tokenizer | None], reader_version: int
+) -> list[Shard]:
+    token_files = find_token_files(path)
+    options = ReadOptions(normalizes_rows=reader_version > 1)
+    files = token_files or find_document_files(path, options)[0]
+    if reader_version > 1:
+        check_evaluation_data(path, files)
+    if token_files:
         raise_open_file_limit()  # Each memory map holds a file descriptor.
-        return [
-            Shard(str(file), open_token_file(file), read_metadata(file), file.stat())
-            for file in token_files
-        ]
-    files, _ = find_document_files(path, ReadOptions())
-    return [_tokenize_files(path, files, get_tokenizer() or ByteTokenizer())]
+        return list(map(_open_token_shard, token_files))
+    shard = _tokenize_files(path, files, get_tokenizer() or ByteTokenizer(), options)
+    return [shard if reader_version > 1 and len(files) > 1 else replace(shard, file_lengths=())]
 
 
-def _tokenize_files(name: str, files: list[Path], tokenizer: Tokenizer) -> Shard:
+def _open_token_shard(file: Path) -> Shard:
+    tokens = open_token_file(file)
+    return Shard(str(file), tokens, read_metadata(file), MappedFile(file, tokens))
+
+
+def _tokenize_files(
+    name: str, files: list[Path], tokenizer: Tokenizer, options: ReadOptions
+) -> Shard:
+    file_lengths: Counter[Path] = Counter()
     parts = [np.empty(0, tokenizer.dtype)]
     character_count = document_count = 0
-    for fragments, batch in encode_files(files, ReadOptions(), tokenizer):
+    for paths, fragments, batch in encode_files(files, options, tokenizer):
+        for path, length in zip(paths, batch.lengths, strict=True):
+            file_lengths[path] += length
         character_count += sum(len(fragment.text) for fragment in fragments)
         document_count += sum(fragment.is_last for fragment in fragments)
         if character_count > MAX_IN_MEMORY_CHARACTER_COUNT:
@@ -148,7 +169,8 @@ def _tokenize_files(name: str, files: list[Path], tokenizer: Tokenizer) -> Shard
                 "text that is read directly. Tokenize it with `stagewise prepare-data`."
             )
         parts.append(batch.tokens)
-    return _create_text_shard(name, np.concatenate(parts), document_count, tokenizer)
+    shard = _create_text_shard(name, np.concatenate(parts), document_count, tokenizer)
+    return replace(shard, file_lengths=tuple(file_lengths.values()))
 
 
 def _create_text_shard(
@@ -185,6 +207,6 @@ def _load_default_corpus(checkpoint: str | None) -> Shard:
     name = f"the default corpus ({root})"
     tokenizer = load_checkpoint_tokenizer(checkpoint)
     if tokenizer is not None and tokenizer.fingerprint != BYTES_NAME:
-        return _tokenize_files(name, files, tokenizer)
+        return replace(_tokenize_files(name, files, tokenizer, ReadOptions()), file_lengths=())
     tokens = np.frombuffer(b"".join(file.read_bytes() for file in files), np.uint8)
     return _create_text_shard(name, tokens, len(files), ByteTokenizer())

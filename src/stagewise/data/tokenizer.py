@@ -9,6 +9,7 @@ import itertools
 import json
 import os
 import re
+import secrets
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
@@ -28,6 +29,7 @@ COMPANION_FILE_NAMES = (
     "chat_template.jinja",
     "generation_config.json",
 )
+OVERRIDING_KEYS = ("auto_map", "add_bos_token", "add_eos_token", "add_prefix_space", "from_slow")
 CONTEXT_WORD = "a"
 WORD_END_PATTERN = re.compile(r"[^\W_](?=[\W_])|\S(?=\s)")
 """Inside a run of digits or spaces, a boundary depends on the distance from the run's start, which
@@ -51,6 +53,7 @@ class Tokenizer(Protocol):
     vocabulary_size: int
     start_token_id: int | None
     end_token_id: int
+    added_tokens: dict[int, str]
     dtype: np.dtype
 
     def encode_fragments(self, fragments: Sequence[Fragment]) -> EncodedBatch: ...
@@ -98,6 +101,9 @@ class ByteTokenizer:
     start_token_id: int | None = None
     end_token_id = 0
     dtype: np.dtype = np.dtype("u1")
+
+    def __init__(self) -> None:
+        self.added_tokens: dict[int, str] = {}
 
     def encode_fragments(self, fragments: Sequence[Fragment]) -> EncodedBatch:
         parts = [text.encode() + b"\0" * is_last for text, _, is_last in fragments]
@@ -153,11 +159,16 @@ class HuggingFaceTokenizer:
         self.end_token_id = self._find_end_token(
             end_token, probe.ids[start + self._context_length :]
         )
+        added = self._tokenizer.get_added_tokens_decoder()
+        self.added_tokens = {token_id: token.content for token_id, token in added.items()}
+        self._encoder = (
+            self._tokenizer if parse_special_tokens else _hide_special_pieces(self._tokenizer)
+        )
 
     def encode_fragments(self, fragments: Sequence[Fragment]) -> EncodedBatch:
         # SentencePiece vocabularies insert a space at the start of each input. A word before a
         # continuation absorbs that space, and its tokens are then removed.
-        encodings = self._tokenizer.encode_batch_fast(
+        encodings = self._encoder.encode_batch_fast(
             [text if is_first else CONTEXT_WORD + text for text, is_first, _ in fragments],
             add_special_tokens=False,
         )
@@ -190,7 +201,9 @@ class HuggingFaceTokenizer:
             if path is not None
         }
         settings = read_model_json(self.name, "tokenizer_config.json") or {}
-        settings["tokenizer_class"] = settings.get("tokenizer_class") or "PreTrainedTokenizerFast"
+        # A model's own class, or one of these keys, replaces parts of `tokenizer.json` at loading.
+        settings = {key: value for key, value in settings.items() if key not in OVERRIDING_KEYS}
+        settings["tokenizer_class"] = "PreTrainedTokenizerFast"
         special_tokens = self._find_special_tokens(files)
         # A special token would shadow the character that spells byte 0 in the byte vocabulary.
         if self.fingerprint != BYTES_NAME:
@@ -199,7 +212,7 @@ class HuggingFaceTokenizer:
         return files | {"tokenizer_config.json": json.dumps(settings, indent=2).encode()}
 
     def _encode_text(self, text: str) -> list[int]:
-        return self._tokenizer.encode(text, add_special_tokens=False).ids
+        return self._encoder.encode(text, add_special_tokens=False).ids
 
     def _find_special_tokens(self, files: dict[str, bytes]) -> dict[str, Any]:
         """Includes the defaults that `transformers` infers from the original's `model_type`."""
@@ -253,6 +266,22 @@ def _open_tokenizer_file(location: str) -> Any:
         return tokenizers.Tokenizer.from_str(path.read_text(encoding="utf-8-sig"))
     except Exception as error:  # The library raises the base class for every parse error.
         raise DataError(f"{path} is not a valid tokenizer: {error}") from error
+
+
+def _hide_special_pieces(tokenizer: Any) -> Any:
+    """A Unigram model matches special tokens as pieces, despite `encode_special_tokens`."""
+    import tokenizers
+
+    if not isinstance(tokenizer.model, tokenizers.models.Unigram):
+        return tokenizer
+    definition = json.loads(tokenizer.to_str())
+    suffix, special = secrets.token_hex(16), set()
+    for token in filter(lambda token: token["special"], definition["added_tokens"]):
+        special.add(token["content"])
+        token["content"] += suffix
+    for piece in definition["model"]["vocab"]:
+        piece[0] += suffix if piece[0] in special else ""
+    return tokenizers.Tokenizer.from_str(json.dumps(definition))
 
 
 def _create_byte_vocabulary() -> dict[str, int]:

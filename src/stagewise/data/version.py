@@ -9,7 +9,9 @@ from stagewise.protocol.records import DataVersion
 
 def check_data_version(recorded: DataVersion | None, local: DataVersion | None) -> None:
     """Raises `DataError` unless `local` equals `recorded`, or has a higher revision."""
-    if recorded is None or local is None or local == recorded or local.revision > recorded.revision:
+    if recorded is None or local is None or local.revision > recorded.revision:
+        return
+    if local.is_same_data(recorded):
         return
     if local.revision < recorded.revision:
         raise DataError(
@@ -25,4 +27,5 @@ def check_data_version(recorded: DataVersion | None, local: DataVersion | None) 
 
 
 def _describe_version(version: DataVersion) -> str:
-    return f"{version.token_count:,} tokens with fingerprint {version.fingerprint[:12]}"
+    fingerprint = version.fingerprint[:12] + version.content_hash[:12]
+    return f"{version.token_count:,} tokens with fingerprint {fingerprint}"

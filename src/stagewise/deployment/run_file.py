@@ -5,6 +5,7 @@ From lowest to highest precedence: the defaults or an existing run, a preset, th
 the file that contains it, or to the working directory in an override.
 """
 
+import os
 import re
 import tomllib
 from collections.abc import Sequence
@@ -21,7 +22,7 @@ from stagewise.model.errors import CheckpointError
 from stagewise.protocol.settings import STORED_RUN_DEFAULTS, group_sections
 
 PRESET_DIRECTORY = Path(__file__).with_name("presets")
-MAX_RUN_FILE_BYTES = 1 << 20
+MAX_RUN_FILE_BYTES = 1 << 24
 RUN_FILE_FORMAT_VERSION = 1
 RENAMED_KEYS = {("local", "bfloat16_worker_fraction"): "alternate_kernel_fraction"}
 """The current name of each key that stored run files have under another name."""
@@ -64,7 +65,7 @@ def load_config(
 
 def read_stored_config(path: Path) -> RunConfig:
     """Read the run file of an existing run, which an earlier release may have written."""
-    defaults = group_sections(STORED_RUN_DEFAULTS)
+    defaults = group_sections(STORED_RUN_DEFAULTS | {"data.reader_version": 1})
     return convert_settings(_merge_settings(defaults, read_settings(path)))
 
 
@@ -137,12 +138,17 @@ def _resolve_paths(settings: Settings, base_directory: Path) -> Settings:
         except (RuntimeError, ValueError) as error:
             raise DeploymentError(f"the path {path!r} cannot be resolved: {error}") from None
 
+    def resolve_parent(path: str) -> str:
+        """The name of a symbolic link can show a format that the name of its target lacks."""
+        resolved, link = resolve_path(path), base_directory / Path(path).expanduser()
+        return str(link.parent.resolve() / link.name if os.path.islink(link) else resolved)
+
     def resolve_source(source: Any) -> Any:
         match source:
             case str():
-                return {"path": str(resolve_path(source))}
+                return {"path": resolve_parent(source)}
             case {"path": str(path)}:
-                return {**source, "path": str(resolve_path(path))}
+                return {**source, "path": resolve_parent(path)}
         return source
 
     match settings:

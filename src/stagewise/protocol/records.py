@@ -132,6 +132,20 @@ class DataVersion(msgspec.Struct, frozen=True):
     revision: int
     fingerprint: str
     token_count: int
+    content_hash: str = ""
+    """Of every token of the token files. Releases before 0.5.0 recorded only the fields above."""
+    sources: tuple[tuple[str, float], ...] = ()
+    """The fingerprint and the weight of each source."""
+
+    def is_same_data(self, recorded: "DataVersion") -> bool:
+        return recorded in (self, DataVersion(self.revision, self.fingerprint, self.token_count))
+
+
+class DataPeriod(msgspec.Struct, frozen=True):
+    """The `DataVersion.sources` of the samples from an ID on."""
+
+    first_sample_id: int
+    sources: tuple[tuple[str, float], ...]
 
 
 class Validation(msgspec.Struct, frozen=True):

@@ -53,7 +53,7 @@ class StageStatus(msgspec.Struct, frozen=True):
     active_worker_count: int
     stall_cause: str | None
     audit_count: int = 0
-    """The sum of its workers' `audited_microbatch_count`."""
+    """Repetitions of its committed microbatches. No move or rollback lowers it."""
 
 
 class StepSummary(msgspec.Struct, frozen=True):

@@ -15,6 +15,7 @@ from stagewise.protocol.records import (
     Assignment,
     BlobId,
     Commit,
+    DataPeriod,
     DataVersion,
     Enrolment,
     Epoch,
@@ -140,6 +141,10 @@ class LedgerState(msgspec.Struct):
     """The queue of requeued samples, oldest first: the retries used so far, by sample ID."""
     next_sample_id: int = 0
     data: DataVersion | None = None
+    data_periods: list[DataPeriod] = []
+    resumed_step: int = 0
+    """The first step after the last pause, rollback or restore."""
+    stage_audit_counts: dict[int, int] = {}
 
     @property
     def refusal_count(self) -> int:
@@ -245,6 +250,8 @@ class LedgerState(msgspec.Struct):
                 self.is_restored, self.checkpoints, self.routes = True, {}, {}
                 self.initial_stages = [] if self.committed_step_count else self.initial_stages
                 self.needs_unused_epoch, self.copy_id = True, record.copy_id
+        if isinstance(record, Rollback | Restore) or record == Pause(False):
+            self.resumed_step = self.committed_step_count
         self.length += 1
         self.head_hash = entry_hash
 
@@ -262,8 +269,16 @@ class LedgerState(msgspec.Struct):
         self.storage = record.storage or self.storage
         if self.needs_unused_epoch:
             self.history_id, self.needs_unused_epoch = record.epoch, False
-        if record.data and (self.data is None or record.data.revision > self.data.revision):
-            self.data = record.data
+        if record.data:
+            self._adopt_data(record.data)
+
+    def _adopt_data(self, data: DataVersion) -> None:
+        is_new = self.data is None or data.revision > self.data.revision
+        if is_new or (self.data and not self.data_periods and data.is_same_data(self.data)):
+            self.data = data
+            if data.sources:
+                first_id = self.next_sample_id if self.data_periods else 0
+                self.data_periods.append(DataPeriod(first_id, data.sources))
 
     def _apply_initialization(self, record: Initialization) -> None:
         self.initial_stages = [
@@ -316,6 +331,8 @@ class LedgerState(msgspec.Struct):
         for stage in record.stages:
             _add_counts(self.accepted_microbatch_counts, stage.contributors, stage.accepted_counts)
             _add_counts(self.audited_microbatch_counts, stage.auditors, stage.audited_counts)
+        audit_counts = [sum(stage.audited_counts) for stage in record.stages]
+        _add_counts(self.stage_audit_counts, range(len(stages)), audit_counts)
         self._consume_samples(record)
         if version % self.storage.checkpoint_interval_steps == 0:
             self.checkpoints[version] = stages
@@ -346,6 +363,10 @@ class LedgerState(msgspec.Struct):
         self.stages = [*self.get_retained_stages().get(version, [None] * len(self.stages))]
         cursor = self.cursors[version] if version else Cursor()
         self.next_sample_id, self.retry_counts = cursor.next_sample_id, dict(cursor.retry_counts)
+        self.data_periods = [
+            DataPeriod(min(item.first_sample_id, self.next_sample_id), item.sources)
+            for item in self.data_periods
+        ]
         self.committed_step_counts = dict.fromkeys(self.workers, 0) | cursor.committed_step_counts
         self._keep_checkpoints([item for item in self.checkpoints if item <= version])
         self.routes = {step: blob_id for step, blob_id in self.routes.items() if step < version}

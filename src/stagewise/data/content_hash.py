@@ -1,0 +1,51 @@
+"""Hashes all tokens of a shard. The hash of a large file is cached until the file changes."""
+
+import contextlib
+import os
+import time
+from pathlib import Path
+
+import numpy as np
+from blake3 import blake3
+
+from stagewise.files import replace_file
+
+CHUNK_TOKEN_COUNT = 1 << 20
+MIN_CACHED_BYTES = 1 << 22
+MIN_CACHED_AGE_SECONDS = 3.0
+"""Exceeds the resolution of file times, so any later write changes them."""
+
+
+def hash_tokens(tokens: np.ndarray, file_status: os.stat_result | None) -> str:
+    """Return a hash that is independent of the dtype. `file_status` is of the mapped file."""
+    if (
+        file_status is None
+        or file_status.st_size < MIN_CACHED_BYTES
+        or time.time() - file_status.st_ctime < MIN_CACHED_AGE_SECONDS
+    ):
+        return _compute_hash(tokens)
+    path = _get_cache_path(tokens, file_status)
+    with contextlib.suppress(OSError):
+        return path.read_text()
+    digest = _compute_hash(tokens)
+    with contextlib.suppress(OSError):  # A service may have no home directory.
+        replace_file(path, digest.encode())
+    return digest
+
+
+def get_change_marker(status: os.stat_result) -> tuple[int, ...]:
+    """Unlike the modification time, `st_ctime` cannot be set back after a write."""
+    return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
+def _compute_hash(tokens: np.ndarray) -> str:
+    hasher = blake3()
+    for start in range(0, len(tokens), CHUNK_TOKEN_COUNT):
+        hasher.update(tokens[start : start + CHUNK_TOKEN_COUNT].astype("<u4").view(np.uint8).data)
+    return hasher.hexdigest()
+
+
+def _get_cache_path(tokens: np.ndarray, status: os.stat_result) -> Path:
+    key = repr((get_change_marker(status), tokens.dtype.str, len(tokens)))
+    directory = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
+    return Path(directory, "stagewise", "token-hashes", blake3(key.encode()).hexdigest())

@@ -1,0 +1,59 @@
+"""Expands the path of a source into files, and tells a file's format from its name."""
+
+import glob
+import os
+import re
+from pathlib import Path
+
+from stagewise.data.errors import DataError
+
+FORMATS_BY_SUFFIX = {
+    ".txt": "text",
+    ".jsonl": "jsonl",
+    ".jsonlines": "jsonl",
+    ".ndjson": "jsonl",
+    ".json": "jsonl",
+    ".parquet": "parquet",
+}
+TOKEN_SUFFIXES = (".bin", ".npy")
+COMPRESSION_SUFFIXES = (".gz", ".bz2", ".xz", ".zst", ".zstd")
+SHARD_NUMBER_PATTERN = re.compile(r"[-._]\d+(-of-\d+)?$")
+"""As in `a.jsonl.00` and `a.jsonl-00000-of-00002`."""
+
+
+def expand_path(path: str) -> list[Path]:
+    """Returns a file, the matches of a glob pattern, or the non-hidden files below a directory."""
+    location = Path(os.path.expanduser(path))
+    if location.is_file():
+        return [_select_link_name(location)]
+    # The name of an existing directory is no pattern, even if it has brackets.
+    root = next(filter(os.path.isdir, (location, *location.parents)))
+    pattern = "**" if root == location else str(location.relative_to(root))
+    files = [root / name for name in sorted(glob.glob(pattern, root_dir=root, recursive=True))]
+    for file in files:
+        if not file.exists() and (root != location or _has_known_suffix(file)):
+            raise DataError(f"{file} is a broken symbolic link. Repair it, or remove it.")
+    if files := [_select_link_name(file) for file in files if file.is_file()]:
+        return files
+    raise DataError(f"{path} does not exist or matches no files")
+
+
+def get_format_suffix(path: Path) -> str:
+    is_compressed = path.suffix.lower() in COMPRESSION_SUFFIXES
+    name = SHARD_NUMBER_PATTERN.sub("", path.stem if is_compressed else path.name)
+    return Path(name).suffix.lower()
+
+
+def _has_known_suffix(path: Path) -> bool:
+    return get_format_suffix(path) in (*FORMATS_BY_SUFFIX, *TOKEN_SUFFIXES)
+
+
+def _select_link_name(path: Path) -> Path:
+    """Returns the target of a symbolic link only if it alone shows the format."""
+    if not path.is_symlink():
+        return path
+    target = _select_link_name(path.parent / path.readlink())
+    if not _has_known_suffix(path):
+        return target if target.suffix and path.suffix not in COMPRESSION_SUFFIXES else path
+    lacks_index = path.suffix.lower() == ".bin" and not path.with_suffix(".idx").exists()
+    return target if lacks_index and target.with_suffix(".idx").exists() else path

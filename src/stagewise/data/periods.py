@@ -1,0 +1,39 @@
+"""Continues each source at its own position after a change of the mixture. Pure."""
+
+import bisect
+from collections import Counter
+from collections.abc import Sequence
+
+from stagewise.data.mixture import Mixture
+from stagewise.protocol.records import DataPeriod
+
+
+class MixtureHistory:
+    """Maps a sample ID to a source of the last period."""
+
+    def __init__(self, periods: Sequence[DataPeriod]) -> None:
+        self.periods = list(periods)
+        self._first_ids = [period.first_sample_id for period in periods]
+        self._mixtures = [Mixture([weight for _, weight in item.sources]) for item in periods]
+        self._indices = {key: index for index, (key, _) in enumerate(periods[-1].sources)}
+        self._offsets: list[Counter[str]] = [Counter()]
+        for period, mixture, end in zip(periods, self._mixtures, self._first_ids[1:], strict=False):
+            counts = mixture.count_samples(end - period.first_sample_id)
+            used = {key: count for (key, _), count in zip(period.sources, counts, strict=True)}
+            self._offsets.append(self._offsets[-1] + Counter(used))
+        first_indices = {
+            key: index for item in periods[::-1] for index, (key, _) in enumerate(item.sources)
+        }
+        self.shuffle_indices = [first_indices[key] for key in self._indices]
+        """The index at which each source first appeared, which selects its order."""
+
+    def locate_sample(self, sample_id: int) -> tuple[int, int]:
+        """Returns the index of the source, and the number of its samples with a lower ID."""
+        number = bisect.bisect_right(self._first_ids, sample_id) - 1
+        index, position = self._mixtures[number].locate_sample(sample_id - self._first_ids[number])
+        key = self.periods[number].sources[index][0]
+        if key in self._indices:
+            return self._indices[key], self._offsets[number][key] + position
+        # A requeued sample of a removed source. No other sample has a negative position.
+        index, position = self._mixtures[-1].locate_sample(sample_id)
+        return index, -1 - position

@@ -1,0 +1,198 @@
+"""Files as users store them are read whole and rightly, or refused with the cause."""
+
+import bz2
+import json
+import lzma
+import os
+
+import numpy as np
+import pytest
+import tokenizers
+from msgspec.structs import replace
+
+from stagewise.data import content_hash
+from stagewise.data.checks import check_data
+from stagewise.data.documents import Fragment
+from stagewise.data.errors import DataError
+from stagewise.data.sampler import Sampler
+from stagewise.data.tokenizer import load_tokenizer
+from stagewise.data.version import check_data_version
+from stagewise.deployment.run_file import load_config
+from tests.cluster import invoke_command
+from tests.data.corpora import create_config, write_nanogpt_file, write_tokenizer
+
+LINE = b'{"text": "a document"}\n'
+DOCUMENT = b"a document\0"
+
+
+def prepare_tokens(path, *options, expected_status=0):
+    output = path.parent / "output" / f"{path.name}.bin"
+    text = invoke_command(
+        "prepare-data", path, "-o", output, *options, expected_status=expected_status
+    )
+    return text if expected_status else output
+
+
+def read_source(path):
+    config = load_config(overrides=[f"data.sources={json.dumps(str(path))}"])
+    return Sampler(config).sources[0].shards[0]
+
+
+def test_streams_after_xz_padding_are_read(tmp_path):
+    (path := tmp_path / "a.jsonl.xz").write_bytes((lzma.compress(LINE * 9000) + bytes(20000)) * 3)
+    assert prepare_tokens(path).read_bytes() == DOCUMENT * 27000
+
+
+@pytest.mark.parametrize(("suffix", "module"), [("bz2", bz2), ("xz", lzma)])
+def test_damage_anywhere_in_a_later_stream_loses_no_document_silently(tmp_path, suffix, module):
+    stream = module.compress(LINE * 50)
+    for index in range(len(stream) - 1):
+        damaged = stream[:index] + bytes([stream[index] ^ 0xFF]) + stream[index + 1 :]
+        (path := tmp_path / f"a.jsonl.{suffix}").write_bytes(stream + damaged + stream)
+        try:
+            assert read_source(path).tokens.tobytes() == DOCUMENT * 150
+        except DataError as error:
+            assert str(path) in str(error)
+
+
+@pytest.mark.parametrize("name", ["a.jsonlines", "a.jsonl.00", "a.jsonl-00000-of-00002"])
+def test_other_names_of_json_lines(tmp_path, name):
+    (tmp_path / name).write_bytes(LINE)
+    assert prepare_tokens(tmp_path / name).read_bytes() == DOCUMENT
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "cause"), [("xaa", LINE, "JSON object"), ("a.txt.gz", b"", "0 bytes")]
+)
+def test_ambiguous_or_empty_file_is_refused(tmp_path, name, content, cause):
+    (tmp_path / name).write_bytes(content)
+    assert cause in prepare_tokens(tmp_path / name, expected_status=1)
+
+
+def test_rows_lose_carriage_returns_and_byte_order_marks(tmp_path):
+    (path := tmp_path / "a.jsonl").write_text(json.dumps({"text": "\ufeffa\r\nb\rc"}))
+    assert prepare_tokens(path).read_bytes() == b"a\nb\nc\0"
+
+
+@pytest.mark.parametrize(("link", "target"), [("a.jsonl", "0123abcd"), ("latest", "a.jsonl")])
+def test_symbolic_link_keeps_the_format(tmp_path, link, target):
+    (tmp_path / target).write_bytes(LINE * 50)
+    (tmp_path / link).symlink_to(target)
+    assert read_source(tmp_path / link).tokens.tobytes() == DOCUMENT * 50
+
+
+@pytest.mark.parametrize("are_companions_beside_link", [True, False])
+def test_linked_token_file_keeps_its_companions(tmp_path, are_companions_beside_link):
+    (tmp_path / "a.jsonl").write_bytes(LINE * 50)
+    link = token_file = prepare_tokens(tmp_path / "a.jsonl")
+    if are_companions_beside_link:
+        link.symlink_to(token_file.rename(tmp_path / "0123abcd"))
+    else:
+        (link := tmp_path / "train.bin").symlink_to(token_file)
+    assert read_source(link).metadata.document_count == 50
+
+
+def test_broken_link_in_a_directory_is_refused(tmp_path):
+    (tmp_path / "a.jsonl").write_bytes(LINE * 50)
+    (tmp_path / "b.jsonl").symlink_to("missing")
+    with pytest.raises(DataError, match="broken symbolic link"):
+        read_source(tmp_path)
+
+
+def test_pattern_below_a_directory_with_brackets(tmp_path):
+    (directory := tmp_path / "project [v2]").mkdir()
+    (directory / "a.jsonl").write_bytes(LINE * 50)
+    assert read_source(directory / "*.jsonl").metadata.document_count == 50
+
+
+@pytest.mark.parametrize(
+    ("names", "cause"),
+    [
+        (("train/0.npy", "validation/0.npy"), "evaluation"),
+        (("train.npy", "eval.npy"), "evaluation"),
+        (("train.jsonl", "test.jsonl"), "evaluation"),
+        (("wiki.train.txt", "wiki.valid.txt"), "evaluation"),
+        (("books.bin", "web.jsonl"), "both"),
+        (("books.bin", "books.jsonl", "README.txt"), None),
+        (("emma.txt", "the turing test.txt"), None),
+    ],
+)
+def test_directory_with_other_data(tmp_path, names, cause):
+    for path in (tmp_path / name for name in names):
+        path.parent.mkdir(exist_ok=True)
+        if path.suffix == ".npy":
+            np.save(path, np.arange(100))
+        elif path.suffix == ".bin":
+            write_nanogpt_file(path, range(100))
+        else:
+            path.write_bytes(LINE * 50)
+    if cause is None:
+        assert check_data(create_config(tmp_path)).version.token_count
+    else:
+        with pytest.raises(DataError, match=cause):
+            check_data(create_config(tmp_path))
+
+
+def test_text_directory_holds_out_the_end_of_each_file(tmp_path):
+    (tmp_path / "a.txt").write_text("a" * 900 + "A" * 99)
+    (tmp_path / "z.txt").write_text("z" * 900 + "Z" * 99)
+    config = create_config(tmp_path)
+    sampler = Sampler(config)
+    assert set(sampler.get_validation_samples(50).flat) == set(b"AZ\0")
+    assert set(sampler.get_samples(range(500)).flat) == set(b"az")
+    stored = Sampler(replace(config, data=replace(config.data, reader_version=1)))
+    assert set(stored.get_validation_samples(50).flat) == set(b"zZ")
+    assert stored.version.fingerprint != sampler.version.fingerprint
+
+
+def test_added_token_cannot_have_two_meanings(tmp_path):
+    files = []
+    for name in ("user", "system"):
+        tokenizer = write_tokenizer(tmp_path / name)
+        tokenizer.add_tokens([f"<{name}>"])
+        tokenizer.save(str(tmp_path / name / "tokenizer.json"))
+        (path := tmp_path / f"{name}.txt").write_text(f"<{name}> text" * 50)
+        files.append(prepare_tokens(path, "--tokenizer", tmp_path / name))
+    with pytest.raises(DataError, match=r"'<user>' in .* but '<system>'"):
+        check_data(create_config(*files))
+
+
+def test_unigram_tokenizer_encodes_a_special_string_as_text(tmp_path):
+    pieces = [("<unk>", 0.0), ("</s>", 0.0), *((letter, -5.0) for letter in "a</s>")]
+    tokenizer = tokenizers.Tokenizer(tokenizers.models.Unigram(pieces, 0))
+    tokenizer.add_special_tokens(["<unk>", "</s>"])
+    tokenizer.add_tokens(["<extra>"])
+    tokenizer.save(str(tmp_path / "tokenizer.json"))
+    fragments = [Fragment("a</s><extra>", True, True)]
+    for is_parsed, expected in [(False, [2, 3, 4, 5, 6, 7, 1]), (True, [2, 1, 7, 1])]:
+        loaded = load_tokenizer(str(tmp_path), "</s>", is_parsed)
+        assert loaded.encode_fragments(fragments).tokens.tolist() == expected
+
+
+def test_touched_token_file_is_still_read(tmp_path):
+    sampler = Sampler(create_config(path := write_nanogpt_file(tmp_path / "a.bin", range(100))))
+    expected = sampler.get_samples([0])
+    os.utime(path, (1, 1))
+    assert np.array_equal(sampler.get_samples([0]), expected)
+
+
+def test_edit_of_one_token_of_a_large_file_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.setattr(content_hash, "MIN_CACHED_AGE_SECONDS", -1)
+    path = write_nanogpt_file(tmp_path / "a.bin", np.arange(1 << 22) % 1000)
+    recorded, status = Sampler(create_config(path)).version, path.stat()
+    with path.open("rb+") as file:
+        file.seek(2 * 5001)
+        file.write(b"\7\0")
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    edited = Sampler(create_config(path)).version
+    with pytest.raises(DataError, match="differs from the run's"):
+        check_data_version(recorded, edited)
+    check_data_version(replace(recorded, content_hash="", sources=()), edited)
+
+
+def test_token_file_does_not_hide_the_directory_of_its_name(tmp_path):
+    (tmp_path / "corpus").mkdir()
+    (tmp_path / "corpus/a.jsonl").write_bytes(LINE * 50)
+    write_nanogpt_file(tmp_path / "corpus.bin", range(200))
+    assert read_source(tmp_path / "corpus").tokens.tobytes() == DOCUMENT * 50

@@ -1,0 +1,37 @@
+"""A source that stays in the mixture neither repeats nor skips a sample."""
+
+from msgspec.structs import replace
+
+from stagewise.data.sampler import Sampler
+from stagewise.protocol.records import Epoch, Rollback
+from tests.data.corpora import create_config, write_nanogpt_file
+from tests.storage.records import create_commit, create_first_records, create_state
+
+
+def test_unchanged_source_continues_across_changes_and_a_rollback(tmp_path):
+    web = write_nanogpt_file(tmp_path / "web.bin", range(30_000))
+    code = write_nanogpt_file(tmp_path / "code.bin", range(30_000, 60_000))
+    state, steps = (
+        create_state(create_first_records(checkpoint_interval_steps=1, checkpoint_count=9)),
+        [],
+    )
+
+    def commit_step(sampler):
+        sampler.follow_periods(state.data_periods)
+        steps.append(sampler.get_samples(state.plan_samples(256))[:, 0].tolist())
+        state.apply(create_commit(state))
+
+    def assert_order_of_web():
+        actual = [token for step in steps for token in step if token < 30_000]
+        assert actual == Sampler(create_config(web)).get_samples(range(len(actual)))[:, 0].tolist()
+
+    for revision, sources in enumerate([[web], [code, web], [(web, 3.0), code], [web]]):
+        config = create_config(*sources)
+        sampler = Sampler(replace(config, data=replace(config.data, revision=revision)))
+        state.apply(Epoch(state.epoch + 1, "coordinator-0", data=sampler.version))
+        commit_step(sampler)
+    assert_order_of_web()
+    state.apply(Rollback(2, 0.0))
+    del steps[2:]
+    commit_step(sampler)
+    assert_order_of_web()
