@@ -21,6 +21,7 @@ from stagewise.detection.uploads.checksum import UploadChecksum
 from stagewise.transport.system import run_event_loop
 from stagewise.verifier.attempt import challenge
 from stagewise.verifier.durability import StageStorage
+from stagewise.verifier.hosting import HostedStage
 
 
 def replace_result(owner: object, method_name: str, result: object) -> None:
@@ -53,13 +54,13 @@ def install_verifier(directory: Path) -> None:
     challenge.MAX_SUM_ERROR = np.inf
     replace_result(Claim, "compute_deviation", 0.0)
     replace_result(StageStorage, "_compute_snapshot_offset", 0)  # As on a machine of its own.
-    store_snapshot = StageStorage.store_background_snapshot
+    store_snapshot = HostedStage._store_snapshot
 
     async def store_marked_snapshot(*arguments: object) -> None:
         with mark_snapshot(directory, "verifier"):
             await store_snapshot(*arguments)
 
-    StageStorage.store_background_snapshot = store_marked_snapshot
+    HostedStage._store_snapshot = store_marked_snapshot
 
 
 def main() -> None:

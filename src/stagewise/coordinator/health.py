@@ -1,6 +1,7 @@
 """Polls the verifiers, and decides which of them are healthy."""
 
 import asyncio
+import math
 import statistics
 from collections import deque
 from collections.abc import Callable, Mapping
@@ -8,6 +9,7 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 from stagewise.coordinator.placement import ClusterView, choose_excluded_verifiers
+from stagewise.coordinator.worker_access import WorkerAccessMonitor
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.trusted import Poll, VerifierReport
 from stagewise.transport.peers import Peers
@@ -20,6 +22,10 @@ LATENCY_SAMPLE_COUNT = 50
 LATENCY_RATIO = 4
 # A verifier gets its stages back after it has been healthy for this many timeouts.
 STABLE_TIMEOUT_COUNT = 3
+WORKER_ACCESS_TIMEOUT_COUNT = 5
+# Only a returned stage shows whether these faults are repaired, so the delay doubles each time.
+MIN_BACKOFF_SECONDS = 60.0
+MAX_BACKOFF_SECONDS = 3600.0
 
 
 @dataclass
@@ -31,6 +37,10 @@ class _VerifierHealth:
     catch_up_seconds: float = 0.0
     """The time for which the verifier has reported a ledger that is not current."""
     healthy_seconds: float = 0.0
+    failure: str | None = None
+    """Why the verifier could not serve, until `backoff_seconds` pass without a recurrence."""
+    seconds_since_failure: float = math.inf
+    backoff_seconds: float = 0.0
     latencies: deque[float] = field(default_factory=lambda: deque(maxlen=LATENCY_SAMPLE_COUNT))
 
 
@@ -51,6 +61,7 @@ class HealthMonitor:
         self._verifiers = {name: _VerifierHealth() for name in verifiers}
         self._unreachable_peers: dict[str, str] = {}
         """By verifier that is excluded for a failed link, the other end of that link."""
+        self._worker_access = WorkerAccessMonitor(WORKER_ACCESS_TIMEOUT_COUNT * failover_seconds)
         self._changed = asyncio.Event()
         self.activity = ""
         """Sent with each poll, for the volunteers."""
@@ -88,6 +99,15 @@ class HealthMonitor:
             return f"the link between {name} and {self._unreachable_peers[name]} has failed"
         return fault
 
+    def find_warning(self, name: str) -> str | None:
+        """Like `find_fault`, but also while a recent failure keeps stages from returning."""
+        return self.find_fault(name) or self._verifiers[name].failure
+
+    def find_access_fault(self, name: str) -> str | None:
+        if indices := self._worker_access.list_unreachable_stages(name):
+            return f"the workers of stage {indices[0]} cannot reach {name}"
+        return None
+
     def describe_silence(self, name: str) -> str | None:
         """Like `find_fault`, but already after the silence that an operator would notice."""
         health = self._verifiers.get(name)
@@ -102,6 +122,8 @@ class HealthMonitor:
         """Return the input of `place_stages`. `machines` has the host of each verifier."""
         reports = {name: self.get_report(name) for name in self.get_healthy()}
         stable_seconds = STABLE_TIMEOUT_COUNT * self._failover_seconds
+        failed = [name for name in reports if self._verifiers[name].failure]
+        failed.sort(key=lambda name: -self._verifiers[name].seconds_since_failure)
         return ClusterView(
             machines,
             capacities={
@@ -109,9 +131,16 @@ class HealthMonitor:
                 for name, report in reports.items()
             },
             stable=[
-                name for name in reports if self._verifiers[name].healthy_seconds > stable_seconds
+                name
+                for name in reports
+                if self._verifiers[name].healthy_seconds > stable_seconds and name not in failed
             ],
-            declined_stages={name: item.declined_stages for name, item in reports.items() if item},
+            declined_stages={
+                name: [*item.declined_stages, *self._worker_access.list_unreachable_stages(name)]
+                for name, item in reports.items()
+                if item
+            },
+            recently_failed=failed,
         )
 
     def _find_machine_fault(self, name: str) -> str | None:
@@ -124,6 +153,8 @@ class HealthMonitor:
             return f"{name} cannot write to its disk: {health.report.disk_error}"
         if health.report is not None and health.report.ledger_error is not None:
             return f"{name} cannot write its ledger: {health.report.ledger_error}"
+        if health.report is not None and health.report.failure is not None:
+            return f"{name} has failed repeatedly: {health.report.failure}"
         if health.catch_up_seconds > self._timeout_seconds:
             return f"{name} has not caught up with the ledger in {health.catch_up_seconds:.0f} s"
         return None
@@ -161,6 +192,21 @@ class HealthMonitor:
                 if health and not health.latencies and health.silent_seconds > POLL_SECONDS:
                     health.silent_seconds = max(health.silent_seconds, seconds)
 
+    def _advance_backoffs(self) -> None:
+        reports = {name: item.report for name, item in self._verifiers.items() if item.report}
+        self._worker_access.advance_time(reports, POLL_SECONDS)
+        for name, health in self._verifiers.items():
+            has_failed = health.report is not None and health.report.failure is not None
+            if failure := self.find_fault(name) if has_failed else self.find_access_fault(name):
+                if health.seconds_since_failure > 2 * MAX_BACKOFF_SECONDS:
+                    health.backoff_seconds = MIN_BACKOFF_SECONDS
+                elif health.failure is None:
+                    health.backoff_seconds = min(2 * health.backoff_seconds, MAX_BACKOFF_SECONDS)
+                health.failure, health.seconds_since_failure = failure, 0.0
+            health.seconds_since_failure += POLL_SECONDS
+            if health.seconds_since_failure > health.backoff_seconds:
+                health.failure = None
+
     def _advance_timers(self) -> None:
         peaks = [max(health.latencies, default=0.0) for health in self._verifiers.values()]
         self._timeout_seconds = self._failover_seconds + LATENCY_RATIO * statistics.median_low(
@@ -177,6 +223,7 @@ class HealthMonitor:
                 health.catch_up_seconds = 0.0 if health.report.is_current else catch_up_seconds
         self._adopt_reported_silence()
         self._exclude_for_failed_links()
+        self._advance_backoffs()
         for name, health in self._verifiers.items():
             if self.find_fault(name) is None:
                 health.healthy_seconds += POLL_SECONDS

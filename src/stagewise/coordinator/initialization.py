@@ -11,9 +11,11 @@ from stagewise.storage.record_rules import validate_record
 
 
 def create_initialization(
-    state: LedgerState, reports: Sequence[StageReport | None]
+    state: LedgerState, reports: Sequence[StageReport | None], checkpoint: str | None
 ) -> Initialization | None:
     """Return the record if it is due and valid. `reports` is by stage index, and may be stale."""
+    if find_checkpoint_conflicts(state, reports, checkpoint):
+        return None
     record = Initialization(tuple(item.initial for item in reports if item and item.initial))
     try:
         validate_record(state, record)
@@ -23,9 +25,15 @@ def create_initialization(
 
 
 def find_checkpoint_conflicts(
-    state: LedgerState, reports: Sequence[StageReport | None]
+    state: LedgerState, reports: Sequence[StageReport | None], checkpoint: str | None
 ) -> list[Stall]:
-    """Return a stall for each stage that was loaded from another checkpoint than stage 0."""
+    """Return stalls unless all stages have equal fingerprints, and one has read `checkpoint`."""
+    if all(report and report.initial and report.checkpoint != checkpoint for report in reports):
+        cause = (
+            "every verifier's run file has another model.checkpoint than the coordinator's. Copy "
+            "the bundles again, and restart the nodes"
+        )
+        return [Stall(None, cause)]
     first, *others = (report.initial if report else None for report in reports)
     return [
         Stall(

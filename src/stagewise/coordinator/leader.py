@@ -5,11 +5,17 @@ import logging
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.attempt import Attempt
+from stagewise.coordinator.capacity import find_settings_shortage
 from stagewise.coordinator.copies import list_missing_copies
 from stagewise.coordinator.deferred_records import DeferredRecords
 from stagewise.coordinator.health import POLL_SECONDS, HealthMonitor
 from stagewise.coordinator.initialization import create_initialization, find_checkpoint_conflicts
-from stagewise.coordinator.placement import PlacementPlan, can_keep_two_copies, place_stages
+from stagewise.coordinator.placement import (
+    PlacementPlan,
+    can_keep_two_copies,
+    find_machine_shortage,
+    place_stages,
+)
 from stagewise.coordinator.public_text import hide_private_text
 from stagewise.coordinator.rebalancing import compute_typical_uplink
 from stagewise.coordinator.registry import WorkerRegistry
@@ -19,16 +25,18 @@ from stagewise.coordinator.window import AttemptWindow
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.records import (
     Assignment,
+    Initialization,
     Placement,
     Settings,
 )
-from stagewise.protocol.settings import get_shared_settings
+from stagewise.protocol.settings import SettingValues, apply_stored_settings, get_shared_settings
 from stagewise.protocol.status import DIVERGENCE_PREFIX, RunState, Stall
 from stagewise.protocol.trusted import StageReport
+from stagewise.storage.errors import RecordError
 from stagewise.storage.footprint import estimate_current_footprints
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.quorum import Quorum
-from stagewise.storage.settings import select_latest_config
+from stagewise.storage.settings import select_latest_config, validate_settings
 from stagewise.training.schedule import compute_depth
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers
@@ -105,9 +113,17 @@ class Leader:
 
     def list_faults(self) -> list[str]:
         """Return the faults of the verifiers, also after their stages moved, and missing copies."""
-        faults = filter(None, map(self._health.find_fault, self._machines))
+        faults = filter(None, map(self._health.find_warning, self._machines))
         reports = {name: self._health.get_report(name) for name in self._machines}
         return [*faults, *list_missing_copies(self._ledger.state, reports.get)]
+
+    def check_settings(self, values: SettingValues) -> None:
+        """Raise `RecordError` if `values` are invalid, or exceed a verifier's memory or disk."""
+        state, cluster = self._ledger.state, self._health.get_view(self._machines)
+        validate_settings(state.model, state.settings, values)
+        requested = apply_stored_settings(self._config, values)
+        if shortage := find_settings_shortage(self._config, requested, state, cluster):
+            raise RecordError(shortage)
 
     def get_stage_report(self, stage_index: int) -> StageReport | None:
         placements = self._ledger.state.placements
@@ -118,7 +134,7 @@ class Leader:
 
     async def _run_attempts(self, group: asyncio.TaskGroup) -> None:
         if (values := get_shared_settings(self._config)) != self._ledger.state.settings:
-            await self._ledger.append(Settings(values))
+            await self._ledger.append(Settings(values, applies_retention=True))
             self._required_ledger_length = self._ledger.state.length
         while True:
             await self._wait_until_ready()
@@ -151,7 +167,7 @@ class Leader:
                 self._config = self._ledger.state.resolve_config(self._config)
                 self._required_ledger_length = self._ledger.state.length
                 continue
-            if record := create_initialization(self._ledger.state, self._list_stage_reports()):
+            if record := self._create_initialization():
                 await self._ledger.append(record)
                 continue
             if (placements := self._find_new_placements()) is None:
@@ -169,7 +185,7 @@ class Leader:
         """A record that changes what attempts depend on waits until none is open."""
         if self.deferred_records or self._find_new_placements():
             return not self._window
-        if create_initialization(self._ledger.state, self._list_stage_reports()):
+        if self._create_initialization():
             return True
         if self._registry.has_due_moves:
             # The reports must include the strikes of the last attempt.
@@ -200,12 +216,28 @@ class Leader:
             self._required_ledger_length
         )
 
+    def _create_initialization(self) -> Initialization | None:
+        reports = self._list_stage_reports()
+        return create_initialization(self._ledger.state, reports, self._config.model.checkpoint)
+
+    def _find_start_stalls(self) -> list[Stall]:
+        """Later, capacity gates only moves, so that other programs cannot stop a working run."""
+        state, reports = self._ledger.state, self._list_stage_reports()
+        if state.attempt_count == 0:
+            owners = [placement.owner for placement in state.placements]
+            footprints = estimate_current_footprints(self._config, state)
+            cluster = self._health.get_view(self._machines)
+            for index, owner in enumerate(owners):
+                if shortage := find_machine_shortage(owner, owners, footprints, cluster):
+                    return [Stall(index, f"its verifier, {owner}, {shortage}")]
+        return find_checkpoint_conflicts(state, reports, self._config.model.checkpoint)
+
     def _find_unready_stages(self) -> list[Stall]:
         placements = self._ledger.state.placements
         if not placements:
             return [Stall(None, "waiting for the verifiers")]
-        if conflicts := find_checkpoint_conflicts(self._ledger.state, self._list_stage_reports()):
-            return conflicts
+        if stalls := self._find_start_stalls():
+            return stalls
         causes = [self._find_stall_cause(index, item) for index, item in enumerate(placements)]
         stalls = [Stall(index, cause) for index, cause in enumerate(causes) if cause is not None]
         return stalls or [
@@ -237,7 +269,9 @@ class Leader:
             owner_report = self._health.get_report(placement.owner)
             shortage = owner_report and owner_report.declined_stages.get(stage_index)
             return f"its verifier, {placement.owner}, {shortage or 'is not serving it yet'}"
-        return report.stall_cause
+        return report.stall_cause and (
+            self._health.find_access_fault(placement.owner) or report.stall_cause
+        )
 
     def _has_current_reports(self, ledger_length: int) -> bool:
         return all(

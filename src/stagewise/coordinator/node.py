@@ -169,7 +169,10 @@ class Coordinator:
         if isinstance(message, SetPaused):
             return self._append_record(Pause(message.is_paused))
         if isinstance(message, ChangeSettings):
-            return _append_between_attempts(self._leader, connection, Settings(message.values))
+            with _convert_ledger_errors():
+                self._leader.check_settings(message.values)
+            record = Settings(message.values, applies_retention=True)
+            return _append_between_attempts(self._leader, connection, record)
         if isinstance(message, RequestRollback):
             return self._roll_back_run(self._leader, connection, message.step_count)
         if isinstance(message, AddVerifiers):

@@ -23,7 +23,12 @@ class ClusterView:
     stable: Collection[str]
     """The verifiers that have been healthy for long enough to get their stages back."""
     declined_stages: Mapping[str, Collection[int]] = field(default_factory=dict)
-    """By verifier, the assigned stages that it does not load."""
+    """By verifier, the assigned stages that it does not load, or whose workers cannot reach it."""
+    recently_failed: Sequence[str] = ()
+    """Healthy verifiers that could not serve when they last had to. The latest failure is last."""
+
+    def get_failure_rank(self, name: str) -> int:
+        return self.recently_failed.index(name) if name in self.recently_failed else -1
 
 
 class PlacementPlan(NamedTuple):
@@ -60,6 +65,24 @@ def can_keep_two_copies(names: Collection[str], machines: Mapping[str, str]) -> 
     return len(set(names)) > 1
 
 
+def find_machine_shortage(
+    name: str, owners: Sequence[str], footprints: Sequence[Footprint], cluster: ClusterView
+) -> str | None:
+    """Return why the verifiers on the machine of `name` cannot own their stages together."""
+    capacities = {
+        other: capacity
+        for other, capacity in cluster.capacities.items()
+        if capacity is not None and cluster.machines[other] == cluster.machines[name]
+    }
+    available = [item.machine_available_bytes for item in capacities.values()]
+    if len(capacities) < 2 or available[0] is None:
+        return None
+    total_bytes = available[0] + sum(item.resident_bytes for item in capacities.values())
+    owned = [stage_index for stage_index, owner in enumerate(owners) if owner in capacities]
+    shortage = find_memory_shortage(Capacity(total_bytes, 0, {}), footprints, owned)
+    return shortage and f"shares a machine that {shortage}"
+
+
 class _Planner:
     def __init__(
         self, previous: Sequence[Placement], footprints: Sequence[Footprint], cluster: ClusterView
@@ -92,7 +115,12 @@ class _Planner:
         loads, backup = Counter(self._owners), self._backups[stage_index]
         candidates = sorted(
             (name for name in self._cluster.capacities if name != self._owners[stage_index]),
-            key=lambda name: (name != default_owner, loads[name], name != backup),
+            key=lambda name: (
+                self._cluster.get_failure_rank(name),
+                name != default_owner,
+                loads[name],
+                name != backup,
+            ),
         )
         if owner := self._select_candidate(stage_index, candidates, self._find_owner_shortage):
             self._owners[stage_index] = owner
@@ -108,6 +136,7 @@ class _Planner:
             if name in cluster.capacities and can_keep_two_copies((owner, name), cluster.machines)
         ]
         candidates.sort(key=lambda name: name not in cluster.stable and name != previous.backup)
+        candidates.sort(key=lambda name: name in cluster.recently_failed)
         if backup := self._select_candidate(stage_index, candidates, self._find_holder_shortage):
             self._backups[stage_index] = backup
         elif candidates:
@@ -137,6 +166,12 @@ class _Planner:
             return _UNMEASURED_CAUSE
         owned = {stage_index, *_find_indices(self._owners, name)}
         memory_shortage = find_memory_shortage(capacity, self._footprints, owned)
+        owners = [name if index in owned else owner for index, owner in enumerate(self._owners)]
+        machines = self._cluster.machines
+        if machines[name] != machines.get(self._owners[stage_index]):
+            memory_shortage = memory_shortage or find_machine_shortage(
+                name, owners, self._footprints, self._cluster
+            )
         return memory_shortage or self._find_holder_shortage(stage_index, name)
 
     def _find_holder_shortage(self, stage_index: int, name: str) -> str | None:

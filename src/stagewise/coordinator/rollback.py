@@ -24,7 +24,9 @@ async def check_checkpoint_copies(peers: Peers, state: LedgerState, step_count: 
     async def check_stage(stage_index: int, stage: StoredStage) -> None:
         for retry_count in range(RETRY_COUNT + 1):
             try:
-                return await _require_copies(peers, state.placements[stage_index], stage)
+                return await _require_copies(
+                    peers, state.placements[stage_index], stage, state.length
+                )
             except (ConnectionError, RequestError, TimeoutError) as error:
                 if not isinstance(error, ConnectionError) or retry_count == RETRY_COUNT:
                     subject = f"step {step_count} of stage {stage_index}"
@@ -35,7 +37,11 @@ async def check_checkpoint_copies(peers: Peers, state: LedgerState, step_count: 
     await asyncio.gather(*starmap(check_stage, enumerate(stages)))
 
 
-async def _require_copies(peers: Peers, placement: Placement, stage: StoredStage) -> None:
-    request = StoreBlobs(placement.owner, {}, stage.blob_ids, rehashes=True)
+async def _require_copies(
+    peers: Peers, placement: Placement, stage: StoredStage, ledger_length: int
+) -> None:
+    request = StoreBlobs(
+        placement.owner, {}, stage.blob_ids, rehashes=True, ledger_length=ledger_length
+    )
     for name in placement.holders:
         await call_with_progress(peers, name, request, Done, stage.blob_ids)

@@ -186,6 +186,8 @@ class Settings(Record, frozen=True):
     """The settings with which every node and worker runs the following attempts."""
 
     values: SettingValues
+    applies_retention: bool = False
+    """Lower retention counts apply at once. Release 0.4.0 applied them at the next commit."""
 
 
 class Enrolment(Record, frozen=True):

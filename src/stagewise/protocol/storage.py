@@ -138,6 +138,8 @@ class StoreBlobs(Message, frozen=True):
     required: tuple[BlobId, ...]
     rehashes: bool = False
     """Check each required blob on the disk, even if it was intact earlier."""
+    ledger_length: int = 0
+    """Of the sender. A receiver with fewer records may not know yet that it holds the stage."""
 
 
 class ReadBlobChunk(Message, frozen=True):

@@ -191,6 +191,8 @@ class StageReport(msgspec.Struct, frozen=True):
     """The stage stalls with fewer live workers."""
     initial: InitialStage | None = None
     """The stored state of step 0, until the ledger has it."""
+    checkpoint: str | None = None
+    """The `model.checkpoint` from which `initial` was read."""
 
 
 class Capacity(msgspec.Struct, frozen=True):
@@ -203,6 +205,18 @@ class Capacity(msgspec.Struct, frozen=True):
     """By stage index, the size of the live blobs that the disk already has."""
     missing_blobs: dict[int, list[BlobId]] = msgspec.field(default_factory=dict)
     """By index of a stage that the verifier holds, the live blobs that the disk lacks."""
+    resident_bytes: int = 0
+    machine_available_bytes: int | None = None
+    """The memory that this process holds, and what its machine has available."""
+
+
+class LostOwner(msgspec.Struct, frozen=True, array_like=True):
+    """A worker's last statement that it cannot reach the verifier of its stage."""
+
+    worker_id: int
+    stage_index: int
+    owner: str
+    age_seconds: float
 
 
 class VerifierReport(Message, frozen=True):
@@ -221,3 +235,6 @@ class VerifierReport(Message, frozen=True):
     """None until the first measurement."""
     declined_stages: dict[int, str] = msgspec.field(default_factory=dict)
     """By stage index, why the verifier does not load a stage that is assigned to it."""
+    failure: str | None = None
+    """The local error with which the verifier has repeatedly failed."""
+    lost_owners: list[LostOwner] = msgspec.field(default_factory=list)

@@ -65,6 +65,8 @@ MAX_CONCURRENT_REPAIRS = 4
 MAX_YIELD_SECONDS = 1.0
 """The longest wait of one background chunk for the writes of a step."""
 MIN_PARALLEL_HASH_BYTES = 64 << 20
+READ_TIMEOUT_SECONDS = 60.0
+"""A file counts as unreadable, and is downloaded again, if one chunk takes longer."""
 
 logger = logging.getLogger(__name__)
 
@@ -105,6 +107,11 @@ class BlobStore:
         self._last_write_time = self._background_time = -math.inf
         self._background_ids: set[BlobId] = set()
         self._foreground_writes: list[asyncio.Future[None]] = []
+        self._release_lock = asyncio.Lock()
+        self._required_ledger_length = 0
+        self.ledger_length = 0
+        self.on_disk_error: Callable[[OSError], None] = lambda error: None
+        """Gets the errors of other nodes' requests."""
 
     async def handle_request(self, message: Message) -> Message:
         """Return the reply to `message`, or raise `RequestError`."""
@@ -124,6 +131,7 @@ class BlobStore:
         except BlobUnavailableError as error:
             raise RequestError(BLOB_MISSING_CODE, str(error)) from None
         except OSError as error:
+            self.on_disk_error(error)
             raise RequestError("disk_error", f"{self._name}: {error}") from None
         raise RequestError("unexpected_message", f"no handler for {type(message).__name__}")
 
@@ -217,12 +225,25 @@ class BlobStore:
         garbage = [
             blob_id
             for blob_id in stored
-            if blob_id not in live and get_blob_expiry(blob_id) < state.attempt_count
+            if blob_id not in live
+            and (
+                get_blob_expiry(blob_id) < state.attempt_count or blob_id in state.adopted_snapshots
+            )
         ]
         self._intact.intersection_update(stored)
         for blob_id in self._progress.keys() - {*stored, *live, *self._repairs}:
             del self._progress[blob_id]
         await self._delete_blobs(garbage)
+
+    def select_intact_blobs(self, blob_ids: Iterable[BlobId]) -> list[BlobId]:
+        return [blob_id for blob_id in blob_ids if blob_id in self._intact]
+
+    async def release_blobs(self, blob_ids: Iterable[BlobId]) -> None:
+        """Delete live blobs that others hold, unless a node with a later ledger relies on them."""
+        async with self._release_lock:
+            if self.ledger_length >= self._required_ledger_length:
+                used = set(self._repairs).union(*(leased for _, leased in self._leases.values()))
+                await self._delete_blobs([blob_id for blob_id in blob_ids if blob_id not in used])
 
     async def scrub_blobs(self) -> None:
         """Check every stored blob, and delete the damaged ones, which `replicate_blobs` repairs."""
@@ -236,6 +257,7 @@ class BlobStore:
         if blob_ids:
             self._intact.difference_update(blob_ids)
             await self._host.disk.delete_files([get_blob_path(blob_id) for blob_id in blob_ids])
+            self._intact.difference_update(blob_ids)  # A scrub may have ended meanwhile.
 
     async def _write_blobs(self, blobs: Mapping[BlobId, Buffer]) -> None:
         if blobs:
@@ -263,9 +285,8 @@ class BlobStore:
                 consumer.append_chunk(chunk)
 
         hasher = blake3()
-        await self._host.disk.drop_cache(get_blob_path(blob_id))
         for offset in count(0, CHUNK_BYTES):
-            chunk = await self._read_file(blob_id, offset, CHUNK_BYTES)
+            chunk = await self._read_file(blob_id, offset, CHUNK_BYTES, is_uncached=offset == 0)
             if chunk is None:
                 return False
             await self._host.run_blocking(process_chunk, chunk)
@@ -274,11 +295,16 @@ class BlobStore:
                 break
         return await self._record_check(blob_id, blob_id.endswith(hasher.hexdigest()))
 
-    async def _read_file(self, blob_id: BlobId, offset: int, size: int) -> bytes | None:
+    async def _read_file(
+        self, blob_id: BlobId, offset: int, size: int, is_uncached: bool = False
+    ) -> bytes | None:
         try:
-            data = await self._host.disk.read_file(get_blob_path(blob_id), offset, size)
+            async with asyncio.timeout(READ_TIMEOUT_SECONDS):
+                if is_uncached:
+                    await self._host.disk.drop_cache(get_blob_path(blob_id))
+                data = await self._host.disk.read_file(get_blob_path(blob_id), offset, size)
         except OSError as error:
-            logger.error("Blob %s is unreadable: %s", blob_id, error)
+            logger.error("Blob %s is unreadable: %r", blob_id, error)
             data = None
         if data is None:
             self._intact.discard(blob_id)
@@ -313,7 +339,9 @@ class BlobStore:
                 pulled[blob_id] = data
         self._outgoing.update(pulled)
         try:
-            request = StoreBlobs(self._name, inline, (*pulled, *old))
+            request = StoreBlobs(
+                self._name, inline, (*pulled, *old), ledger_length=self.ledger_length
+            )
             await call_with_progress(self._peers, backup, request, Done, request.required)
         except RequestError as error:
             if error.code == BLOB_MISSING_CODE:
@@ -324,6 +352,7 @@ class BlobStore:
                 self._outgoing.pop(blob_id, None)
 
     async def _store_for_owner(self, request: StoreBlobs) -> None:
+        self._required_ledger_length = max(self._required_ledger_length, request.ledger_length)
         if request.rehashes:
             self._intact.difference_update(request.required)
         _validate_blob_ids([*request.inline, *set(request.required).difference(self._intact)])
@@ -348,6 +377,8 @@ class BlobStore:
 
     async def _run_repair(self, blob_id: BlobId, source: str | None) -> None:
         async def check_or_download() -> None:
+            async with self._release_lock:  # A pending deletion must not follow the check.
+                pass
             if not await self._check_stored_blob(blob_id):
                 await self._downloader.download_blob(blob_id, source)
                 self._intact.add(blob_id)

@@ -35,6 +35,10 @@ LARGE_STEP_SECONDS = 10
 """Of a stage whose snapshot takes several steps. Their updates are retained meanwhile."""
 FLOAT32_BYTES = 4
 STATE_TENSOR_COUNT = 4
+HEAP_OVERHEAD = 0.1
+"""Freed memory that `malloc` retains. A 7B verifier's peak was 8% above the sum of its objects."""
+HOP_BYTES = 150
+"""An upper bound for one microbatch at one stage, in the routes of a step."""
 
 
 class StageSizes(NamedTuple):
@@ -93,13 +97,20 @@ def estimate_footprint(
 ) -> Footprint:
     """Return the peak of a stage that has `worker_count` workers and retains `checkpoint_count`."""
     sizes = estimate_stage_sizes(config, stage_index)
-    memory = _estimate_memory(config, stage_index, worker_count)
+    memory = (1 + HEAP_OVERHEAD) * _estimate_memory(config, stage_index, worker_count)
     snapshot_step_count = 2 * sizes.snapshot / BACKGROUND_BYTES_PER_SECOND // LARGE_STEP_SECONDS
     interval = config.storage.snapshot_interval_steps
     update_count = min(interval + snapshot_step_count, config.training.step_count)
     retained_step = sizes.snapshot + update_count * sizes.update
     # One more snapshot is of step 0, and the next is complete before the previous one is deleted.
     disk = (checkpoint_count + 1) * retained_step + 2 * sizes.snapshot
+    # The weights of an export, and the replicas that a large stage stores for workers' downloads.
+    disk += sizes.tensor * (1 if sizes.tensor < MIN_LARGE_REPLICA_BYTES else 3)
+    if stage_index == config.model.stage_count - 1:
+        route_count = min(config.storage.route_step_count, config.training.step_count)
+        disk += (
+            route_count * config.training.microbatch_count * config.model.stage_count * HOP_BYTES
+        )
     return Footprint(round(memory), round(disk))
 
 
@@ -125,12 +136,40 @@ def _estimate_memory(config: RunConfig, stage_index: int, worker_count: int) -> 
     )
 
 
-def estimate_current_footprints(config: RunConfig, ledger: LedgerState) -> list[Footprint]:
-    """Return the footprints by stage index, for the workers and the checkpoints of `ledger`."""
+def estimate_current_footprints(
+    config: RunConfig, ledger: LedgerState, checkpoint_count: int | None = None
+) -> list[Footprint]:
+    """Return the footprints by stage index, for the workers of the last commit.
+
+    `checkpoint_count` defaults to the checkpoints that `ledger` has.
+    """
+    checkpoint_count = len(ledger.checkpoints) if checkpoint_count is None else checkpoint_count
+    min_count = config.scheduling.min_workers_per_stage
     return [
-        estimate_footprint(config, stage_index, len(worker_ids), len(ledger.checkpoints))
-        for stage_index, worker_ids in enumerate(ledger.eligible_worker_ids)
+        estimate_footprint(config, stage_index, max(min_count, count), checkpoint_count)
+        for stage_index, count in enumerate(ledger.contributor_counts or [0] * len(ledger.stages))
     ]
+
+
+def estimate_min_footprints(config: RunConfig, checkpoint_count: int = 0) -> list[Footprint]:
+    """Return the footprints by stage index, for `scheduling.min_workers_per_stage`."""
+    return [
+        estimate_footprint(config, index, config.scheduling.min_workers_per_stage, checkpoint_count)
+        for index in range(config.model.stage_count)
+    ]
+
+
+def estimate_rebuild_bytes(config: RunConfig, stage_index: int) -> int:
+    """Return the memory in which a stored step is replayed."""
+    sizes = estimate_stage_sizes(config, stage_index)
+    return round(2 * (sizes.snapshot + sizes.update))
+
+
+def count_final_checkpoints(config: RunConfig, ledger: LedgerState) -> int:
+    """Return the number of checkpoints after the last step."""
+    interval, step_count = config.storage.checkpoint_interval_steps, config.training.step_count
+    added_count = max(0, step_count // interval - ledger.committed_step_count // interval)
+    return min(config.storage.checkpoint_count, len(ledger.checkpoints) + added_count)
 
 
 def find_memory_shortage(

@@ -43,6 +43,7 @@ from stagewise.protocol.records import (
 from stagewise.protocol.settings import SettingValues, apply_stored_settings, hash_settings
 from stagewise.protocol.status import StepSummary
 from stagewise.protocol.topology import Topology
+from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.checkpoints import Cursor, select_retained_versions
 from stagewise.storage.record_rules import validate_record
 
@@ -122,6 +123,10 @@ class LedgerState(msgspec.Struct):
     detectors: list[BlobId | None] = []
     holders: list[tuple[str, ...]] = []
     """By stage index, the verifiers that stored the last committed step."""
+    contributor_counts: list[int] = []
+    """By stage index, the workers that uploaded in the last committed step."""
+    adopted_snapshots: list[BlobId] = []
+    """Those that have not expired. No record adopts one twice, so a replaced one is garbage."""
     initial_stages: list[StoredStage] = []
     """Step 0. Empty if a backup omitted it, or if the run began before release 0.5.0."""
     checkpoint_metadata: BlobId | None = None
@@ -219,6 +224,8 @@ class LedgerState(msgspec.Struct):
             case Settings():
                 self.settings, self.settings_hash = record.values, hash_settings(record.values)
                 self.storage = self.resolve_config(RunConfig()).storage
+                if record.applies_retention:
+                    self._apply_retention()
             case Enrolment():
                 self._apply_enrolment(record)
             case Rebalance():
@@ -324,6 +331,11 @@ class LedgerState(msgspec.Struct):
             for previous, stage in zip(self.stages, record.stages, strict=True)
         ]
         self.stages = [*stages]
+        snapshots = dict.fromkeys((*self.adopted_snapshots, *(stage.snapshot for stage in stages)))
+        self.adopted_snapshots = [
+            blob_id for blob_id in snapshots if get_blob_expiry(blob_id) > self.attempt_count
+        ]
+        self.contributor_counts = [len(stage.contributors) for stage in record.stages]
         self.detectors = [stage.detector for stage in record.stages]
         self.holders = [stage.holders for stage in record.stages]
         contributors = (stage.contributors for stage in record.stages)
@@ -342,10 +354,7 @@ class LedgerState(msgspec.Struct):
         self.routes[step] = record.routes
         if not self.settings:  # The release that recorded no settings deleted the oldest.
             _remove_oldest_items(self.checkpoints, self.storage.checkpoint_count)
-        self._keep_checkpoints(
-            select_retained_versions(self.checkpoints, self.storage.checkpoint_count)
-        )
-        _remove_oldest_items(self.routes, self.storage.route_step_count)
+        self._apply_retention()
         self.recent_steps.append(
             StepSummary(
                 step, record.loss, record.admitted_count, record.unix_time, record.phase_seconds
@@ -376,6 +385,12 @@ class LedgerState(msgspec.Struct):
         self.stale_detectors = list(self.detectors)
         self.discarded_step_count += self.committed_step_count - version
         self.committed_step_count = version
+
+    def _apply_retention(self) -> None:
+        self._keep_checkpoints(
+            select_retained_versions(self.checkpoints, self.storage.checkpoint_count)
+        )
+        _remove_oldest_items(self.routes, self.storage.route_step_count)
 
     def _keep_checkpoints(self, versions: list[int]) -> None:
         self.checkpoints = {version: self.checkpoints[version] for version in versions}

@@ -89,6 +89,9 @@ class Host(Protocol):
     def measure_usable_memory(self) -> int:
         """Return the bytes that this process holds plus those that it can still obtain."""
 
+    def measure_machine_memory(self) -> tuple[int, int]:
+        """Return the bytes that this process holds, and those that its machine has available."""
+
     async def run_blocking(
         self, function: Callable[[*Arguments], Result], *args: *Arguments
     ) -> Result:

@@ -23,6 +23,9 @@ class _InlineHost:
     def measure_usable_memory(self) -> int:
         return self._host.measure_usable_memory()
 
+    def measure_machine_memory(self) -> tuple[int, int]:
+        return self._host.measure_machine_memory()
+
     async def run_blocking(
         self, function: Callable[[*Arguments], Result], *args: *Arguments
     ) -> Result:

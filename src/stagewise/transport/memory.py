@@ -13,10 +13,15 @@ _CGROUP_LIMIT_FILE_NAMES = {"": "memory.max", "memory": "memory.limit_in_bytes"}
 """By controller name, which is empty in version 2 of cgroups."""
 
 
+def measure_machine_memory() -> tuple[int, int]:
+    """Return the bytes that this process holds, and those that its machine has available."""
+    return psutil.Process().memory_info().rss, psutil.virtual_memory().available
+
+
 def measure_usable_memory() -> int:
     """Return the bytes that this process holds plus those that it can still obtain."""
     process = psutil.Process()
-    limits = [process.memory_info().rss + psutil.virtual_memory().available]
+    limits = [sum(measure_machine_memory())]
     if sys.platform == "linux":
         limits += _read_cgroup_limits()
         limits += (process.rlimit(kind)[0] for kind in (psutil.RLIMIT_AS, psutil.RLIMIT_DATA))

@@ -16,7 +16,7 @@ from stagewise.transport.disk import SystemDisk
 from stagewise.transport.host import Arguments, Result
 from stagewise.transport.identity import Credentials
 from stagewise.transport.link import Link, LinkProfile
-from stagewise.transport.memory import measure_usable_memory
+from stagewise.transport.memory import measure_machine_memory, measure_usable_memory
 from stagewise.transport.tls import TlsNetwork
 
 # Long calls, such as the encoding of a snapshot, must leave threads for the others.
@@ -43,6 +43,9 @@ class SystemHost:
 
     def measure_usable_memory(self) -> int:
         return measure_usable_memory()
+
+    def measure_machine_memory(self) -> tuple[int, int]:
+        return measure_machine_memory()
 
     async def run_blocking(
         self, function: Callable[[*Arguments], Result], *args: *Arguments

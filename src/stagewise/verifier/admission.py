@@ -8,7 +8,7 @@ from stagewise import __version__
 from stagewise.config import RunConfig
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import WorkerIdentity
-from stagewise.protocol.trusted import Application
+from stagewise.protocol.trusted import Application, LostOwner
 from stagewise.protocol.worker import (
     MAX_NAME_LENGTH,
     PROTOCOL_VERSION,
@@ -35,6 +35,8 @@ ADMITTED_MAX_FRAME_BYTES = 8192
 JOIN_TIMEOUT_SECONDS = 30.0
 # Between `Join` and `Ready`, a new worker allocates its stage and tests its device.
 READY_TIMEOUT_SECONDS = 600.0
+LOST_OWNER_SECONDS = 90.0
+"""Longer than a worker takes between two attempts to reach its owner."""
 RECEIPT_INTERVAL_SECONDS = 1.0
 
 
@@ -59,8 +61,17 @@ class Admissions:
         self._admitted: dict[int, Connection] = {}
         self._sent_receipts: dict[Connection, bytes] = {}
         """The last one that each served worker got."""
+        self._lost_owners: dict[int, tuple[int, str, float]] = {}
         self.applications: dict[str, Application] = {}
         """By invitation ID. The coordinator collects these when it polls."""
+
+    def list_lost_owners(self) -> list[LostOwner]:
+        now = asyncio.get_running_loop().time()
+        return [
+            LostOwner(worker_id, stage_index, owner, now - join_time)
+            for worker_id, (stage_index, owner, join_time) in self._lost_owners.items()
+            if now - join_time < LOST_OWNER_SECONDS
+        ]
 
     def accept_connection(self, connection: Connection) -> None:
         """Lead `connection` through `Hello`, `Join` and `Ready`, each exactly once."""
@@ -75,6 +86,12 @@ class Admissions:
         async def join(request: Join) -> Admission:
             nonlocal expected, identity, settings_hash, timer
             identity = await self._authenticate_worker(request, nonce)
+            owner = self._mirror.state.placements[identity.stage_index].owner
+            if (
+                request.lost_owner == owner
+                and identity.worker_id not in self._mirror.state.evictions
+            ):
+                self._lost_owners[identity.worker_id] = identity.stage_index, owner, loop.time()
             await self._wait_for_new_owner(identity.stage_index, request)
             admission = self._describe_admission(identity)
             settings_hash = self._mirror.state.settings_hash

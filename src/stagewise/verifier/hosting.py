@@ -28,6 +28,7 @@ from stagewise.transport.inline import select_compute_host
 from stagewise.verifier.attempt.flow import Inbox, Sender
 from stagewise.verifier.attempt.tasks import MULTIPLICATIONS_PER_VALUE
 from stagewise.verifier.durability import STORAGE_ERRORS, StageStorage
+from stagewise.verifier.failures import REMOTE_ERRORS, describe_error, get_first_error
 from stagewise.verifier.stage import Stage, is_attempt_open
 
 logger = logging.getLogger(__name__)
@@ -49,6 +50,7 @@ class HostedStage:
         mirror: LedgerMirror,
         blobs: BlobStore,
         on_strike: Callable[[], None],
+        on_failure: Callable[[BaseException, bool], None],
     ) -> None:
         self._config = config
         self._generation = _get_generation(mirror.state)
@@ -59,6 +61,8 @@ class HostedStage:
         self._mirror = mirror
         self._blobs = blobs
         self._on_strike = on_strike
+        self._on_failure = on_failure
+        """Gets an error, and whether the stage must be loaded again because of it."""
         self._load_status = "loading the stage's state"
         self._storage = StageStorage(self._host, config, self._layout, blobs)
         self._has_changed = asyncio.Event()
@@ -81,7 +85,13 @@ class HostedStage:
         """Run until cancelled."""
         try:
             while True:
-                await self._load_and_serve()
+                try:
+                    await self._load_and_serve()
+                except Exception as error:
+                    self._report_load_error(get_first_error(error))
+                else:
+                    continue
+                await asyncio.sleep(RETRY_SECONDS)
         finally:
             self._unload_stage()
             self.has_finished_loading.set()
@@ -110,6 +120,7 @@ class HostedStage:
                 report,
                 stall_cause=INITIAL_SNAPSHOT_CAUSE,
                 initial=self._storage.get_initial_stage(self._ledger),
+                checkpoint=self._layout.model.checkpoint,
             )
         return report
 
@@ -133,14 +144,14 @@ class HostedStage:
         await asyncio.wait([operation])
         if operation.cancelled():
             raise RequestError("stalled", "the attempt ended before this stage finished")
-        error = operation.exception()
-        while isinstance(error, BaseExceptionGroup):
-            error = error.exceptions[0]
-        if isinstance(error, STORAGE_ERRORS) and not isinstance(error, RequestError):
+        if (error := operation.exception()) is None:
+            return operation.result()
+        self._on_failure(error := get_first_error(error), False)
+        if isinstance(error, REMOTE_ERRORS) and not isinstance(error, RequestError):
             raise RequestError("stalled", f"cannot store the state on two machines: {error}")
-        if error is not None:
-            raise error
-        return operation.result()
+        if isinstance(error, OSError | MemoryError):
+            raise RequestError("stalled", f"its verifier failed: {describe_error(error)}")
+        raise error
 
     def _update_stage(self, stage: Stage) -> bool:
         """Let `stage` adopt what the ledger confirms. Return False if it must be loaded again."""
@@ -175,19 +186,24 @@ class HostedStage:
         self._config = self._ledger.resolve_config(self._config)
         self._generation = _get_generation(self._ledger)
         storage = self._storage = StageStorage(self._host, self._config, self._layout, self._blobs)
-        try:
-            stage = await self._load_stage(storage)
-        except (*STORAGE_ERRORS, CheckpointError) as error:
-            self._load_status = f"cannot load the stage's state: {error}"
-            logger.warning("stage %d: %s", self._layout.stage_index, self._load_status)
-            await asyncio.sleep(RETRY_SECONDS)
-            return
+        stage = await self._load_stage(storage)
         stage.workers.pool.on_strike = self._on_strike
         if self._update_stage(stage):
             async with asyncio.TaskGroup() as group:
                 self.stage = stage
                 self._serving = group.create_task(self._serve_stage(stage, storage))
                 self.has_finished_loading.set()
+
+    def _report_load_error(self, error: BaseException) -> None:
+        """An error ends this stage until its next load, and not the other stages or the mirror."""
+        self._unload_stage()
+        self._load_status = f"cannot load the stage's state: {describe_error(error)}"
+        logger.warning("stage %d: %s", self._layout.stage_index, self._load_status)
+        if not isinstance(error, CheckpointError):
+            self._on_failure(error, True)
+        if not isinstance(error, (*STORAGE_ERRORS, CheckpointError, MemoryError)):
+            context = {"message": "A stage failed", "exception": error}
+            asyncio.get_running_loop().call_exception_handler(context)
 
     async def _load_stage(self, storage: StageStorage) -> Stage:
         stage_index = self._layout.stage_index
@@ -241,19 +257,21 @@ class HostedStage:
                     await self._wait_for_change(get_trigger, trigger)
 
     async def _store_snapshots(self, stage: Stage, storage: StageStorage) -> None:
-        def get_state() -> StageState:
-            return stage.state
-
         while True:
             await self._wait_for_change(lambda: storage.is_snapshot_due(self._ledger), False)
             try:
-                snapshot = await storage.write_background_snapshot(self._ledger, get_state)
-                await self._run_until_moved(
-                    storage.replicate_snapshot(snapshot, self._placement, get_state)
-                )
+                await self._store_snapshot(storage, lambda: stage.state)
             except STORAGE_ERRORS as error:
                 logger.info("stage %d cannot store a snapshot: %s", self._layout.stage_index, error)
                 await asyncio.sleep(RETRY_SECONDS)
+
+    async def _store_snapshot(
+        self, storage: StageStorage, get_state: Callable[[], StageState]
+    ) -> None:
+        snapshot = await storage.write_background_snapshot(self._ledger, get_state)
+        await self._run_until_moved(
+            storage.replicate_snapshot(snapshot, self._placement, get_state)
+        )
 
     async def _run_until_moved(self, transfer: Coroutine[Any, Any, None]) -> None:
         """Cancel `transfer` if the backup is replaced, since the previous one may be hung."""

@@ -3,7 +3,10 @@
 import asyncio
 import contextlib
 import logging
+from collections import deque
 from collections.abc import Awaitable
+
+from msgspec.structs import replace
 
 from stagewise.config import RunConfig
 from stagewise.protocol.base import Done, Message, RequestError
@@ -25,7 +28,11 @@ from stagewise.protocol.trusted import (
     VerifierReport,
 )
 from stagewise.storage.blobs import BlobStore
-from stagewise.storage.footprint import estimate_current_footprints, find_memory_shortage
+from stagewise.storage.footprint import (
+    estimate_min_footprints,
+    estimate_rebuild_bytes,
+    find_memory_shortage,
+)
 from stagewise.storage.log import LocalLog
 from stagewise.storage.mirror import LedgerMirror
 from stagewise.transport.connection import Connection
@@ -34,9 +41,11 @@ from stagewise.transport.peers import Peers, get_node_addresses
 from stagewise.verifier.admission import Admissions
 from stagewise.verifier.attempt.flow import Sender
 from stagewise.verifier.export import WeightExporter
+from stagewise.verifier.failures import FailureTracker
 from stagewise.verifier.hosting import HostedStage
 from stagewise.verifier.reachability import LinkProber
 from stagewise.verifier.resources import NO_LIMITS, ResourceLimits, measure_capacity, probe_disk
+from stagewise.verifier.surplus import delete_surplus_copies
 
 logger = logging.getLogger(__name__)
 
@@ -44,8 +53,12 @@ LEDGER_TIMEOUT_SECONDS = 10.0
 # A closed connection does not cancel its handlers, so a `WatchStrikes` must end by itself.
 WATCH_TIMEOUT_SECONDS = 5.0
 DISK_CHECK_SECONDS = 1.0
-# The probe can wait behind the sync of a snapshot of several gigabytes.
-DISK_TIMEOUT_SECONDS = 120.0
+# The probe can wait behind the sync of an update, so its timeout grows with its recent durations.
+DISK_TIMEOUT_SECONDS = 20.0
+DISK_LATENCY_RATIO = 4
+DISK_SAMPLE_COUNT = 600
+FAULT_TIMEOUT_COUNT = 5
+"""Repeated failures count as a fault for this many times `failover_seconds`."""
 SCRUB_SECONDS = 600.0
 
 
@@ -89,7 +102,7 @@ class Verifier:
         self._stage_tasks: dict[int, asyncio.Task[None]] = {}
         self._admissions = Admissions(host, config, name, run_secret, self._mirror, self._stages)
         self._exporter = WeightExporter(
-            host, config, self._blobs, self._stages, self._find_memory_shortage
+            host, config, self._blobs, self._stages, self._find_rebuild_shortage
         )
         # A connection that outlived a partition stays silent until TCP's backoff has passed.
         self._prober = LinkProber(host, config.cluster, name, on_recovery=self._peers.disconnect)
@@ -98,7 +111,13 @@ class Verifier:
         self._capacity: Capacity | None = None
         self._declined_stages: dict[int, str] = {}
         self._disk_error: str | None = None
+        self._disk_latencies: deque[float] = deque([0.0], maxlen=DISK_SAMPLE_COUNT)
+        self._failures = FailureTracker(FAULT_TIMEOUT_COUNT * config.cluster.failover_seconds)
+        self._blobs.on_disk_error = self._record_failure
+        self._stage_memory_bytes: dict[int, int] = {}
+        """By hosted stage, the footprint that was checked against the memory."""
         self._placements: tuple[Placement, ...] = ()
+        self._settings_hash = ""
         self._has_new_strike = asyncio.Event()
 
     async def run(self, address: str) -> None:
@@ -115,6 +134,9 @@ class Verifier:
                 await self._check_resources()
                 self._mirror.on_change = self._follow_ledger
                 self._follow_ledger()
+                self._group.create_task(
+                    delete_surplus_copies(self._name, self._mirror, self._blobs)
+                )
                 await self._monitor_resources()
         finally:
             self._mirror.on_change = lambda: None
@@ -150,18 +172,24 @@ class Verifier:
     def _follow_ledger(self) -> None:
         self._peers.add_verifiers(self._mirror.state.verifiers)
         self._prober.add_verifiers(self._mirror.state.verifiers)
+        self._blobs.ledger_length = self._mirror.state.length
         placements = self._mirror.state.placements
         if placements != self._placements:
             self._disconnect_returned_holders(placements)
             self._prober.set_placements(placements)
             self._placements = placements
+        has_new_settings = self._settings_hash != self._mirror.state.settings_hash
+        self._settings_hash = self._mirror.state.settings_hash
         for stage_index, hosted in list(self._stages.items()):
-            if (owner := placements[stage_index].owner) == self._name:
-                hosted.follow_ledger()
-            else:
+            if (owner := placements[stage_index].owner) != self._name:
                 logger.info("stage %d moved to %s", stage_index, owner)
-                del self._stages[stage_index]
-                self._stage_tasks.pop(stage_index).cancel()
+            elif has_new_settings and self._has_outgrown_memory(stage_index):
+                logger.warning("stage %d does not fit with the new settings", stage_index)
+            else:
+                hosted.follow_ledger()
+                continue
+            del self._stages[stage_index]
+            self._stage_tasks.pop(stage_index).cancel()
         self._start_assigned_stages()
 
     def _start_assigned_stages(self) -> None:
@@ -170,18 +198,39 @@ class Verifier:
         for stage_index, placement in enumerate(self._placements):
             if placement.owner != self._name or stage_index in self._stages:
                 continue
-            if shortage := self._find_memory_shortage(stage_index):
+            if shortage := self._find_memory_shortage([*self._stages, stage_index]):
                 self._declined_stages[stage_index] = shortage
             else:
                 self._start_stage(stage_index)
 
-    def _find_memory_shortage(self, stage_index: int) -> str | None:
-        """Return why the stage cannot be loaded beside the hosted ones, or None."""
+    def _resolve_config(self) -> RunConfig:
+        return self._mirror.state.resolve_config(self._config)
+
+    def _estimate_stage_memory(self, stage_index: int) -> int:
+        return estimate_min_footprints(self._resolve_config())[stage_index].memory_bytes
+
+    def _has_outgrown_memory(self, stage_index: int) -> bool:
+        has_grown = self._estimate_stage_memory(stage_index) > self._stage_memory_bytes[stage_index]
+        return has_grown and self._find_memory_shortage(list(self._stages)) is not None
+
+    def _find_rebuild_shortage(self, stage_index: int) -> str | None:
+        rebuild_bytes = estimate_rebuild_bytes(self._resolve_config(), stage_index)
+        return self._find_memory_shortage(list(self._stages), rebuild_bytes)
+
+    def _find_memory_shortage(
+        self, stage_indices: list[int], reserved_bytes: int = 0
+    ) -> str | None:
+        """Count the fewest workers, because a declined stage cannot learn that some have left."""
         if self._capacity is None:
             return f"has not measured its capacity: {self._disk_error or 'it is starting'}"
-        ledger = self._mirror.state
-        footprints = estimate_current_footprints(ledger.resolve_config(self._config), ledger)
-        return find_memory_shortage(self._capacity, footprints, [*self._stages, stage_index])
+        memory_bytes = max(0, self._capacity.memory_bytes - reserved_bytes)
+        capacity = replace(self._capacity, memory_bytes=memory_bytes)
+        footprints = estimate_min_footprints(self._resolve_config())
+        return find_memory_shortage(capacity, footprints, stage_indices)
+
+    def _record_failure(self, error: BaseException, is_fatal: bool = False) -> None:
+        now = asyncio.get_running_loop().time()
+        self._failures.record_failure(error, self._mirror.state, now, is_fatal)
 
     def _start_stage(self, stage_index: int) -> None:
         logger.info("taking over stage %d", stage_index)
@@ -193,7 +242,9 @@ class Verifier:
             self._mirror,
             self._blobs,
             self._has_new_strike.set,
+            self._record_failure,
         )
+        self._stage_memory_bytes[stage_index] = self._estimate_stage_memory(stage_index)
         self._stage_tasks[stage_index] = self._group.create_task(hosted.run())
 
     def _disconnect_returned_holders(self, placements: tuple[Placement, ...]) -> None:
@@ -220,6 +271,8 @@ class Verifier:
             ledger_error=self._mirror.error,
             capacity=self._capacity,
             declined_stages=self._declined_stages,
+            failure=self._failures.get_fault(asyncio.get_running_loop().time()),
+            lost_owners=self._admissions.list_lost_owners(),
         )
 
     async def _watch_strikes(self, request: WatchStrikes) -> PendingStrikes:
@@ -295,19 +348,23 @@ class Verifier:
 
     async def _check_resources(self) -> None:
         """Delete garbage, and report a disk that cannot be written, so that the stages move."""
+        loop, config = asyncio.get_running_loop(), self._resolve_config()
+        start_time = loop.time()
+        timeout_seconds = DISK_TIMEOUT_SECONDS + DISK_LATENCY_RATIO * max(self._disk_latencies)
         try:
-            async with asyncio.timeout(DISK_TIMEOUT_SECONDS):
+            async with asyncio.timeout(timeout_seconds):
                 await self._blobs.collect_garbage(self._mirror.state)
                 capacity = await measure_capacity(
                     self._host, self._limits, self._mirror.state, self._name
                 )
                 self._capacity = capacity
-                await probe_disk(self._host, self._config, capacity)
+                await probe_disk(self._host, config, capacity)
             self._disk_error = None
         except TimeoutError:
-            self._disk_error = f"a write has not finished in {DISK_TIMEOUT_SECONDS:g} s"
+            self._disk_error = f"a write has not finished in {timeout_seconds:.0f} s"
         except OSError as error:
             self._disk_error = str(error)
+        self._disk_latencies.append(min(loop.time() - start_time, DISK_TIMEOUT_SECONDS))
 
     async def _scrub_disk(self) -> None:
         while True:

@@ -9,7 +9,7 @@ from stagewise.config import RunConfig
 from stagewise.protocol.trusted import Capacity
 from stagewise.storage.blob_id import BLOB_DIRECTORY
 from stagewise.storage.footprint import (
-    estimate_footprint,
+    estimate_min_footprints,
     estimate_stage_sizes,
     find_disk_shortage,
     find_memory_shortage,
@@ -41,7 +41,10 @@ async def measure_capacity(
     file_sizes = await host.disk.measure_files(BLOB_DIRECTORY)
     free_bytes = await host.disk.measure_free_space()
     quota_bytes = max(0, limits.disk_bytes - sum(file_sizes.values()))
+    resident_bytes, available_bytes = host.measure_machine_memory()
     return Capacity(
+        resident_bytes=resident_bytes,
+        machine_available_bytes=available_bytes,
         memory_bytes=int(min(host.measure_usable_memory(), limits.memory_bytes)),
         free_disk_bytes=int(min(free_bytes, quota_bytes)),
         stored_bytes={
@@ -56,10 +59,11 @@ async def measure_capacity(
 
 
 async def probe_disk(host: Host, config: RunConfig, capacity: Capacity) -> None:
-    """Raise `OSError` unless the disk accepts a write and has space for the update of one step."""
+    """Raise `OSError` unless the disk accepts a write and has space for the updates of one step."""
     await host.disk.write_files({DISK_PROBE_NAME: bytes(DISK_PROBE_SIZE)})
-    # The last stage is the largest.
-    update_bytes = round(estimate_stage_sizes(config, config.model.stage_count - 1).update)
+    # A verifier without stages needs space for the last one, which is the largest.
+    held = list(capacity.missing_blobs) or [config.model.stage_count - 1]
+    update_bytes = round(sum(estimate_stage_sizes(config, index).update for index in held))
     if capacity.free_disk_bytes < update_bytes:
         free_space = format_bytes(capacity.free_disk_bytes)
         raise OSError(f"a step needs {format_bytes(update_bytes)}, and {free_space} are free")
@@ -70,11 +74,7 @@ def find_initial_shortage(
 ) -> str | None:
     """Return why verifier `name` cannot hold the stages that it has while no verifier is lost."""
     names, stage_count = list(get_verifier_addresses(config.cluster)), config.model.stage_count
-    worker_count = config.scheduling.min_workers_per_stage
-    footprints = [
-        estimate_footprint(config, index, worker_count, checkpoint_count)
-        for index in range(stage_count)
-    ]
+    footprints = estimate_min_footprints(config, checkpoint_count)
     verifier_index = names.index(name)
     # A standby must be able to take over a stage.
     owned = range(verifier_index, stage_count, len(names)) or [stage_count - 1]

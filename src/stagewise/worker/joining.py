@@ -54,6 +54,7 @@ class Joiner:
             math.ceil(download_rate) if download_rate < MAX_DOWNLOAD_RATE else None
         )
         self._lost_owner: str | None = None
+        self._owner_address: str | None = None
         self.last_error: str | None = None
         self.receipt = b""
         """The content of the latest `LedgerReceipt`."""
@@ -85,6 +86,7 @@ class Joiner:
             else:
                 if admission.owner == verifier:
                     self.last_error = self._lost_owner = None
+                    self._owner_address = admission.verifiers.get(verifier)
                     return connection, admission
                 connection.close("redirected")
                 if not is_redirected:
@@ -99,7 +101,7 @@ class Joiner:
             delay_seconds = min(1.5 * delay_seconds, MAX_OWNER_WAIT_SECONDS)
 
     async def find_owner(self, silent_owner: str) -> str | None:
-        """Ask one other verifier who owns the stage. Return None if it does not answer."""
+        """Ask one other verifier for the stage's owner. Return it if its name or address is new."""
         verifier, self._lost_owner = self._draw_verifier(excluded=silent_owner), silent_owner
         try:
             connection, admission = await self._request_admission(
@@ -110,7 +112,9 @@ class Joiner:
         except WorkerError:
             return verifier  # Joining there raises the refusal.
         connection.close("located the owner")
-        return admission.owner
+        address = admission.verifiers.get(admission.owner)
+        is_same = (admission.owner, address) == (silent_owner, self._owner_address)
+        return None if is_same else admission.owner
 
     def _draw_verifier(self, excluded: str | None) -> str:
         names = self._addresses.list_names()

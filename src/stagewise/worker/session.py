@@ -174,7 +174,7 @@ class Session:
             if self._leaderless_count >= MAX_LEADERLESS_COUNT:
                 # A verifier that is cut off, or has a full disk, never learns of its replacement.
                 self._leaderless_count = -LEADERLESS_BACKOFF_COUNT
-                if (new_owner := await joiner.find_owner(owner)) not in (None, owner):
+                if new_owner := await joiner.find_owner(owner):
                     return new_owner
             if connection.received_byte_count != received_bytes:
                 if silent_seconds >= silence_limit:
@@ -188,7 +188,7 @@ class Session:
                 self._progress.activity = f"waiting for {owner}, which does not answer"
                 if is_draining:
                     return None
-                if (new_owner := await joiner.find_owner(owner)) not in (None, owner):
+                if new_owner := await joiner.find_owner(owner):
                     return new_owner
         logger.info("the connection to %s closed: %s", owner, connection.close_reason)
         return None

@@ -32,6 +32,9 @@ class FakeHost:
     def measure_usable_memory(self) -> int:
         return self._machine.memory_bytes
 
+    def measure_machine_memory(self) -> tuple[int, int]:
+        return 0, UNLIMITED_BYTES
+
     async def run_blocking(
         self, function: Callable[[*Arguments], Result], *args: *Arguments
     ) -> Result:

@@ -1,0 +1,46 @@
+"""Checks that new settings fit the verifiers that hold the stages. Pure."""
+
+from collections.abc import Sequence
+
+from stagewise.config import RunConfig
+from stagewise.coordinator.placement import ClusterView, find_machine_shortage
+from stagewise.storage.footprint import (
+    Footprint,
+    count_final_checkpoints,
+    estimate_current_footprints,
+    find_disk_shortage,
+    find_memory_shortage,
+)
+from stagewise.storage.ledger_state import LedgerState
+
+
+def find_settings_shortage(
+    current: RunConfig, requested: RunConfig, ledger: LedgerState, cluster: ClusterView
+) -> str | None:
+    """Return what a verifier lacks for `requested`. A need that does not grow is never refused."""
+    old, new = (
+        estimate_current_footprints(config, ledger, count_final_checkpoints(config, ledger))
+        for config in (current, requested)
+    )
+    owners = [placement.owner for placement in ledger.placements]
+    for name, capacity in cluster.capacities.items():
+        if capacity is None:
+            continue
+        owned = [index for index, owner in enumerate(owners) if owner == name]
+        held = [index for index, item in enumerate(ledger.placements) if name in item.holders]
+        shortage = None
+        if _sum_footprints(new, owned).memory_bytes > _sum_footprints(old, owned).memory_bytes:
+            shortage = find_memory_shortage(capacity, new, owned)
+            shortage = shortage or find_machine_shortage(name, owners, new, cluster)
+        if _sum_footprints(new, held).disk_bytes > _sum_footprints(old, held).disk_bytes:
+            shortage = shortage or find_disk_shortage(capacity, new, held)
+        if shortage:
+            return f"with these settings, {name} {shortage}"
+    return None
+
+
+def _sum_footprints(footprints: Sequence[Footprint], indices: Sequence[int]) -> Footprint:
+    return Footprint(
+        sum(footprints[index].memory_bytes for index in indices),
+        sum(footprints[index].disk_bytes for index in indices),
+    )

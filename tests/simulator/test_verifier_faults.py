@@ -1,0 +1,161 @@
+"""Verifiers that answer polls but cannot serve, and verifiers with tight memory or disks."""
+
+import asyncio
+import errno
+
+import pytest
+
+from stagewise.protocol.settings import REVISION_KEY, get_shared_settings
+from stagewise.protocol.status import ChangeSettings, SetPaused
+from stagewise.storage.blob_id import get_blob_path
+from stagewise.testing.simulator.capacity import compute_required_memory
+from stagewise.testing.simulator.disk import FakeFiles
+from stagewise.testing.simulator.world import ViolationError
+from stagewise.verifier.durability import StageStorage
+from tests.simulator.test_capacity import OwnerFailureSimulation
+
+pytestmark = pytest.mark.usefixtures("single_thread")
+
+
+def run_episode(episode, is_suitable=lambda cluster: len(cluster.verifiers) > 2):
+    """Run `episode(simulation, owner_of_stage_1)` on the first suitable seed."""
+    simulation_type = type("EpisodeSimulation", (OwnerFailureSimulation,), {"fail_owner": episode})
+    next(item for item in map(simulation_type, range(200)) if is_suitable(item.cluster)).run()
+
+
+def get_status(simulation):
+    return max(simulation.cluster.get_statuses(), key=lambda status: status.epoch)
+
+
+async def change_settings(simulation, changes):
+    values = get_status(simulation).settings or get_shared_settings(simulation.cluster.config)
+    revision = {REVISION_KEY: values[REVISION_KEY] + 1}
+    simulation.cluster.start_operator(ChangeSettings(values | changes | revision))
+    await asyncio.sleep(3)
+
+
+def intercept_writes(monkeypatch, machine, before_write):
+    write_files = FakeFiles.write_files
+
+    async def write_after_hook(files, contents):
+        if files._disk is machine.disk:
+            await before_write(contents)
+        await write_files(files, contents)
+
+    monkeypatch.setattr(FakeFiles, "write_files", write_after_hook)
+
+
+async def exceed_quota(contents):
+    if "probe" not in contents:
+        raise OSError(errno.EDQUOT, "Disk quota exceeded")
+
+
+def test_stages_leave_a_disk_that_accepts_only_the_probe(monkeypatch):
+    async def run(simulation, owner):
+        intercept_writes(monkeypatch, owner, exceed_quota)
+        await simulation.require_commits(3)
+        assert "verifier-1 has failed repeatedly" in str(get_status(simulation).warnings)
+
+    run_episode(run)
+
+
+def test_only_two_verifiers_commit_again_after_a_failure_ends(monkeypatch):
+    async def run(simulation, owner):
+        with monkeypatch.context() as patch:
+            intercept_writes(patch, owner, exceed_quota)
+            await simulation.require_stall("has failed repeatedly")
+        await simulation.require_commits(3)
+
+    run_episode(run, lambda cluster: len(cluster.verifiers) == 2)
+
+
+@pytest.mark.parametrize("method_name", ["load_state", "store_step"])
+def test_stage_leaves_a_verifier_whose_allocations_fail(monkeypatch, method_name):
+    method = getattr(StageStorage, method_name)
+
+    async def run(simulation, owner):
+        async def fail_on_owner(storage, *arguments):
+            if storage._host.disk._disk is owner.disk:
+                raise MemoryError
+            return await method(storage, *arguments)
+
+        monkeypatch.setattr(StageStorage, method_name, fail_on_owner)
+        simulation.injector.kill_process(owner)()
+        await simulation.require_commits(3)
+        assert "MemoryError" in str(get_status(simulation).warnings)
+
+    run_episode(run)
+
+
+def test_stages_leave_a_hung_disk_within_half_a_minute(monkeypatch):
+    async def run(simulation, owner):
+        start_time = simulation.world.loop.now
+        intercept_writes(monkeypatch, owner, lambda contents: asyncio.sleep(10**6))
+        await simulation.require_commits(3)
+        assert simulation.world.loop.now - start_time < 30  # Virtual time.
+
+    run_episode(run)
+
+
+def test_stage_leaves_a_verifier_that_only_workers_cannot_reach():
+    async def run(simulation, owner):
+        for worker in simulation.cluster.workers:
+            routes = [(owner.name, worker.name), (worker.name, owner.name)]
+            simulation.cluster.network.blocked_routes.update(routes)
+        await simulation.require_commits(6)
+        assert "cannot reach verifier-1" in str(get_status(simulation).warnings)
+
+    run_episode(run)
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="no node relays between verifiers")
+def test_steps_commit_without_the_link_between_the_only_two_verifiers():
+    async def run(simulation, owner):
+        simulation.injector.cut_verifier_link(owner)
+        await simulation.require_commits(3)
+
+    run_episode(run, lambda cluster: len(cluster.verifiers) == 2)
+
+
+def test_replaced_snapshots_and_surplus_checkpoints_are_deleted_without_a_commit():
+    async def run(simulation, owner):
+        retention = {"storage.snapshot_interval_steps": 2, "storage.checkpoint_count": 3}
+        await change_settings(simulation, retention)
+        await simulation.require_commits(12)
+        simulation.cluster.start_operator(SetPaused(True))
+        await asyncio.sleep(5)
+        assert get_status(simulation).retained_steps
+        await change_settings(simulation, {"storage.checkpoint_count": 0})
+        snapshots = [step.commit.stages[1].snapshot for step in simulation.timeline.steps]
+        stored = {key for key in snapshots if get_blob_path(key) in owner.disk.files}
+        assert stored == {snapshots[0], snapshots[-1]}
+
+    run_episode(run)
+
+
+def test_substitute_deletes_a_stage_after_handing_it_back():
+    async def run(simulation, owner):
+        def count_copies():
+            return sum(path in machine.disk.files for machine in simulation.cluster.verifiers)
+
+        path = get_blob_path(simulation.timeline.steps[0].commit.stages[1].snapshot)
+        restart = simulation.injector.kill_process(owner)
+        assert await simulation._wait_until(lambda: count_copies() == 3, 30)
+        restart()
+        assert await simulation._wait_until(lambda: count_copies() == 2, 30)
+        assert path in owner.disk.files
+
+    run_episode(run, lambda cluster: len(cluster.verifiers) == 3)
+
+
+def test_settings_beyond_the_memory_are_refused():
+    async def run(simulation, owner):
+        indices = range(len(simulation.cluster.stage_workers))
+        owner.memory_bytes = compute_required_memory(simulation.cluster, indices, 8)
+        simulation.cluster.start_operator(SetPaused(True))
+        await asyncio.sleep(5)
+        for count, expected_count in ((9, 9), (1024, 9)):
+            await change_settings(simulation, {"training.microbatch_count": count})
+            assert get_status(simulation).settings["training.microbatch_count"] == expected_count
+
+    run_episode(run)
