@@ -96,7 +96,7 @@ class Replies:
         token_counts = [2 if self._layout.is_last else hand_off_count]
         if operands.output_gradients is not None and not self._layout.is_first:
             token_counts.append(hand_off_count)
-        row_size = sum(count * model.sequence_length + 1 for count in token_counts)
+        row_size = sum(count * model.sequence_length + 2 for count in token_counts)
         value_count = len(get_sample_units(sample)) if (sample := request.gradient_sample) else 0
         return len(operands.inputs) * row_size + count_projections(value_count)
 

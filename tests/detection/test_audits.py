@@ -7,7 +7,12 @@ import torch
 from stagewise.codecs.gradient import INTEGER_CODECS, GradientCodec
 from stagewise.codecs.hand_off import HandOffCodec
 from stagewise.config import ModelConfig
-from stagewise.detection.audits.claims import TOLERANCE, Claim, measure_cells
+from stagewise.detection.audits.claims import (
+    TOLERANCE,
+    Claim,
+    measure_cells,
+    measure_largest_errors,
+)
 from stagewise.detection.audits.disputes import Review, evaluate_dispute
 from stagewise.detection.audits.measurements import (
     HandOffProbe,
@@ -76,6 +81,17 @@ def test_large_errors_exceed_the_tolerance_for_every_seed(codec_name, errors):
 def test_huge_or_non_finite_constant_exceeds_the_tolerance(codec_name, constant, factor):
     values = factor * create_values(2, 16, 32)
     assert compute_deviation(codec_name, np.full_like(values, constant), values) > 0.1
+
+
+@CODEC_CASES
+@pytest.mark.parametrize("error", [0, 0.05, 1e30, np.nan])
+def test_every_value_of_a_wide_hand_off_is_compared(codec_name, error):
+    values, forged = create_values(2, 8, 4096), create_values(2, 8, 4096)
+    forged[1, 5, 1000] += error
+    codec = HandOffCodec(codec_name, 8, 4096)
+    cells = codec.decode_cells(codec.encode(torch.from_numpy(forged)))
+    errors = measure_largest_errors(values * np.float32(1 + TOLERANCE), *cells)
+    assert (errors > 2.1 * TOLERANCE).tolist() == [False, error != 0]
 
 
 def decide_dispute(claimed, reviewed, quorum, rounding_error=1e-6, is_violation=False):

@@ -62,6 +62,13 @@ def test_forged_payload_is_evicted(attack):
     assert_evicted_without_damage(result)
 
 
+@pytest.mark.parametrize("target", ["activation", "input_gradient"])
+def test_one_wrong_value_of_a_hand_off_is_never_committed(target):
+    assert_evicted_without_damage(
+        run_attacks([f"sparse_error,target={target},reviewer=honest,count=2"])
+    )
+
+
 def test_true_payload_without_claims_gives_no_strike():
     with create_harness(*TWO_STAGES) as harness:
         harness.add_attacks(["unanswered_challenge,kind=true_values,count=2"])

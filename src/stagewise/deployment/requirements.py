@@ -64,7 +64,8 @@ def _estimate_stage(
     replication = sizes.update + sizes.snapshot / storage.snapshot_interval_steps
     layout = create_layout(config.model, stage_index)
     hand_offs = sizes.hand_offs * (1 - (layout.is_first + layout.is_last) / 2)
-    audits = config.verification.audit_fraction * hand_offs
+    # Each of two auditors downloads the operands and the results.
+    audits = 4 * config.verification.audit_fraction * hand_offs
     verifier = Requirements(
         memory_bytes=footprint.memory_bytes,
         disk_bytes=2 * footprint.disk_bytes,  # As the owner, and as the backup of a neighbour.

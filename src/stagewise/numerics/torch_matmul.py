@@ -12,6 +12,8 @@ from torch import Tensor
 from stagewise.numerics.float_matmul import MAX_SUM_LENGTH
 
 ONEDNN_MIN_MULTIPLICATIONS = 2_000_000
+MIN_SPLITTING_ROW_COUNT = 8
+"""For fewer rows, MKL adds all terms of a dot product in one accumulator."""
 
 _has_onednn = (
     torch.backends.mkldnn.is_available()
@@ -31,8 +33,11 @@ def multiply_matrices(left: Tensor, right: Tensor) -> Tensor:
         and (right.is_contiguous() or right.t().is_contiguous())
     ):
         return torch.ops.mkldnn._linear_pointwise.default(left, right.t(), None, "none", [], "")
-    if left.is_cpu or len(right) <= MAX_SUM_LENGTH:
+    if len(right) <= MAX_SUM_LENGTH or (left.is_cpu and len(left) >= MIN_SPLITTING_ROW_COUNT):
         return torch.mm(left, right)
+    if left.is_cpu:
+        parts = map(torch.mm, left.split(MAX_SUM_LENGTH, 1), right.split(MAX_SUM_LENGTH))
+        return torch.stack(list(parts)).sum(0)
     return add_matrix_product(left.new_zeros(len(left), right.shape[1]), left, right)
 
 

@@ -347,10 +347,13 @@ class Audit(Message, frozen=True):
     """If set, repeat them on perturbed weights too, once for each of `PERTURBATION_SIGNS`."""
     returns_values: bool = False
     """Measure the weight gradient by `arrange_values`, in place of its projections."""
+    results: list[list[bytes]] = msgspec.field(default_factory=list)
+    """The peer's outputs, and then any input gradients, for `measure_largest_errors`."""
 
     def get_payload_size(self) -> int:
         sample_size = self.gradient_sample.get_payload_size() if self.gradient_sample else 0
-        return self.operands.get_payload_size() + sample_size
+        result_size = sum(len(payload) for payloads in self.results for payload in payloads)
+        return self.operands.get_payload_size() + sample_size + result_size
 
 
 class Measurements(Message, frozen=True):

@@ -31,6 +31,7 @@ BUILT_IN_ADVERSARIES = {
     "matched_update": "hand_offs:MatchedUpdate",
     "linear_update": "hand_offs:LinearUpdate",
     "token_scale": "hand_offs:TokenScale",
+    "sparse_error": "hand_offs:SparseError",
     "skip": "operands:Skip",
     "tampered_weights": "operands:TamperedWeights",
     "old_weights": "operands:OldWeights",

@@ -6,6 +6,7 @@ from torch import Tensor
 
 from stagewise.codecs.rotation import BlockRotation
 from stagewise.codecs.stage import StageCodecs
+from stagewise.detection.audits.claims import measure_largest_errors
 from stagewise.detection.audits.measurements import (
     HandOffProbe,
     create_row_signs,
@@ -112,10 +113,19 @@ def _perturb_weights(weights: Tensor, seed: int, sign: int) -> Tensor:
 
 
 @np.errstate(over="ignore")
-def _measure_hand_offs(result: Tensor, seed: int, first_row: int) -> np.ndarray:
-    values = result.numpy().reshape(*result.shape[:2], -1)
-    probe = HandOffProbe(seed, values.shape, first_row)
-    return probe.measure_values(values).astype(np.float32).ravel()
+def _measure_hand_offs(
+    codecs: StageCodecs, request: Audit, rows: slice, result_index: int, result: Tensor
+) -> np.ndarray:
+    """`result_index` is 0 for the outputs of `rows`, and 1 for their input gradients."""
+    values = np.ascontiguousarray(result.numpy().reshape(*result.shape[:2], -1))
+    measured = HandOffProbe(request.hand_off_seed, values.shape, rows.start).measure_values(values)
+    errors = np.zeros(len(values))
+    if request.results:
+        codec = codecs.hand_off if result_index else codecs.output
+        errors = measure_largest_errors(
+            values, *codec.decode_cells(request.results[result_index][rows])
+        )
+    return np.column_stack((measured, errors)).astype(np.float32).ravel()
 
 
 def _measure_repetition(reviewer: StageExecutor, codecs: StageCodecs, request: Audit) -> np.ndarray:
@@ -128,7 +138,9 @@ def _measure_repetition(reviewer: StageExecutor, codecs: StageCodecs, request: A
     for start in range(0, len(keys), batch_size):
         rows = slice(start, start + batch_size)
         results = run_passes(reviewer, codecs, keys, request.operands, rows)
-        batches.append([_measure_hand_offs(item, request.hand_off_seed, start) for item in results])
+        batches.append(
+            [_measure_hand_offs(codecs, request, rows, *item) for item in enumerate(results)]
+        )
         if sampler is not None:
             with reviewer.select_blocks(sampler.blocks):
                 reviewer.add_weight_gradient(keys[rows])

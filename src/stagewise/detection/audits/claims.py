@@ -17,6 +17,8 @@ MEAN_TOKEN_FRACTION = np.float32(0.1)
 """Attention mixes the rounding errors of all tokens into those with a small norm."""
 PROJECTION_RADIUS_FACTOR = np.float32(6)
 """By Hoeffding's inequality, quantization exceeds this radius with a probability below 1e-7."""
+SINGLE_VALUE_TOLERANCE_RATIO = 8
+"""The largest rounding error among all values of a hand-off is above that of a sample."""
 
 ResultName = Literal["activation", "loss", "input gradient", "weight gradient"]
 
@@ -73,6 +75,41 @@ def measure_cells(
     is_finite = np.isfinite(centers) & np.isfinite(radii)
     centers = np.where(is_finite, centers, np.finfo(np.float32).max)
     return _compute_columns(probe, centers, np.where(is_finite, radii, 0))
+
+
+def append_largest_error(columns: np.ndarray) -> np.ndarray:
+    """Add to a result of `measure_cells` the claim that `measure_largest_errors` returns zeros."""
+    added = np.zeros_like(columns[..., -1:])
+    added[2] = columns[2, :, -1:]
+    return np.concatenate((columns, added), axis=2)
+
+
+@compile_kernel(float64[::1](TOKENS_TYPE, TOKENS_TYPE, TOKENS_TYPE))
+def measure_largest_errors(
+    values: np.ndarray, centers: np.ndarray, radii: np.ndarray
+) -> np.ndarray:
+    """Compare every one of an auditor's `values` with its cell in the peer's payload.
+
+    Return the largest relative error of each microbatch, times the unit of its RMS, which is about
+    twice that RMS. The error is at most 1, also for a cell that is not finite.
+    """
+    batch_size, token_count, channel_count = values.shape
+    result, sizes = np.empty(batch_size), np.empty(token_count)
+    for row in range(batch_size):
+        for token in range(token_count):
+            energy = 0.0
+            for channel in range(channel_count):
+                energy += np.float64(values[row, token, channel]) ** 2
+            sizes[token] = np.sqrt(energy / channel_count)
+        floor, largest = MEAN_TOKEN_FRACTION * sizes.mean() + MIN_UNIT, 0.0
+        for token, channel in np.ndindex(token_count, channel_count):
+            value = np.float64(values[row, token, channel])
+            excess = abs(value - centers[row, token, channel]) - radii[row, token, channel]
+            if not excess <= 0:
+                error = excess / (abs(value) + sizes[token] + floor) / SINGLE_VALUE_TOLERANCE_RATIO
+                largest = max(largest, error if error < 1 else 1.0)
+        result[row] = largest * 2 * np.sqrt(np.square(sizes).mean())
+    return result
 
 
 def _compute_columns(probe: HandOffProbe, centers: np.ndarray, radii: np.ndarray) -> np.ndarray:

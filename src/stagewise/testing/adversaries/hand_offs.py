@@ -123,3 +123,16 @@ class TokenScale(TensorAdversary):
         result = rows.clone()
         result[torch.arange(len(rows)), positions] *= self.factor
         return result
+
+
+@dataclasses.dataclass(kw_only=True)
+class SparseError(TensorAdversary):
+    """Moves one value of each hand-off by `size` times the RMS of its token."""
+
+    size: float = 0.1
+
+    def transform_rows(self, rows: Tensor, name: str, context: AttackContext) -> Tensor:
+        result = rows.clone()
+        tokens = result.view(len(rows), -1, rows.shape[-1])[:, -1]
+        tokens[:, 0] += self.size * compute_row_rms(tokens)[:, 0]
+        return result

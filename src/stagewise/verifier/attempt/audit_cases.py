@@ -9,11 +9,11 @@ import msgspec
 import numpy as np
 
 from stagewise.codecs.stage import StageCodecs
-from stagewise.detection.audits.claims import Claim, ResultName, measure_cells
+from stagewise.detection.audits.claims import Claim, ResultName, append_largest_error, measure_cells
 from stagewise.detection.audits.disputes import Review
 from stagewise.detection.audits.measurements import compute_projection_unit
 from stagewise.protocol.trusted import Direction
-from stagewise.protocol.worker import Audit, GradientSample
+from stagewise.protocol.worker import MAX_TASK_SIZE, Audit, GradientSample
 from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.attempt.work_items import WorkItem, collect_operands
 
@@ -66,13 +66,19 @@ def create_audit_case(
 ) -> AuditCase:
     """Lay the claims out in the order of `Measurements`. Blocks, and is safe in any thread."""
     operands = collect_operands(group)
-    claims = _create_hand_off_claims(tasks.codecs, group, Direction.FORWARD, seed, 0)
-    sample, key = (gradient.sample, gradient.projection_key) if gradient else (None, b"")
-    case = AuditCase(Audit(tasks.attempt, tasks.replica_hash, operands, seed, sample, key), claims)
-    case.work_items = group
+    directions = [Direction.FORWARD]
     if operands.output_gradients is not None and not tasks.codecs.layout.is_first:
-        start = case.measurement_count
-        claims += _create_hand_off_claims(tasks.codecs, group, Direction.BACKWARD, seed, start)
+        directions.append(Direction.BACKWARD)
+    results = [[work.results[direction].payload for work in group] for direction in directions]
+    if len(group) > MAX_TASK_SIZE:  # A whole share, whose hand-offs are also audited in groups.
+        results = []
+    sample, key = (gradient.sample, gradient.projection_key) if gradient else (None, b"")
+    request = Audit(tasks.attempt, tasks.replica_hash, operands, seed, sample, key, results=results)
+    case = AuditCase(request, claims := list[Claim](), work_items=group)
+    for direction in directions:
+        claims += _create_hand_off_claims(
+            tasks.codecs, group, direction, seed, case.measurement_count
+        )
     if gradient is not None:
         centers = gradient.projections
         unit = compute_projection_unit(centers)
@@ -109,7 +115,7 @@ def _create_hand_off_claims(
         measure_cells(*decode_cells(payloads[row : row + batch_size]), seed, row)
         for row in range(0, len(group), batch_size)
     ]
-    columns = np.concatenate(batches, axis=1)
+    columns = append_largest_error(np.concatenate(batches, axis=1))
     indices = start + np.arange(columns[0].size).reshape(len(group), -1)
     claims = []
     for worker_id in dict.fromkeys(result.worker_id for result in results):
