@@ -5,7 +5,7 @@ import contextlib
 from stagewise.config import RunConfig
 from stagewise.data.directory_contents import check_omitted_documents
 from stagewise.data.errors import DataError
-from stagewise.data.preparation import read_metadata
+from stagewise.data.preparation import TokenFileMetadata, read_metadata
 from stagewise.data.sampler import Sampler, check_token_range
 from stagewise.data.sources import Shard, find_token_files
 from stagewise.data.tokenizer import (
@@ -15,6 +15,7 @@ from stagewise.data.tokenizer import (
     load_checkpoint_tokenizer,
     load_tokenizer,
 )
+from stagewise.protocol.records import DataVersion
 
 SCAN_TOKEN_COUNT = 1 << 20
 SAME_TOKENIZER_ADVICE = "Tokenize every source with the same `stagewise prepare-data --tokenizer`."
@@ -50,25 +51,31 @@ def find_run_tokenizer(config: RunConfig) -> Tokenizer | None:
     return None if token_files else ByteTokenizer()
 
 
-def match_data_tokenizer(config: RunConfig, tokenizer: Tokenizer) -> list[int]:
+def match_data_tokenizer(
+    config: RunConfig, recorded: DataVersion | None, tokenizer: Tokenizer
+) -> tuple[int, ...]:
     """Returns the end tokens of the data. Raises `DataError` if another tokenizer encoded it.
 
-    Sources that have been deleted are ignored.
+    The token files supply what `recorded` lacks, unless they have been deleted.
     """
-    end_token_ids: dict[int, None] = {}
+    metadata: list[TokenFileMetadata] = []
     for source in config.data.sources:
-        token_files = []
         with contextlib.suppress(DataError):
-            token_files = find_token_files(source.path)
-        for metadata in filter(None, map(read_metadata, token_files)):
-            has_added_tokens = metadata.added_tokens.items() <= tokenizer.added_tokens.items()
-            if metadata.tokenizer_fingerprint != tokenizer.fingerprint or not has_added_tokens:
-                raise DataError(
-                    f"the tokenizer {tokenizer.name} has another vocabulary than the one that "
-                    f"encoded {source.path}. Give the original one with --tokenizer."
-                )
-            end_token_ids[metadata.end_token_id] = None
-    return list(end_token_ids) or [tokenizer.end_token_id]
+            metadata += filter(None, map(read_metadata, find_token_files(source.path)))
+    fingerprints = {item.tokenizer_fingerprint for item in metadata}
+    end_token_ids = tuple(dict.fromkeys(item.end_token_id for item in metadata))
+    if recorded and recorded.tokenizer_fingerprint:
+        fingerprints, end_token_ids = {recorded.tokenizer_fingerprint}, recorded.end_token_ids
+    if fingerprints - {tokenizer.fingerprint} or any(
+        item.added_tokens.items() - tokenizer.added_tokens.items()
+        for item in metadata
+        if item.tokenizer_fingerprint in fingerprints
+    ):
+        raise DataError(
+            f"the tokenizer {tokenizer.name} has another vocabulary than the one that encoded the "
+            "training data. Give the original one with --tokenizer."
+        )
+    return end_token_ids or (tokenizer.end_token_id,)
 
 
 def _check_added_tokens(tables: dict[str, dict[int, str]]) -> None:

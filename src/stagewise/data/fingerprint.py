@@ -31,6 +31,7 @@ def compute_data_version(config: RunConfig, sources: list[Source]) -> DataVersio
     ]
     shards = [shard for source in sources for shard in source.shards]
     description += [shard.file_lengths for shard in shards if shard.file_lengths]
+    metadata = [shard.metadata for shard in shards if shard.metadata]
     return DataVersion(
         config.data.revision,
         blake3(msgspec.msgpack.encode(description)).hexdigest(),
@@ -39,6 +40,8 @@ def compute_data_version(config: RunConfig, sources: list[Source]) -> DataVersio
             "".join(shard.file.content_hash for shard in shards if shard.file).encode()
         ).hexdigest(),
         tuple(zip(_identify_sources(shard_descriptions), weights, strict=True)),
+        metadata[0].tokenizer_fingerprint if metadata else "",
+        tuple(dict.fromkeys(item.end_token_id for item in metadata)),
     )
 
 

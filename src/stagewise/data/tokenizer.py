@@ -19,6 +19,8 @@ import numpy as np
 
 from stagewise.data.documents import Fragment
 from stagewise.data.errors import DataError
+from stagewise.files import replace_file
+from stagewise.model.metadata import CHAT_TEMPLATE_PATTERN
 from stagewise.model.repository import find_model_file, read_model_json
 
 BYTES_NAME = "bytes"
@@ -62,7 +64,7 @@ class Tokenizer(Protocol):
         """Returns an index in `range(start, stop)` at which a cut of `text` changes no token."""
         ...
 
-    def get_files(self) -> dict[str, bytes]:
+    def get_files(self, end_token_ids: Sequence[int] = ()) -> dict[str, bytes]:
         """Returns the files from which `transformers.AutoTokenizer` loads this tokenizer."""
         ...
 
@@ -112,7 +114,7 @@ class ByteTokenizer:
     def find_boundary(self, text: str, start: int, stop: int) -> int | None:
         return start
 
-    def get_files(self) -> dict[str, bytes]:
+    def get_files(self, end_token_ids: Sequence[int] = ()) -> dict[str, bytes]:
         byte_level = {
             "type": "ByteLevel",
             "add_prefix_space": False,
@@ -192,9 +194,12 @@ class HuggingFaceTokenizer:
                 return index
         return None
 
-    def get_files(self) -> dict[str, bytes]:
+    def get_files(self, end_token_ids: Sequence[int] = ()) -> dict[str, bytes]:
         names = (TOKENIZER_FILE_NAME, *COMPANION_FILE_NAMES)
         paths = {name: find_model_file(self.name, name) for name in names}
+        directory = Path(str(paths[TOKENIZER_FILE_NAME])).parent
+        for template in sorted(directory.glob(CHAT_TEMPLATE_PATTERN)):
+            paths[template.relative_to(directory).as_posix()] = template
         files = {
             name: path.read_text(encoding="utf-8-sig").encode()
             for name, path in paths.items()
@@ -209,6 +214,11 @@ class HuggingFaceTokenizer:
         if self.fingerprint != BYTES_NAME:
             special_tokens.setdefault("eos_token", self._tokenizer.id_to_token(self.end_token_id))
         settings |= {key: token for key, token in special_tokens.items() if not settings.get(key)}
+        # An ordinary token that became special would split the text around it.
+        end_tokens = [self.added_tokens[key] for key in end_token_ids if key in self.added_tokens]
+        if end_tokens and special_tokens.get("eos_token") not in (None, *end_tokens):
+            settings["eos_token"] = end_tokens[0]
+            files.pop("special_tokens_map.json", None)  # `settings` has its other entries.
         return files | {"tokenizer_config.json": json.dumps(settings, indent=2).encode()}
 
     def _encode_text(self, text: str) -> list[int]:
@@ -220,7 +230,7 @@ class HuggingFaceTokenizer:
 
         with tempfile.TemporaryDirectory() as directory:
             for name, content in files.items():
-                Path(directory, name).write_bytes(content)
+                replace_file(Path(directory, name), content, is_durable=False)
             if model_settings := read_model_json(self.name, "config.json"):
                 Path(directory, "config.json").write_text(json.dumps(model_settings))
             try:

@@ -9,9 +9,14 @@ from stagewise.protocol.records import DataVersion
 
 def check_data_version(recorded: DataVersion | None, local: DataVersion | None) -> None:
     """Raises `DataError` unless `local` equals `recorded`, or has a higher revision."""
-    if recorded is None or local is None or local.revision > recorded.revision:
+    if recorded is None or local is None or local.is_same_data(recorded):
         return
-    if local.is_same_data(recorded):
+    if local.revision > recorded.revision:
+        if len({local.tokenizer_fingerprint, recorded.tokenizer_fingerprint} - {""}) > 1:
+            raise DataError(
+                "the new data has another tokenizer than the run's. Tokenize it with "
+                "`stagewise prepare-data --tokenizer`, or start a new run."
+            )
         return
     if local.revision < recorded.revision:
         raise DataError(

@@ -20,7 +20,7 @@ import torch
 from torch import Tensor
 
 from stagewise.config import RunConfig
-from stagewise.data.checks import find_run_tokenizer
+from stagewise.data.checks import find_run_tokenizer, match_data_tokenizer
 from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
 from stagewise.data.tokenizer import Tokenizer
@@ -30,6 +30,7 @@ from stagewise.deployment.checkpoint_metadata import (
     resolve_checkpoint,
 )
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.export_tokenizer import add_end_tokens, create_tokenizer_files
 from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.weight_sources import (
@@ -43,6 +44,7 @@ from stagewise.model.export import export_model, read_inherited_config
 from stagewise.model.layout import create_layout
 from stagewise.model.metadata import write_checkpoint_metadata
 from stagewise.model.reference import VALIDATION_BATCH_TOKENS, run_stage
+from stagewise.protocol.records import DataVersion
 from stagewise.storage.errors import BlobUnavailableError
 
 DEFAULT_SAMPLE_COUNT = 256
@@ -55,12 +57,13 @@ logger = logging.getLogger(__name__)
 class CommittedModel:
     """The master weights after `step` committed steps."""
 
-    def __init__(self, config: RunConfig, weights: StagedWeights) -> None:
+    def __init__(self, config: RunConfig, weights: StagedWeights, data: DataVersion | None) -> None:
         checkpoint = config.model.checkpoint or weights.model.checkpoint
         model = msgspec.structs.replace(weights.model, checkpoint=checkpoint)
         self.config = msgspec.structs.replace(config, model=model)
         self.step = weights.stages[0].version
         self._weights = weights
+        self._data = data
 
     def load_stage_weights(self, stage_index: int) -> Tensor:
         """Returns the stage's flat float32 weights, checked against the hash in the ledger."""
@@ -77,7 +80,13 @@ class CommittedModel:
         self, sample_count: int = DEFAULT_SAMPLE_COUNT, device: str = "cpu"
     ) -> float:
         """Returns the mean token loss of the first `sample_count` held-out samples, in nats."""
-        samples = torch.from_numpy(Sampler(self.config).get_validation_samples(sample_count))
+        sampler = Sampler(self.config)
+        if self._data and not sampler.version.is_same_data(self._data):
+            raise DataError(
+                "the data on this machine differs from that of the run, so its held-out part may "
+                f"be training data. Copy the files and [data] of revision {self._data.revision}."
+            )
+        samples = torch.from_numpy(sampler.get_validation_samples(sample_count))
         # A small held-out split repeats its samples. Each is computed once and weighted.
         samples, counts = samples.unique(dim=0, return_counts=True)
         batches = samples.split(max(1, VALIDATION_BATCH_TOKENS // samples.shape[1]))
@@ -112,17 +121,18 @@ class CommittedModel:
             )
         tokenizer = tokenizer or self._find_tokenizer()
         overrides = self._read_inherited_config()
+        files = {}
         if tokenizer is not None:
+            end_token_ids = match_data_tokenizer(self.config, self._data, tokenizer)
             overrides.setdefault("bos_token_id", tokenizer.start_token_id)
-            if overrides.get("eos_token_id") is None:
-                overrides["eos_token_id"] = tokenizer.end_token_id
+            overrides = add_end_tokens(overrides, end_token_ids)
+            files = create_tokenizer_files(tokenizer, end_token_ids)
         provenance = {
             "format_version": 1,
             "run_id": self._weights.run_id,
             "step": self.step,
             "stage_hashes": [stage.weights_hash for stage in self._weights.stages],
         }
-        files = tokenizer.get_files() if tokenizer else {}
         export_model(
             model,
             map(self.load_stage_weights, range(model.stage_count)),
@@ -170,7 +180,7 @@ def open_committed_model(
         # A fast run can delete a step's files between the reading of the ledger and their staging.
         for remaining_count in reversed(range(STAGING_ATTEMPT_COUNT)):
             try:
-                weights = _fetch_weights(
+                weights, data = _fetch_weights(
                     run_directory, config, step, Path(staging), allows_outdated
                 )
                 break
@@ -180,7 +190,7 @@ def open_committed_model(
         # The verifiers' metadata takes precedence over the run directory's.
         for directory in (run_directory, RunDirectory(Path(staging))):
             config = resolve_checkpoint(directory, config)
-        yield CommittedModel(config, weights)
+        yield CommittedModel(config, weights, data)
 
 
 def _fetch_weights(
@@ -189,7 +199,7 @@ def _fetch_weights(
     step: int | None,
     staging: Path,
     allows_outdated: bool,
-) -> StagedWeights:
+) -> tuple[StagedWeights, DataVersion | None]:
     with open_ledger(run_directory) as ledger:
         ledger.get_current_state(OUTDATED_ALTERNATIVE, allows_outdated)
     try:
@@ -206,4 +216,4 @@ def _fetch_weights(
     except BlobUnavailableError:
         if not (run_directory.path / METADATA_DIRECTORY_NAME).is_dir():
             raise
-    return weights
+    return weights, ledger.state.data

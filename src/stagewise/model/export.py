@@ -16,7 +16,7 @@ import torch
 from torch import Tensor
 
 from stagewise.config import ModelConfig
-from stagewise.files import create_directory, rename_tree
+from stagewise.files import create_directory, rename_tree, replace_file
 from stagewise.model.errors import CheckpointError
 from stagewise.model.huggingface import (
     CONFIG_KEYS,
@@ -57,7 +57,7 @@ def export_model(
         _write_json(directory / "config.json", _create_config(model, dtype, config_overrides or {}))
         _write_shards(model, stage_weights, directory, dtype)
         for name, content in (extra_files or {}).items():
-            (directory / name).write_bytes(content)
+            replace_file(directory / name, content, is_durable=False)
         if output_directory.exists():
             output_directory.rmdir()
         rename_tree(directory, output_directory)

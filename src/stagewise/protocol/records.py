@@ -136,6 +136,9 @@ class DataVersion(msgspec.Struct, frozen=True):
     """Of every token of the token files. Releases before 0.5.0 recorded only the fields above."""
     sources: tuple[tuple[str, float], ...] = ()
     """The fingerprint and the weight of each source."""
+    tokenizer_fingerprint: str = ""
+    """Empty if no source names its tokenizer."""
+    end_token_ids: tuple[int, ...] = ()
 
     def is_same_data(self, recorded: "DataVersion") -> bool:
         return recorded in (self, DataVersion(self.revision, self.fingerprint, self.token_count))

@@ -1,0 +1,90 @@
+"""`export` and `evaluate` describe the data that the run trained on, or refuse."""
+
+import json
+import shutil
+
+import numpy as np
+import pytest
+import transformers
+from tokenizers import pre_tokenizers
+
+from stagewise.data.errors import DataError
+from stagewise.deployment.run_directory import RunDirectory
+from tests.cluster import invoke_command, start_cluster
+from tests.data.corpora import write_tokenizer
+
+TEXT = "The first document has two paragraphs. " * 50
+TEMPLATES = {"default": "chat", "tool_use": "tools"}
+
+
+def prepare_tokens(root, text):
+    (root / "a.txt").write_text(text)
+    options = "--tokenizer", root / "tokenizer", "--end-token", "<s>", "--overwrite"
+    invoke_command("prepare-data", root / "a.txt", "-o", root / "a.bin", *options)
+
+
+@pytest.fixture(scope="module")
+def trained(tmp_path_factory):
+    root = tmp_path_factory.mktemp("trained") / "root"
+    root.mkdir()
+    tokenizer = write_tokenizer(directory := root / "tokenizer")
+    # `GPT2Tokenizer` replaces this pre-tokenizer with its own.
+    steps = [pre_tokenizers.Split("a", "isolated"), tokenizer.pre_tokenizer]
+    tokenizer.pre_tokenizer = pre_tokenizers.Sequence(steps)
+    tokenizer.save(str(directory / "tokenizer.json"))
+    settings = {"eos_token": "</s>", "tokenizer_class": "GPT2Tokenizer"}
+    (directory / "tokenizer_config.json").write_text(json.dumps(settings))
+    (directory / "generation_config.json").write_text('{"eos_token_id": 1}')
+    (directory / "chat_template.jinja").write_text("chat")
+    (directory / "additional_chat_templates").mkdir()
+    (directory / "additional_chat_templates/tool_use.jinja").write_text("tools")
+    prepare_tokens(root, TEXT)
+    overrides = [f"data.sources={root / 'a.bin'}", "model.vocabulary_size=320"]
+    with start_cluster(root / "run", overrides=overrides, steps=1, stage_count=1) as cluster:
+        cluster.wait_until_finished()
+    return root, shutil.copytree(root, root.with_name("original"))
+
+
+@pytest.fixture
+def root(trained):
+    shutil.rmtree(trained[0])
+    return shutil.copytree(trained[1], trained[0])
+
+
+def test_export_has_the_token_ids_end_token_and_templates_of_the_run(root):
+    invoke_command("export", root / "run", "-o", root / "model")
+    tokenizer = transformers.AutoTokenizer.from_pretrained(root / "model")
+    expected = np.fromfile(root / "a.bin", "<u2").tolist()
+    assert [*tokenizer(TEXT).input_ids, tokenizer.eos_token_id] == expected
+    assert (
+        expected[-1] in transformers.GenerationConfig.from_pretrained(root / "model").eos_token_id
+    )
+    assert tokenizer.chat_template == TEMPLATES
+
+
+def test_export_refuses_a_retrained_tokenizer(root):
+    write_tokenizer(root / "tokenizer", extra_words=["zebra"] * 99)
+    output = invoke_command("export", root / "run", "-o", root / "model", expected_status=1)
+    assert "another vocabulary" in output
+
+
+def test_evaluate_refuses_other_data(root):
+    invoke_command("evaluate", root / "run")
+    prepare_tokens(root, TEXT[::-1])
+    assert "differs from that of the run" in invoke_command(
+        "evaluate", root / "run", expected_status=1
+    )
+
+
+def test_data_revision_cannot_change_the_tokenizer(root):
+    overrides = [f"data.sources={root / 'a.txt'}", "model.vocabulary_size=320", "data.revision=1"]
+    cluster = start_cluster(root / "run", overrides=overrides, steps=2, stage_count=1)
+    with pytest.raises(DataError, match="another tokenizer"), cluster:
+        pass
+
+
+def test_backup_keeps_the_meaning_of_a_relative_path(root):
+    run = RunDirectory(root / "run")
+    run.run_file.write_text(run.run_file.read_text().replace(str(root), ".."))
+    invoke_command("backup", run.path, "-o", root / "backups/monday")
+    assert RunDirectory(root / "backups/monday").read_config().data == run.read_config().data
