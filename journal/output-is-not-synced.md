@@ -8,7 +8,9 @@ invitations, and `prepare-data` no token file.
 **Cause.** Each command staged its output in its own way, and `shutil.copytree` and safetensors sync nothing.
 
 **Fix.** `files.rename_tree` syncs a staged tree, renames it and syncs the parent. Parents are created durably, also for a worker's
-state directory. This was the only attempt.
+state directory.
+
+The first version opened each file for writing to sync it, and a second tester found that a write-protected backup then did not restore.
 
 **Cost.** The commands wait for the disk.
 

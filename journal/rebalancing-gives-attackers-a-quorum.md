@@ -48,3 +48,16 @@ A newcomer may be moved soon after it joins, and downloads a second stage. A don
 departures. An empty stage fills in several rounds.
 
 **Tests.** `tests/coordinator/test_rebalancing.py` and `tests/detection/test_membership.py`.
+
+## What a second tester found in this fix
+
+- **Moves before the first commit still lowered the quorum**, because the members were then simply the enrolled workers. Two colluders committed
+  over 40 corrupt steps. The ledger's state now keeps those departures.
+- **Absence still steered newcomers**, through the moves that it causes. Workers are now counted at the stage where they enrolled.
+- **Four moved workers that never arrived stalled their stage for good.** Each newcomer now allows one more move, and so does a timer
+  whose interval doubles. In the planner, an outage of 5.5 hours costs each of 15 donors at most two workers.
+- **Six honest workers stall at 3, 2 and 1** if the first stage still counts three moved members. That is the invariant, and it stays: the three
+  could include two colluders. A newcomer or `verification.min_live_workers` ends the stall.
+
+The test of a uniform draw failed on the new code with a count of exactly its bound, 70. Over 20,000 seeds the counts are within 2.4% of their mean.
+It now has 4,000 seeds and a bound of 10% in place of 400 and 30%.

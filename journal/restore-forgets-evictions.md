@@ -26,3 +26,12 @@ over: they refer to attempt numbers that the restored run has not reached.
 **Cost.** A restored deployment needs `stagewise resume`. `evict` reads the ledger once more.
 
 **Tests.** `tests/deployment/test_restored_history.py`.
+
+## What a second tester found in this fix
+
+- `Path.rglob` did not follow a `nodes.old` that is a symbolic link.
+- A local run that really continued in a restored directory was taken for a trial, and its evictions were ignored silently. `restore` now
+  names such a source, and starts paused.
+- Two verifiers that were both restored, with different survivors, had conflicting ledgers. The bans now come last, so a ledger without them is a
+  prefix. Two different sets of bans still conflict, which `status` reports. The guide restores one verifier.
+- `local` restarted an evicted newcomer in a loop, because its invitation was now revoked.

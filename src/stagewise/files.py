@@ -87,7 +87,7 @@ def sync_tree(path: Path) -> None:
             sync_tree(child)
         sync_directory(path)
     else:
-        with path.open("rb+") as file:
+        with path.open("rb") as file:
             sync_descriptor(file.fileno())
 
 

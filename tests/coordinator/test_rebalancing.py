@@ -136,17 +136,20 @@ def test_absence_and_strikes_do_not_keep_a_worker_in_its_stage(report):
     assert all(70 < counts[worker_id] < 150 for worker_id in range(8, 16))
 
 
-@pytest.mark.parametrize("conduct", ["slow", "absent", "evicted"])
+@pytest.mark.parametrize("conduct", ["slow", "absent", "evicted", "replaced"])
 def test_workers_cannot_direct_newcomers_to_their_stage(conduct):
     run, evidence = Run(3, 8), Evidence("operator", 0, 0, 0.0, 0.0, "")
     run.remove_workers(range(4))
     if conduct == "slow":
         run.online |= {key: WorkerReport(key, "active", 1e4) for key in range(4)}
+    if conduct == "replaced":
+        assert run.advance_time(100)
     if conduct == "evicted":
         run.state.apply(Eviction(tuple(EvictionDecision(key, evidence) for key in range(4))))
     applications = [Application(name.encode() * 3, name, None, "") for name in "abc"]
     identities = create_identities(applications, run.state, random.Random(0))
     assert sorted(identity.stage_index for identity in identities) == [0, 1, 2]
+    assert not any(identity.is_pinned for identity in identities)
 
 
 @pytest.mark.parametrize("reachable_count", [0, 3])
@@ -156,7 +159,7 @@ def test_stage_that_workers_cannot_reach_drains_no_other(reachable_count):
     for _ in range(200):
         run.remove_workers(run.state.eligible_worker_ids[0] - set(range(reachable_count)))
         run.advance_time(100)
-    assert min(run.count_workers()[1:]) == 29
+    assert min(run.count_workers()[1:]) >= 28
 
 
 def test_empty_stage_is_filled_as_its_new_workers_arrive():
@@ -193,3 +196,20 @@ def test_endless_download_does_not_keep_a_stage_stalled():
     run.online[4] = WorkerReport(4, "downloading", None)
     assert not run.advance_time(TIMEOUT_SECONDS - 1)
     assert [move.stage_index for move in run.advance_time(2)] == [1]
+
+
+def test_stage_gets_workers_although_the_first_ones_sent_there_have_left():
+    run = Run(2, 10)
+    while len(run.online) > 6:
+        run.remove_workers(run.state.eligible_worker_ids[0])
+        run.advance_time(100)
+    for _ in range(20):
+        run.advance_time(100)
+    assert run.count_workers() == [3, 3]
+
+
+def test_move_before_the_first_commit_removes_no_member():
+    run = Run(2, 6)
+    run.remove_workers(range(6))
+    assert run.advance_time(100)
+    assert run.state.list_initial_members(1) == set(range(6, 12))

@@ -1,6 +1,9 @@
 import pytest
+from msgspec.structs import replace
 
-from stagewise.coordinator.status import estimate_max_attempt_seconds
+from stagewise.config import RunConfig
+from stagewise.coordinator.status import create_run_status, estimate_max_attempt_seconds
+from stagewise.protocol.records import Pause, Rebalance, Rollback, Unpinning, WorkerMove
 from tests.storage.records import create_commit, create_first_records, create_state
 
 
@@ -14,3 +17,28 @@ def test_attempt_is_overdue_after_twice_the_median_step_time(step_seconds, expec
     for seconds in step_seconds:
         state.apply(create_commit(state, phase_seconds={"flow": 1.0, "prepare": seconds - 1.0}))
     assert estimate_max_attempt_seconds(state.recent_steps) == expected_seconds
+
+
+def test_pause_does_not_lower_the_goodput_of_later_steps():
+    state = create_state(create_first_records())
+    for unix_time in (0, 1, 2, 100, 101, 102):
+        if unix_time == 100:
+            state.apply(Pause(False))
+        state.apply(create_commit(state, unix_time=unix_time))
+    assert create_run_status(state, RunConfig(), "training", 102).goodput == 256
+
+
+def test_counts_after_a_move_and_a_rollback():
+    state = create_state(create_first_records(checkpoint_interval_steps=1))
+    for _ in range(3):
+        commit = create_commit(state)
+        first = replace(
+            commit.stages[0], accepted_counts=(5, 5), auditors=(0,), audited_counts=(7,)
+        )
+        state.apply(replace(commit, stages=(first, commit.stages[1])))
+    for record in (Unpinning((0,)), Rebalance((WorkerMove(0, 1, b""),)), Rollback(1, 0.0)):
+        state.apply(record)
+    status = create_run_status(state, RunConfig(), "paused", 0)
+    assert [stage.audit_count for stage in status.stages] == [21, 0]
+    worker = status.workers[0]
+    assert (worker.accepted_microbatch_count, worker.audited_microbatch_count) == (5, 7)

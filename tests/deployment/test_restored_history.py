@@ -54,6 +54,8 @@ def lost_run(tmp_path_factory):
         wait_until(lambda: "revocation" in event_log.read_text())
         machines.kill_nodes()
         shutil.copytree(root / "coordinator-0", root / "old-coordinator")
+        (root / "linked").mkdir()
+        (root / "linked/nodes.old").symlink_to(root / "old-coordinator/nodes")
         yield machines, invitations
 
 
@@ -65,7 +67,7 @@ def hidden_operator(lost_run):
     operator.with_name("hidden").rename(operator)
 
 
-@pytest.mark.parametrize("survivor", ["old-coordinator/nodes", "second", "hidden"])
+@pytest.mark.parametrize("survivor", ["old-coordinator/nodes", "second", "hidden", "linked"])
 def test_bans_are_carried_over_from_a_survivor(lost_run, hidden_operator, tmp_path, survivor):
     root = lost_run[0].root
     invoke_command("restore", root / "first/backup", tmp_path, "--evictions-from", root / survivor)
@@ -87,7 +89,8 @@ def test_later_backup_is_found_but_that_of_a_trial_is_not(lost_run, hidden_opera
     backup = shutil.copytree(root / "first/backup", tmp_path / "backups/monday")
     invoke_command("restore", root / "second/backup", tmp_path / "trial")
     invoke_command("backup", tmp_path / "trial", "-o", tmp_path / "backups/trial")
-    invoke_command("restore", backup, tmp_path / "without")
+    assert "of a restored copy" in invoke_command("restore", backup, tmp_path / "without")
+    assert read_state(tmp_path / "without/nodes/verifier-0").is_paused
     assert not read_state(tmp_path / "without/nodes/verifier-0").evictions
     shutil.copytree(root / "second/backup", tmp_path / "backups/tuesday")
     invoke_command("restore", backup, tmp_path / "with")

@@ -163,3 +163,13 @@ def test_second_honest_worker_ends_the_stall_of_three_attackers_among_four():
         assert_stalled(harness, "add workers")
         harness.cluster.add_worker(0)
         assert_commits(harness)
+
+
+def test_absent_members_are_forgotten_while_min_live_workers_is_a_number(monkeypatch):
+    monkeypatch.setattr(membership, "MAX_ABSENT_COMMIT_COUNT", 5)
+    with create_harness(*NINE_WORKERS, "verification.min_live_workers=2") as harness:
+        harness.run_steps(3)
+        kill_workers(list_honest_workers(harness)[2:])
+        assert_commits(harness, step_count=10)
+        kill_workers(list_honest_workers(harness)[1:])
+        assert_stalled(harness, "1 of 2 members")

@@ -1,7 +1,6 @@
 """Turns applications into identities, and draws each worker's stage. Pure."""
 
 import random
-from collections import Counter
 from collections.abc import Iterable
 
 from stagewise.protocol.records import WorkerIdentity
@@ -19,11 +18,10 @@ def create_identities(
     """Return identities for the applications whose key and invitation are both unused.
 
     A worker cannot choose its stage. It gets the one that its invitation names, or else a random
-    one of those with the fewest workers. Slow, absent and evicted workers count too, or they could
-    direct their allies to their own stage.
+    one of those at which the fewest have enrolled. Slow, absent, moved and evicted workers count
+    too, or they could direct their allies to a stage.
     """
-    counts = Counter(worker.stage_index for worker in ledger.workers.values())
-    sizes = [counts[index] for index in range(len(ledger.stages))]
+    sizes = [ledger.enrolment_counts.get(index, 0) for index in range(len(ledger.stages))]
     identities: dict[bytes, WorkerIdentity] = {}
     invitation_ids = set()
     # A restored run has an epoch that no lost history used, as an epoch or as a worker ID.

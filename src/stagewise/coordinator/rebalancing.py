@@ -32,6 +32,7 @@ class WorkerCensus:
         """The live workers that moved since the last commit, and have not connected again."""
         self.move_count = 0
         self._step_count = 0
+        self._retry_time = self._retry_seconds = 0.0
         self._deadlines: dict[int, float] = {}
         self._ready_deadlines: dict[int, float] = {}
         self._stage_indices: dict[int, int] = {}
@@ -50,6 +51,7 @@ class WorkerCensus:
         arrival_seconds = timeout_seconds * (ARRIVAL_TIMEOUT_RATIO if self.weights else 1)
         if ledger.committed_step_count != self._step_count:
             self._step_count, self.expected_ids = ledger.committed_step_count, set()
+        self._forget_missing_workers(ledger, now, arrival_seconds)
         counted_ids = []
         for stage_index, report in enumerate(reports):
             worker_ids = sorted(ledger.eligible_worker_ids[stage_index])
@@ -74,6 +76,20 @@ class WorkerCensus:
             key for keys in counted_ids for key in keys if self._ready_deadlines[key] > now
         }
         self.weights = self._weigh_workers(counted_ids)
+
+    def _forget_missing_workers(self, ledger: LedgerState, now: float, seconds: float) -> None:
+        """Allow one more move for each newcomer, and one at intervals that double.
+
+        The missing workers may have left the run, and their stage must not wait for them for ever.
+        """
+        count = sum(len(keys - self._stage_indices.keys()) for keys in ledger.eligible_worker_ids)
+        missing_ids = sorted(self.expected_ids - self.ready_ids)
+        if not missing_ids:
+            self._retry_time, self._retry_seconds = now + seconds, seconds
+        elif now >= self._retry_time:
+            self._retry_seconds *= 2
+            self._retry_time, count = now + self._retry_seconds, count + 1
+        self.expected_ids.difference_update(missing_ids[:count])
 
     def _expect_arrival(self, worker_id: int, now: float, arrival_seconds: float) -> None:
         if worker_id in self._stage_indices:

@@ -39,7 +39,6 @@ from stagewise.files import (
     rename_tree,
     replace_file,
     sync_directory,
-    sync_tree,
     write_json,
 )
 from stagewise.model.metadata import decode_checkpoint_metadata, write_checkpoint_metadata
@@ -103,7 +102,10 @@ def create_backup(
                 if remaining_count == 0:
                     raise
         _copy_run_files(
-            run_directory, RunDirectory(staging), [], run_directory.run_file.read_bytes()
+            run_directory,
+            RunDirectory(staging),
+            [],
+            _read_portable_run_file(run_directory).encode(),
         )
         _update_run_file(RunDirectory(staging))
         write_json(staging / MANIFEST_FILE_NAME, manifest)
@@ -136,13 +138,14 @@ def restore_backup(
             sync_directory(directory.parent)
     # No source shows that it is complete. Only a local run's workers are all the operator's own.
     is_paused |= FIRST_COORDINATOR_NAME not in run_directory.list_credential_names()
+    is_paused |= bool(exclusions.list_warnings())
     decisions = list_missing_evictions(state, exclusions.invitations)
     unused_ids = sorted(exclusions.invitations.keys() - state.used_invitation_ids)
     records = [
         Restore(manifest.unix_time, run_directory.read_copy_id()),
+        *([Pause(True)] if is_paused else []),
         *(Eviction((decision,)) for decision in decisions),
         *map(Revocation, split_invitation_ids(unused_ids)),
-        *([Pause(True)] if is_paused else []),
     ]
     for name in verifier_names:
         _write_ledger(
@@ -166,7 +169,7 @@ def _create_copy(backup: RunDirectory, directory: Path) -> None:
         verifiers=addresses[count:],
         failover_seconds=config.cluster.failover_seconds,
     )
-    text = backup.run_file.read_text(encoding="utf-8-sig")
+    text = _read_portable_run_file(backup)
     text = update_run_file(text, config, msgspec.structs.replace(config, cluster=cluster))
     replace_file(output.copy_id_file, secrets.token_hex(8).encode())
     _copy_run_files(backup, output, get_node_addresses(cluster), text.encode())
@@ -247,10 +250,22 @@ def _copy_run_files(
         credentials.issue_credentials(name).save(output.get_credentials_directory(name))
     metadata_directory = source.path / METADATA_DIRECTORY_NAME
     directories = (source.invitations_directory, source.launcher_directory, metadata_directory)
-    for directory in filter(Path.exists, directories):
-        shutil.copytree(directory, output.path / directory.name)
-        sync_tree(output.path / directory.name)
+    for directory in directories:
+        for path in filter(Path.is_file, directory.rglob("*")):
+            replace_file(output.path / path.relative_to(source.path), path.read_bytes())
+        if directory.exists():
+            create_directory(output.path / directory.name)
     replace_file(output.run_file, run_file_content)
+
+
+def _read_portable_run_file(run_directory: RunDirectory) -> str:
+    """Return the run file with absolute paths, so that it means the same in any directory."""
+    with tempfile.TemporaryDirectory() as name:
+        moved = RunDirectory(Path(name, *run_directory.path.resolve().parts[1:]))
+        moved.path.mkdir(parents=True)
+        shutil.copyfile(run_directory.run_file, moved.run_file)
+        text = moved.run_file.read_text(encoding="utf-8-sig")
+        return update_run_file(text, moved.read_config(), run_directory.read_config())
 
 
 def _update_run_file(backup: RunDirectory) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -29,33 +30,47 @@ class SurvivingExclusions:
         self._copy_ids = {backup_state.copy_id, copy_id}
         self._evicted_ids: set[int] = set()
         self._unknown_workers: dict[int, str] = {}
+        self._ignored_ids: dict[Path, set[str]] = {}
         self._errors: list[str] = []
         self.invitations: dict[str, Evidence | None] = {}
 
     def list_warnings(self) -> list[str]:
-        return self._errors + [
-            f"worker {worker_id}, {name!r}, joined after the backup and was evicted. Its "
-            "invitation is unknown, so revoke it, or evict the worker if it rejoins."
-            for worker_id, name in self._unknown_workers.items()
-            if worker_id not in self._evicted_ids
+        known_ids = self.invitations.keys() | get_exclusions(self._state).invitations
+        ignored = [
+            f"{directory} has further evictions or revocations, of a restored copy. Unless that "
+            "was a trial, restore again with --evictions-from, or repeat them."
+            for directory, invitation_ids in self._ignored_ids.items()
+            if invitation_ids - known_ids
         ]
+        return (
+            self._errors
+            + ignored
+            + [
+                f"worker {worker_id}, {name!r}, joined after the backup and was evicted. Its "
+                "invitation is unknown, so revoke it, or evict the worker if it rejoins."
+                for worker_id, name in self._unknown_workers.items()
+                if worker_id not in self._evicted_ids
+            ]
+        )
 
     def read_directory(self, directory: Path, accepts_copies: bool = False) -> None:
         """Read the ledgers, stored bans and event logs at any depth below `directory`.
 
         Unless `accepts_copies`, those of a trial in another directory are ignored.
         """
-        found = [self._read_ledger(path) for path in directory.rglob(LEDGER_FILE_NAME)]
-        for path in directory.rglob("exclusions/*.json"):
+        files = list(_iterate_files(directory))
+        found = [self._read_ledger(path) for path in files if path.name == LEDGER_FILE_NAME]
+        for path in (path for path in files if path.match("exclusions/*.json")):
             with self._report_error(path):
                 found.append(read_exclusions(path))
-        for log_directory in {path.parent for path in directory.rglob("events.jsonl*")}:
+        for log_directory in {path.parent for path in files if path.match("events.jsonl*")}:
             with self._report_error(log_directory):
                 found.append(self._read_event_logs(log_directory))
-        for item in found:
-            is_related = accepts_copies or item.copy_id in self._copy_ids
-            if item.run_id == self._state.run_id and is_related:
+        for item in (item for item in found if item.run_id == self._state.run_id):
+            if accepts_copies or item.copy_id in self._copy_ids:
                 self._add_exclusions(item)
+            else:
+                self._ignored_ids.setdefault(directory, set()).update(item.invitations)
 
     def read_etcd(self, cluster: ClusterConfig, external_id: str) -> None:
         state = LedgerState()
@@ -123,6 +138,17 @@ class SurvivingExclusions:
 def _apply_entries(state: LedgerState, entries: Iterable[Entry]) -> None:
     for entry in entries:
         state.apply(entry.decode_record(), entry.hash)
+
+
+def _iterate_files(directory: Path) -> Iterator[Path]:
+    """Follow symbolic links, because `nodes/` is often one, but enter no directory twice."""
+    visited = set()
+    for parent, subdirectories, names in os.walk(directory, followlinks=True):
+        if (resolved := os.path.realpath(parent)) in visited:
+            subdirectories.clear()
+        else:
+            visited.add(resolved)
+            yield from (Path(parent, name) for name in names)
 
 
 def _iterate_events(directory: Path) -> Iterator[dict[str, Any]]:

@@ -225,6 +225,8 @@ class LocalCluster:
         run_directory.nodes_file.unlink(missing_ok=True)
         run_directory.summary_file.unlink(missing_ok=True)
         specs = create_node_specs(self.config, credentials, plan.attacks)
+        if existing:  # A restore revokes the invitation of an evicted worker that it lacks.
+            specs = [spec for spec in specs if spec.name not in state.revoked_invitation_ids]
         self.nodes = {spec.name: replace(spec, hook=self.node_hook) for spec in specs}
 
     def _flush_ledgers(self) -> None:

@@ -18,6 +18,8 @@ class Cursor(msgspec.Struct, frozen=True):
     next_sample_id: int = 0
     retry_counts: dict[int, int] = {}
     committed_step_counts: dict[int, int] = {}
+    accepted_microbatch_counts: dict[int, int] = {}
+    audited_microbatch_counts: dict[int, int] = {}
 
 
 def select_retained_versions(versions: Iterable[int], max_count: int) -> list[int]:

@@ -111,6 +111,10 @@ class LedgerState(msgspec.Struct):
     """Worker IDs, by the ID of an invitation that they presented after their enrolment."""
     eligible_worker_ids: list[set[int]] = []
     """By stage index, the workers that are enrolled and not evicted."""
+    enrolment_counts: dict[int, int] = {}
+    """By stage index, the workers that enrolled there, wherever they are now."""
+    early_departures: dict[int, set[int]] = {}
+    """By stage index, the workers that moved away before the first commit. They are members."""
     worker_records: dict[int, bytes] = {}
     """By worker ID, the encoded `WorkerRecord` of its last strike or move."""
     evictions: dict[int, EvictedWorker] = {}
@@ -118,7 +122,7 @@ class LedgerState(msgspec.Struct):
     """By worker ID, for every enrolled worker."""
     accepted_microbatch_counts: dict[int, int] = {}
     audited_microbatch_counts: dict[int, int] = {}
-    """By worker ID. A rollback keeps both, because the work was done."""
+    """By worker ID."""
     stages: list[StoredStage | None] = []
     detectors: list[BlobId | None] = []
     holders: list[tuple[str, ...]] = []
@@ -201,6 +205,11 @@ class LedgerState(msgspec.Struct):
     def get_live_blobs(self) -> set[BlobId]:
         """Return the live blobs of all stages."""
         return set().union(*map(self.get_stage_blobs, range(len(self.stages))))
+
+    def list_initial_members(self, stage_index: int) -> set[int]:
+        """Return the members of a stage that has not committed yet."""
+        departed_ids = self.early_departures.get(stage_index, set()) - self.evictions.keys()
+        return self.eligible_worker_ids[stage_index] | departed_ids
 
     def get_invitation_workers(self) -> dict[str, int]:
         """Return the ID of the worker that used each invitation, by invitation ID."""
@@ -305,6 +314,7 @@ class LedgerState(msgspec.Struct):
             self.used_invitation_ids.add(worker.invitation_id)
             self.eligible_worker_ids[worker.stage_index].add(worker.worker_id)
             self.committed_step_counts[worker.worker_id] = 0
+            _add_counts(self.enrolment_counts, [worker.stage_index], [1])
 
     def _move_worker(self, move: WorkerMove) -> None:
         previous = self.workers[move.worker_id]
@@ -312,6 +322,8 @@ class LedgerState(msgspec.Struct):
         self._store_worker(worker)
         self.eligible_worker_ids[previous.stage_index].remove(worker.worker_id)
         self.eligible_worker_ids[worker.stage_index].add(worker.worker_id)
+        if not self.committed_step_count + self.discarded_step_count:
+            self.early_departures.setdefault(previous.stage_index, set()).add(worker.worker_id)
         if move.record:
             self.worker_records[worker.worker_id] = move.record
 
@@ -349,7 +361,11 @@ class LedgerState(msgspec.Struct):
         if version % self.storage.checkpoint_interval_steps == 0:
             self.checkpoints[version] = stages
             self.cursors[version] = Cursor(
-                self.next_sample_id, dict(self.retry_counts), dict(self.committed_step_counts)
+                self.next_sample_id,
+                dict(self.retry_counts),
+                dict(self.committed_step_counts),
+                dict(self.accepted_microbatch_counts),
+                dict(self.audited_microbatch_counts),
             )
         self.routes[step] = record.routes
         if not self.settings:  # The release that recorded no settings deleted the oldest.
@@ -376,6 +392,8 @@ class LedgerState(msgspec.Struct):
             DataPeriod(min(item.first_sample_id, self.next_sample_id), item.sources)
             for item in self.data_periods
         ]
+        self.accepted_microbatch_counts = dict(cursor.accepted_microbatch_counts)
+        self.audited_microbatch_counts = dict(cursor.audited_microbatch_counts)
         self.committed_step_counts = dict.fromkeys(self.workers, 0) | cursor.committed_step_counts
         self._keep_checkpoints([item for item in self.checkpoints if item <= version])
         self.routes = {step: blob_id for step, blob_id in self.routes.items() if step < version}

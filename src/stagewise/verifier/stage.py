@@ -185,7 +185,7 @@ class Stage:
         self.workers.pool.adopt_records(ledger.worker_records, eligible_ids)
         self.workers.disconnect_ineligible(eligible_ids)
         self.workers.pool.member_count = count_members(
-            self._detector.state.members, eligible_ids, ledger.evictions
+            self._detector.state.members, ledger.list_initial_members(stage_index), ledger.evictions
         )
         self.workers.accepted_counts = ledger.accepted_microbatch_counts
         self.workers.audited_counts = ledger.audited_microbatch_counts
@@ -256,7 +256,7 @@ class Stage:
         links = self.workers.pool.list_live_links(attempt.tasks.replica_hash)
         self._detector.state.members = update_members(
             self._detector.state.members,
-            ledger.eligible_worker_ids[self._layout.stage_index],
+            ledger.list_initial_members(self._layout.stage_index),
             {link.worker_id for link in links},
             {link.worker_id for link in self.workers.pool.select_prompt_links(links)},
             ledger.committed_step_count + ledger.discarded_step_count,

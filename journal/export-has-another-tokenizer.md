@@ -1,0 +1,17 @@
+# An export had another tokenizer or end token than the run
+
+Found by two independent model testers of the connectors.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| SmolLM2's export encoded `"\n\n1"` as 3 tokens, and training as 2 | `GPT2Tokenizer` rebuilds the pre-tokenizer when it loads | The export names the generic class, and omits the keys that override `tokenizer.json` |
+| A retrained tokenizer was exported | It was found by its path | Its vocabulary must match the fingerprint, which the ledger now has |
+| A data revision changed the tokenizer, and relabelled earlier steps | Only the current sources were compared | A revision with another known tokenizer is refused |
+| `generate` did not stop at the trained end token | The original's settings were copied | The data's end tokens are added to all three files |
+| Named chat templates were lost | They are in a subdirectory | It is copied |
+
+Replacing the original's end token in `generation_config.json` was rejected: a chat model must still stop at its own.
+
+**Cost.** The export is not loaded as its model's own tokenizer class. A tokenizer with the same vocabulary and other merges or normalization is not noticed.
+
+**Tests.** `tests/deployment/test_trained_data.py`.

@@ -1,0 +1,17 @@
+# Adding a source repeated the samples of the others
+
+Found by an independent model tester of the operator's tools.
+
+**Symptom.** After a second source was appended, all 160 samples of the first in the next 40 steps had been committed before, although 94% of it was unread.
+
+**Cause.** A source's position was the sample ID times its current share, and its order depended on its index.
+
+**Fix.** The ledger's state keeps each mixture with its first sample ID. A source is identified by its content, continues after the samples that
+earlier mixtures took from it, and keeps the order of its first index. A rollback moves later changes back to its cursor.
+
+Storing only each source's position was not enough: a requeued sample has an ID of the earlier mixture, and must keep its tokens.
+
+**Cost.** Each `Epoch` record has 27 bytes for each source. A requeued sample of a removed source is replaced by one from another order, which may repeat
+a sample. Changes made before release 0.5.0 are not known.
+
+**Test.** `tests/data/test_periods.py`.
