@@ -26,7 +26,6 @@ from stagewise.protocol.records import (
     Revocation,
     Rollback,
     Settings,
-    create_eviction,
 )
 from stagewise.protocol.status import (
     AddVerifiers,
@@ -180,8 +179,7 @@ class Coordinator:
         if isinstance(message, EvictWorker):
             step = self._ledger.state.committed_step_count
             evidence = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, message.reason)
-            decisions = [EvictionDecision(message.worker_id, evidence)]
-            return self._append_record(create_eviction(decisions, self._host.get_unix_time()))
+            return _evict_worker(self._leader, EvictionDecision(message.worker_id, evidence))
         if isinstance(message, RevokeInvitations):
             return self._append_record(Revocation(message.invitation_ids))
         raise RequestError("unexpected_message", f"a coordinator does not accept {type(message)}")
@@ -226,6 +224,12 @@ class Coordinator:
         with _convert_ledger_errors():
             await self._ledger.append(record)
         return Done()
+
+
+async def _evict_worker(leader: Leader, decision: EvictionDecision) -> Done:
+    with _convert_ledger_errors():
+        await leader.strikes.record_evictions([decision])
+    return Done()
 
 
 async def _append_between_attempts(
