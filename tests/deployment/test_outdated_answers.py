@@ -11,12 +11,13 @@ from msgspec.structs import replace
 from stagewise.config import ClusterConfig, RunConfig
 from stagewise.coordinator.status import create_run_status
 from stagewise.deployment.control import _call_coordinators
-from stagewise.deployment.quorum_read import LedgerView
+from stagewise.deployment.quorum_read import LedgerView, open_ledger
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.status import GetStatus, RunStatus
 from stagewise.protocol.storage import CoordinatorStatus, LedgerPosition
 from stagewise.protocol.topology import NodeLocation
 from stagewise.storage.ledger_state import LedgerState
-from tests.cluster import invoke_command
+from tests.cluster import invoke_command, start_cluster
 from tests.deployment.machines import Machines
 from tests.deployment.test_quorum_read import RECORDS, create_copy
 
@@ -70,3 +71,15 @@ def test_copied_directories_are_a_lower_bound(tmp_path):
         arguments = ("backup", machines.operator, "-o", tmp_path / "second")
         assert "later records" in invoke_command(*arguments, expected_status=1)
         invoke_command(*arguments, "--allow-outdated")
+
+
+def test_commands_on_a_copy_of_a_local_run_do_not_reach_the_original(tmp_path):
+    with start_cluster(tmp_path / "original", steps=2, stage_count=1) as cluster:
+        cluster.wait_until_finished()
+        ignored = shutil.ignore_patterns("blobs", "*.tmp", "worker-*")
+        copy = shutil.copytree(tmp_path / "original", tmp_path / "copy", ignore=ignored)
+        assert "not running from" in invoke_command("pause", copy, expected_status=1)
+        with open_ledger(RunDirectory(copy)) as ledger:
+            assert not ledger.running_names
+        with open_ledger(cluster.run_directory) as ledger:
+            assert ledger.running_names

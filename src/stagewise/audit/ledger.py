@@ -17,6 +17,7 @@ import msgspec
 
 from stagewise.audit.report import AuditReport
 from stagewise.config import MAX_STEPS_IN_FLIGHT, ClusterConfig
+from stagewise.deployment.run_directory import format_external_id
 from stagewise.protocol.records import Commit, Rollback
 from stagewise.storage.entry import Entry, check_link, decode_checked, parse_entries
 from stagewise.storage.errors import LogDamagedError, RecordError
@@ -113,7 +114,8 @@ def audit_ledger(
             f"{len(replay.state.evictions)} evictions"
         )
         if cluster.etcd_endpoints:
-            asyncio.run(_compare_etcd(EtcdLog(cluster, replay.state.run_id), reference, report))
+            external_id = format_external_id(replay.state.run_id, replay.state.copy_id)
+            asyncio.run(_compare_etcd(EtcdLog(cluster, external_id), reference, report))
     return replay
 
 

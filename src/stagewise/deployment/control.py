@@ -49,6 +49,8 @@ def call_leader(
     cluster = (config or run_directory.read_config()).cluster
     host = create_host(run_directory.path, run_directory.load_credentials(OPERATOR_NAME))
     names = list(get_coordinator_addresses(cluster))
+    if run_directory.is_stopped_local_run():
+        raise NoLeaderError(dict.fromkeys(names, f"not running from {run_directory.path}"), True)
     peers = Peers(host, cluster)
     reply = asyncio.run(_call_coordinators(peers, names, request, reply_type, timeout_seconds))
     has_epoch = not isinstance(request, StartRun)

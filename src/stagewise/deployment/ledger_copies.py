@@ -3,14 +3,14 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import msgspec
 
 from stagewise.deployment.copied_nodes import list_copied_nodes
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.protocol.base import RequestError
+from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.storage import (
     CoordinatorStatus,
     EncodedLedgerState,
@@ -30,9 +30,12 @@ from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import MAX_BATCH_COUNT
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
 from stagewise.storage.witnesses import COLOCATED_KEY, decode_colocated
+from stagewise.transport.connection import MIN_BYTES_PER_TICK, Reply
 from stagewise.transport.peers import Peers
 
 REPLY_TIMEOUT_SECONDS = 5.0
+TRANSFER_TIMEOUT_SECONDS = 30.0
+"""Both limit the time without progress: of a first reply, and of the later ones."""
 LEADER_TIMEOUT_SECONDS = 2.0
 
 
@@ -42,7 +45,8 @@ class LedgerCopy:
 
     name: str
     state: LedgerState
-    """The records that the node knows to be confirmed."""
+    """The records that the node knows to be confirmed. Of the running verifiers, only the first
+    result of `collect_copies` has more than `length`, `head_hash` and `epoch`."""
     tail: list[Entry]
     """The entries after `state`, which a leader may or may not have confirmed."""
     read_batch: Callable[[int], Awaitable[Sequence[bytes]]]
@@ -67,22 +71,18 @@ class LedgerCopy:
 async def collect_copies(
     run_directory: RunDirectory, peers: Peers, verifier_names: list[str]
 ) -> tuple[list[LedgerCopy], dict[str, str]]:
-    """Return the copies, and by name the reason why a node's copy is not among them."""
+    """Return the copies, the longest first, and by name why a node's copy is not among them."""
     copies: dict[str, LedgerCopy] = {}
     errors: dict[str, str] = {}
 
-    async def request_copy(name: str) -> bool:
-        """Return whether the request timed out."""
+    async def request_copy(name: str) -> None:
         try:
-            async with asyncio.timeout(REPLY_TIMEOUT_SECONDS) as timeout:
-                copies[name] = await _download_copy(peers, name)
+            copies[name] = await _download_summary(peers, name)
         except (OSError, RequestError) as error:
-            errors[name] = str(error) or f"no reply within {REPLY_TIMEOUT_SECONDS:g} s"
-        return timeout.expired()
+            errors[name] = str(error)
 
-    if any(await asyncio.gather(*map(request_copy, verifier_names))):
-        # The verifiers may have deleted the blobs that their first replies name.
-        await asyncio.gather(*map(request_copy, list(copies)))
+    if not run_directory.is_stopped_local_run():
+        await asyncio.gather(*map(request_copy, verifier_names))
     copied_names = list_copied_nodes(run_directory)
     for role in ("verifier", "coordinator"):
         for directory in run_directory.list_node_directories(role):
@@ -91,7 +91,16 @@ async def collect_copies(
                     copies[directory.name] = _read_copy(directory, directory.name in copied_names)
                 except LogDamagedError as error:
                     errors[directory.name] = str(error)
-    return list(copies.values()), {name: errors[name] for name in sorted(errors.keys() - copies)}
+    ordered = sorted(copies.values(), key=lambda copy: (-copy.state.length, copy.is_running))
+    # The state comes last, so that the blobs which it names have not been deleted since.
+    while ordered and ordered[0].is_running:
+        try:
+            ordered[0] = await _download_state(peers, ordered[0])
+            break
+        except (OSError, RequestError) as error:
+            errors[name := ordered.pop(0).name] = str(error)
+            del copies[name]
+    return ordered, {name: errors[name] for name in sorted(errors.keys() - copies)}
 
 
 async def request_leader_status(peers: Peers, copies: list[LedgerCopy]) -> CoordinatorStatus | None:
@@ -106,31 +115,63 @@ async def request_leader_status(peers: Peers, copies: list[LedgerCopy]) -> Coord
         return None
 
 
-async def _download_copy(peers: Peers, name: str) -> LedgerCopy:
+async def _call_verifier(
+    peers: Peers,
+    name: str,
+    request: Message,
+    reply_type: type[Reply],
+    idle_seconds: float = TRANSFER_TIMEOUT_SECONDS,
+) -> Reply:
+    """Wait for as long as the reply keeps arriving. Keepalives are no progress."""
+    try:
+        async with asyncio.timeout(idle_seconds):
+            connection = await peers.get_connection(name)
+    except TimeoutError:
+        raise ConnectionError(f"no reply within {idle_seconds:g} s") from None
+    reply = connection.call(request, reply_type)
+    while not reply.done():
+        min_byte_count = connection.received_byte_count + MIN_BYTES_PER_TICK
+        await asyncio.wait([reply], timeout=idle_seconds)
+        if not reply.done() and connection.received_byte_count < min_byte_count:
+            connection.close(f"no reply within {idle_seconds:g} s")
+    return reply.result()
+
+
+async def _download_summary(peers: Peers, name: str) -> LedgerCopy:
     async def read_batch(start: int) -> Sequence[bytes]:
         try:
-            return (await peers.call(name, ReadEntries(start), Entries)).entries
+            return (await _call_verifier(peers, name, ReadEntries(start), Entries)).entries
         except RequestError as error:
             raise ConnectionError(f"{name} cannot read its ledger: {error}") from error
 
-    status = await peers.call(name, GetMirrorStatus(), MirrorStatus)
-    if status.length < status.confirmed_length:
+    status = await _call_verifier(
+        peers, name, GetMirrorStatus(), MirrorStatus, REPLY_TIMEOUT_SECONDS
+    )
+    if (tail_length := status.length - status.confirmed_length) < 0:
         raise ConnectionError("its ledger is being refilled")
-    reply = await peers.call(name, GetLedgerState(), EncodedLedgerState)
-    state = msgspec.msgpack.decode(reply.data, type=LedgerState)
+    state = LedgerState(
+        length=status.confirmed_length, head_hash=status.confirmed_hash, epoch=status.last_epoch
+    )
     # An entry that arrived after the first reply was not reported before this command started.
-    tail = await read_batch(state.length) if status.length > state.length else ()
-    entries = parse_entries(state.length, tail)
+    tail = (await read_batch(state.length))[:tail_length] if tail_length else ()
     return LedgerCopy(
         name,
         state,
-        entries,
+        parse_entries(state.length, tail),
         read_batch,
-        True,
-        status.is_current,
-        status.location,
+        is_running=True,
+        is_current=status.is_current,
+        location=status.location,
         receipts=status.receipts,
     )
+
+
+async def _download_state(peers: Peers, copy: LedgerCopy) -> LedgerCopy:
+    reply = await _call_verifier(peers, copy.name, GetLedgerState(), EncodedLedgerState)
+    state = msgspec.msgpack.decode(reply.data, type=LedgerState)
+    if state.length < copy.state.length:
+        raise ConnectionError("it has restarted with a shorter ledger")
+    return replace(copy, state=state, tail=copy.tail[state.length - copy.state.length :])
 
 
 def _read_copy(directory: Path, is_copied: bool) -> LedgerCopy:

@@ -152,8 +152,8 @@ class LedgerView:
                 hashes[length] = self._read_entries(length - 1)[0].hash
             if hashes[length] != copy.state.head_hash:
                 return (
-                    f"the ledgers of {self._copies[0].name} ({self.state.committed_step_count:,} "
-                    f"steps) and {copy.name} ({copy.state.committed_step_count:,} steps) are in "
+                    f"the ledgers of {self._copies[0].name} ({self.state.length:,} "
+                    f"records) and {copy.name} ({length:,} records) are in "
                     "conflict. Stop the node with the wrong one, and move its nodes/ away."
                 )
         return None

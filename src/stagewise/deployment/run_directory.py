@@ -28,6 +28,10 @@ OPERATOR_NAME = "operator"
 FIRST_COORDINATOR_NAME = "coordinator-0"
 
 
+def format_external_id(run_id: str, copy_id: str) -> str:
+    return f"{run_id}-{copy_id}" if copy_id else run_id
+
+
 @dataclass(frozen=True)
 class RunDirectory:
     """The paths of a run, or of the part of it that is on this machine."""
@@ -115,7 +119,19 @@ class RunDirectory:
 
     def read_external_id(self) -> str:
         """Return the run's name in etcd and Weights & Biases, which a copy must not share."""
-        return "-".join(filter(None, (self.load_any_credentials().run_id, self.read_copy_id())))
+        return format_external_id(self.load_any_credentials().run_id, self.read_copy_id())
+
+    def is_stopped_local_run(self) -> bool:
+        """If so, a node at one of its addresses belongs to another copy of the directory."""
+        if not self.launcher_directory.exists() or self.bundles_directory.exists():
+            return False
+        from stagewise.deployment.node_lock import is_node_running  # Windows has no `fcntl`.
+
+        directories = (
+            *self.list_node_directories("coordinator"),
+            *self.list_node_directories("verifier"),
+        )
+        return not any(map(is_node_running, directories))
 
     def has_ledger(self) -> bool:
         return any(self.path.glob(f"nodes/*/{LEDGER_FILE_NAME}"))

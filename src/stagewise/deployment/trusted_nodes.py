@@ -2,12 +2,9 @@
 
 import asyncio
 import contextlib
-import fcntl
 import logging
-import os
 import signal
-from collections.abc import Coroutine, Iterator
-from pathlib import Path
+from collections.abc import Coroutine
 from typing import Any
 
 import msgspec
@@ -20,9 +17,10 @@ from stagewise.deployment.checkpoint_metadata import resolve_checkpoint
 from stagewise.deployment.constraints import check_continuation, check_relations
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.location import SystemLocator, locate_node
+from stagewise.deployment.node_lock import lock_node_directory
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.deployment.run_update import check_verifier_addition
-from stagewise.files import create_directory, write_json
+from stagewise.files import write_json
 from stagewise.protocol.records import Genesis
 from stagewise.protocol.settings import apply_stored_settings, flatten_sections
 from stagewise.protocol.trusted import Capacity
@@ -83,7 +81,7 @@ async def serve_coordinator(
     _check_origin(run_directory, name, credentials.run_id, config)
     host = create_host(directory, credentials, link)
     async with contextlib.AsyncExitStack() as stack:
-        stack.enter_context(_lock_node_directory(directory))
+        stack.enter_context(lock_node_directory(directory))
         local_log = open_local_log(directory)
         stack.push_async_callback(local_log.close)
         if shared_log := open_shared_log(config.cluster, run_directory.read_external_id()):
@@ -127,7 +125,7 @@ async def serve_verifier(
     from stagewise.verifier.node import run_verifier
 
     async with contextlib.AsyncExitStack() as stack:
-        stack.enter_context(_lock_node_directory(directory))
+        stack.enter_context(lock_node_directory(directory))
         local_log = open_local_log(directory)
         stack.push_async_callback(local_log.close)
         await run_verifier(
@@ -153,23 +151,6 @@ def run_until_signal(node: Coroutine[Any, Any, None]) -> None:
             await task
 
     run_event_loop(run_node())
-
-
-@contextlib.contextmanager
-def _lock_node_directory(directory: Path) -> Iterator[None]:
-    """Exclude a second process. A lock file could not be created on a full or read-only disk."""
-    create_directory(directory)
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise DeploymentError(
-                f"another process already runs {directory.name} from {directory}. Stop it first."
-            ) from None
-        yield
-    finally:
-        os.close(descriptor)
 
 
 def _load_node(run_directory: RunDirectory, name: str) -> tuple[RunConfig, Credentials]:

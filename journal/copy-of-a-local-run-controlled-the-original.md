@@ -1,0 +1,12 @@
+# Commands on a copy of a local run acted on the original
+
+Found by an independent model tester of operations, for a restored directory. `cp -r` had the same flaw.
+
+The copy has the original's addresses and credentials, so `export` on it wrote the original's weights, and `rollback` deleted
+the original's steps.
+
+A command on the directory of a local run dials only while a node holds its lock in that directory's `nodes/`. Probing the
+launcher's own lock was rejected, because a probe at the wrong moment would make a starting launcher fail. A node retries its
+lock for 3 s instead.
+
+Test: `test_commands_on_a_copy_of_a_local_run_do_not_reach_the_original`.
