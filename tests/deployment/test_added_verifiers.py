@@ -68,11 +68,14 @@ def test_backup_from_an_older_run_file_includes_the_added_verifiers(tmp_path):
 
 def test_node_accepts_a_run_file_without_a_verifier_that_never_joined(tmp_path):
     with Machines(tmp_path, 1) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"])
         (address,) = reserve_addresses([], 1, machines)
         invoke_command("init", machines.operator, "--add-verifier", address)
-        machines.copy_bundles()
-        machines.start_run()
-        epoch = machines.wait_for_status(lambda status: status["settings"])["epoch"]
+        machines.kill_nodes("coordinator-0")
+        machines.replace_disk("coordinator-0", machines.operator / "bundles" / "coordinator-0")
+        machines.start_nodes("coordinator-0")
+        epoch = machines.wait_for_status(lambda status: status["leader_unix_time"])["epoch"]
         invoke_command("init", machines.operator, "--verifier", *machines.verifier_addresses)
         machines.kill_nodes("coordinator-0")
         run_file = machines.operator / "bundles" / "coordinator-0" / "run.toml"
