@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import json
 import shutil
 from types import SimpleNamespace
 
@@ -10,16 +11,18 @@ from msgspec.structs import replace
 
 from stagewise.config import ClusterConfig, RunConfig
 from stagewise.coordinator.status import create_run_status
-from stagewise.deployment.control import _call_coordinators
+from stagewise.deployment.control import NoLeaderError, _call_coordinators, call_leader
 from stagewise.deployment.quorum_read import LedgerView, open_ledger
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.protocol.status import GetStatus, RunStatus
+from stagewise.protocol.base import Done
+from stagewise.protocol.status import GetStatus, RunStatus, SetPaused
 from stagewise.protocol.storage import CoordinatorStatus, LedgerPosition
 from stagewise.protocol.topology import NodeLocation
 from stagewise.storage.ledger_state import LedgerState
 from tests.cluster import invoke_command, start_cluster
 from tests.deployment.machines import Machines
 from tests.deployment.test_quorum_read import RECORDS, create_copy
+from tests.etcd import etcd_cluster  # noqa: F401
 
 CLUSTER = ClusterConfig(coordinators=("c:1",), verifiers=("a:1", "b:1"))
 
@@ -83,3 +86,17 @@ def test_commands_on_a_copy_of_a_local_run_do_not_reach_the_original(tmp_path):
             assert not ledger.running_names
         with open_ledger(cluster.run_directory) as ledger:
             assert ledger.running_names
+
+
+def test_record_that_waits_for_etcd_is_not_read_as_confirmed(tmp_path, etcd_cluster):  # noqa: F811
+    setting = f"cluster.etcd_endpoints={json.dumps(etcd_cluster.endpoints[:1])}"
+    with Machines(tmp_path, 2, setting) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"] and status["stages"][0]["owner"])
+        machines.callback(etcd_cluster.start)
+        etcd_cluster.kill_member(0)
+        run_directory = RunDirectory(machines.operator)
+        with pytest.raises(NoLeaderError):
+            call_leader(run_directory, SetPaused(True), Done, timeout_seconds=2)
+        with open_ledger(run_directory) as ledger:
+            assert not ledger.get_current_state().is_paused

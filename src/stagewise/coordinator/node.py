@@ -41,6 +41,7 @@ from stagewise.protocol.status import (
     StartRun,
     VerifiersAdded,
 )
+from stagewise.protocol.storage import GetCoordinatorStatus
 from stagewise.storage.election import RecordsLostError
 from stagewise.storage.errors import LeadershipLostError, RecordError
 from stagewise.storage.ledger import Ledger
@@ -161,6 +162,8 @@ class Coordinator:
     ) -> Message | Awaitable[Message]:
         if isinstance(message, GetStatus):
             return self._report_status()
+        if isinstance(message, GetCoordinatorStatus):
+            return self._ledger.handle_request(message)
         if isinstance(message, StartRun):
             return self._start_run(message.run_id)
         if self._leader is None:
