@@ -34,7 +34,4 @@ None of these was built.
   would discard intact ledgers, on all nodes at once. The header's byte decides, and any other
   error reopens the file.
 
-## Not solved
-
-Verifiers on one machine each count all of its available memory. Two simultaneous moves can
-therefore exceed it, unless they have `--memory-gb`.
+[Verifiers on one machine](memory-checks-counted-wrongly.md) share its memory.

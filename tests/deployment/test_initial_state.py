@@ -115,3 +115,14 @@ def test_init_refuses_unreadable_weights(tmp_path, file_name, message):
     path.write_bytes(path.read_bytes()[:-1])
     options = [f"--set=model.checkpoint={checkpoint}", "--set=model.stage_count=1"]
     assert message in invoke_command("init", tmp_path / "run", *options, expected_status=1)
+
+
+def test_outdated_bundles_do_not_start_the_run_from_their_checkpoint(tmp_path):
+    save_checkpoint(tmp_path / "checkpoint")
+    save_checkpoint(corrected := tmp_path / "corrected", seed=1)
+    with create_machines(tmp_path) as machines:
+        invoke_command("init", machines.operator, f"--set=model.checkpoint={corrected}")
+        machines.replace_disk("coordinator-0", machines.operator / "bundles" / "coordinator-0")
+        machines.start_run()
+        machines.wait_for_status(lambda status: "Copy the bundles again" in str(status["stalls"]))
+        assert not has_initial_state(machines)

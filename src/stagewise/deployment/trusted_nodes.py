@@ -29,6 +29,7 @@ from stagewise.storage.errors import LogDamagedError
 from stagewise.storage.etcd_log import open_shared_log
 from stagewise.storage.files import create_ledger, open_local_log, read_state
 from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.sqlite_log import LEDGER_FILE_NAME
 from stagewise.transport.identity import Credentials
 from stagewise.transport.link import LinkProfile
 from stagewise.transport.peers import get_node_addresses
@@ -118,8 +119,8 @@ async def serve_verifier(
     directory = run_directory.get_node_directory(name)
     _check_origin(run_directory, name, credentials.run_id, config)
     host = create_host(directory, credentials, link)
-    # The run may depend on stored blobs, so their verifier starts, and declines stages instead.
-    if not await host.disk.list_files(BLOB_DIRECTORY):
+    # The run may depend on its blobs and its vote, so a used verifier starts and declines stages.
+    if not (await host.disk.list_files(BLOB_DIRECTORY) or (directory / LEDGER_FILE_NAME).exists()):
         _check_capacity(config, name, await measure_capacity(host, limits, LedgerState()))
     # PyTorch and the kernels take seconds to load, and a coordinator needs neither.
     from stagewise.verifier.node import run_verifier
