@@ -71,3 +71,18 @@ def test_complete_share_is_uploaded_once_before_the_forward_seal():
         assert requested == [[0, 1, 2]]
 
     asyncio.run(run_attempt())
+
+
+def test_early_upload_is_not_attributed_to_the_worker_that_redoes_it():
+    async def run_attempt() -> None:
+        requests, share, requested = create_requests(1.0, is_share_complete=True)
+        requests.record_backward_results(share)
+        await asyncio.sleep(0)
+        peer = mock.Mock()
+        requests._shares.active.links[peer.worker_id] = peer
+        for work in share:
+            work.link = peer
+        await requests.fetch_upload(share)
+        assert requested == [[0, 1, 2], [0, 1, 2]]
+
+    asyncio.run(run_attempt())

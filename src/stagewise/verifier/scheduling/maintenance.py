@@ -56,11 +56,12 @@ class WorkerMaintenance:
         _notify_waiters(self._shadow_shares_changed)
 
     async def wait_for_shadow_shares(self, timeout_seconds: float, only_suspects: bool) -> None:
-        """Wait for the verdicts on the shadow shares that are running or due."""
+        """Wait for the shadow shares that are running, or due for a worker that has weights."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
                 while any(
-                    link in self._running_shares or self._is_shadow_share_due(link)
+                    link in self._running_shares
+                    or (link.replica_hashes and self._is_shadow_share_due(link))
                     for worker_id, link in self._pool.links.items()
                     if not only_suspects or self._pool.detector.is_suspect(worker_id)
                 ):
@@ -88,6 +89,7 @@ class WorkerMaintenance:
             synchronization = group.create_task(self._synchronize_replicas(link))
             await asyncio.wait([link.connection.closed])
             synchronization.cancel()
+            _notify_waiters(self._shadow_share_ended)
             _notify_waiters(self._shadow_shares_changed)
 
     async def _measure_uplink(self, link: WorkerLink) -> None:
