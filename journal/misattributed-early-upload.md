@@ -5,6 +5,6 @@ microbatch, and withheld the upload of both. The peer that redid the first micro
 
 **Cause.** An early upload was stored under its work items, without its sender.
 
-**Fix.** The key includes the worker's connection.
+**Fix.** It is used only while its sender still has those work items.
 
 **Test.** `test_early_upload_is_not_attributed_to_the_worker_that_redoes_it` in `tests/verifier/test_upload_requests.py`.

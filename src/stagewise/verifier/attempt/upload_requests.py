@@ -17,13 +17,6 @@ from stagewise.verifier.scheduling.link import WorkerLink
 # With more drops than this, other stages probably drop more, and early uploads would be wasted.
 MIN_EARLY_UPLOAD_FRACTION = 0.95
 
-_RequestKey = frozenset[tuple[WorkerLink, WorkItem]]
-
-
-def _create_key(work_items: list[WorkItem]) -> _RequestKey:
-    """A peer that takes over the same work items must not be judged on another's upload."""
-    return frozenset((work.link, work) for work in work_items)
-
 
 class UploadRequests:
     """The upload requests of one attempt at one stage."""
@@ -37,7 +30,8 @@ class UploadRequests:
         self._microbatch_count = 0
         self._sealed_shares: dict[WorkerLink, list[WorkItem]] | None = None
         self._returned: set[WorkItem] = set()
-        self._requests: dict[_RequestKey, asyncio.Task[EncodedGradient | None]] = {}
+        self._requests: dict[frozenset[WorkItem], asyncio.Task[EncodedGradient | None]] = {}
+        self._senders: dict[frozenset[WorkItem], WorkerLink] = {}
 
     def begin_flow(self, microbatch_count: int) -> None:
         self._microbatch_count = microbatch_count
@@ -56,8 +50,10 @@ class UploadRequests:
 
     async def fetch_upload(self, work_items: list[WorkItem]) -> EncodedGradient | None:
         """Return the upload for one worker's `work_items`, or None if it does not deliver."""
-        if (request := self._requests.pop(_create_key(work_items), None)) is not None:
-            return await request
+        key = frozenset(work_items)
+        # A peer that takes over the same work items must not be judged on another's upload.
+        if key in self._requests and all(work.link is self._senders[key] for work in key):
+            return await self._requests.pop(key)
         return await self._request_upload(work_items)
 
     def cancel(self) -> None:
@@ -74,8 +70,8 @@ class UploadRequests:
             is_reassigned = any(work.link is not link for work in share)
             if share and not is_reassigned and self._returned.issuperset(share):
                 self._slow_links.remove(link)
-                request = self._request_upload(share)
-                self._requests[_create_key(share)] = asyncio.create_task(request)
+                self._requests[frozenset(share)] = asyncio.create_task(self._request_upload(share))
+                self._senders[frozenset(share)] = link
 
     async def _request_upload(self, work_items: list[WorkItem]) -> EncodedGradient | None:
         link, tasks, pool = work_items[0].link, self._shares.tasks, self._shares.pool
