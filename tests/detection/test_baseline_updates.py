@@ -35,7 +35,7 @@ def test_reproduced_outlier_enters_the_baselines_but_no_violation(monkeypatch, i
     assert microbatches == set(range(int(is_violation), 6))
 
 
-def run_until_baseline_is_outdated(harness, monkeypatch, stage_index, is_forward):
+def run_until_baseline_is_outdated(harness, monkeypatch, stage_index, is_forward, lowered=()):
     """Commit a step whose baseline makes every slope of one kind of hand-off a violation."""
     update_baseline = Inspector.update_baseline
 
@@ -45,6 +45,7 @@ def run_until_baseline_is_outdated(harness, monkeypatch, stage_index, is_forward
             return baseline
         centers = baseline.statistics.centers.copy()
         centers[Feature.SLOPE] += 3
+        centers[list(lowered)] -= 2
         return msgspec.structs.replace(baseline, statistics=Statistics(centers, 0 * centers))
 
     harness.run_steps(4)
@@ -108,3 +109,31 @@ def test_forged_checksum_needs_a_quorum_to_widen_the_baseline(monkeypatch):
         monkeypatch.setattr(reduction, "audit_unused_results", AsyncMock(return_value=True))
         assert not harness.run_attempt()
         assert widen.call_count == 0
+
+
+def assert_recovery(monkeypatch, stage_index, is_forward, lowered):
+    with create_harness(*SMALL_STAGES) as harness:
+        run_until_baseline_is_outdated(harness, monkeypatch, stage_index, is_forward, lowered)
+        harness.run_steps(8, max_refusal_count=3)
+        assert harness.totals.attempt_count > harness.totals.step_count == 8
+
+
+@HAND_OFF_CASES
+def test_honest_run_recovers_from_a_change_of_gain_and_direction(
+    monkeypatch, stage_index, is_forward
+):
+    assert_recovery(monkeypatch, stage_index, is_forward, (Feature.GAIN, Feature.WORST_ERROR))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A stage of attackers sends the same results."
+)
+@pytest.mark.parametrize(
+    ("stage_index", "lowered"), [(1, [Feature.GAIN]), (2, [])], ids=["gain", "loss"]
+)
+def test_honest_run_recovers_from_a_change_that_looks_like_an_attack(
+    monkeypatch, stage_index, lowered
+):
+    if lowered:
+        monkeypatch.setattr(Inspector, "has_unpredicted_token", lambda *_: False)
+    assert_recovery(monkeypatch, stage_index, True, lowered)

@@ -104,3 +104,15 @@ def test_upload_without_hand_offs_is_an_outlier():
     config = RunConfig(model=ModelConfig(stage_count=1, layer_count=1))
     (batch,) = next(run_steps(config, 1))
     assert not batch.evaluate_upload(batch.compute_gradient([0]), 1, "float32").is_violation
+
+
+@pytest.mark.parametrize("codec_name", ["int2", "int4", "int8"])
+def test_true_gradient_with_a_massive_inner_channel_is_confirmed(codec_name):
+    config = RunConfig(model=MODEL)
+    pipeline = Pipeline(config)
+    [layer] = pipeline.layouts[1].split_fused(pipeline._states[1].replica).layers
+    layer.gate_up[-1] *= 300
+    layer.down[:, -1] /= 300
+    batch = pipeline.run_batch(Sampler(config).get_samples(range(SHARE_SIZE)))[1]
+    gradient = batch.compute_gradient(range(SHARE_SIZE))
+    assert batch.evaluate_upload(gradient, SHARE_SIZE, codec_name) is None

@@ -173,3 +173,15 @@ def test_selected_blocks_give_the_values_of_the_whole_gradient(
     for measure in (sampler.sample_gradient, sampler.measure_values):
         expected = measure(gradient)
         np.testing.assert_allclose(measure(selection), expected, atol=1e-5 * np.abs(expected).max())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Ordinary blocks are only sampled.")
+def test_one_forged_block_of_a_large_upload_is_rejected():
+    codecs = create_codecs(hidden_size=256, intermediate_size=1024)
+    codec, generator = codecs.get_gradient_codec("int1"), torch.Generator().manual_seed(0)
+    gradient = torch.randn(codecs.layout.parameter_count, generator=generator)
+    forged = gradient.clone()
+    forged[2560:2688] *= -1
+    for seed in range(5):
+        upload = draw_upload(codecs, codec, codec.encode(forged, seed), seed)
+        assert not is_declaration_confirmed(codecs, upload, gradient, gradient)

@@ -6,6 +6,7 @@ import functools
 import msgspec
 import numpy as np
 import pytest
+import torch
 
 from stagewise.config import ModelConfig, OptimizerConfig, RunConfig
 from stagewise.data.sampler import Sampler
@@ -189,3 +190,20 @@ def test_data_changes_and_divergence_give_no_violation(learning_rate):
     optimizer = OptimizerConfig(learning_rate=learning_rate, warmup_steps=0)
     steps = run_steps(msgspec.structs.replace(CONFIG, optimizer=optimizer), 48, change_samples)
     assert [flag for flag in list_honest_flags(steps) if flag.is_violation] == []
+
+
+def test_first_baseline_of_a_checkpoint_fits_the_next_step():
+    """The update is large in one direction, so whitening changes the slope."""
+    batch, _ = get_steps()[0][1]
+    model = msgspec.structs.replace(CONFIG.model, checkpoint="trained")
+    detector = StageDetector(
+        dataclasses.replace(batch.codecs.layout, model=model), CONFIG, b"", None
+    )
+    for step in range(3):
+        inputs = torch.randn(16, 48, 64, generator=torch.Generator().manual_seed(step))
+        outputs = inputs.clone()
+        outputs[..., :16] *= -3
+        inspector = detector.begin_attempt(step, step, batch.replica)
+        cohort = inspector.observe_forward(WORKER_IDS, range(16), inputs, outputs, None)
+        assert not select_violations(inspector.find_flags(cohort, True))
+        detector.end_attempt(inspector, cohort, [], [])

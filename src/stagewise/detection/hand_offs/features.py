@@ -98,10 +98,12 @@ def compute_min_slope_errors(gradient_references: np.ndarray) -> np.ndarray:
     return SINGLE_TOKEN_SLOPE_ERROR * np.vecdot(fractions, fractions) ** 2
 
 
-def is_rescaled(features: np.ndarray, centers: np.ndarray) -> bool:
-    """Return whether the median result is negated, or nearer to 2 or 1/2 times the usual gain."""
-    slope, gain = np.median(features, 0)[[Feature.SLOPE, Feature.GAIN]]
-    return bool(slope < 0 or abs(gain - centers[Feature.GAIN]) > math.log(2) / 2)
+def find_rescaling(features: np.ndarray, centers: np.ndarray) -> float | None:
+    """Return a result's signed gain over the usual one, or None if it is within √2 of 1."""
+    log_ratio, slope = features[Feature.GAIN] - centers[Feature.GAIN], features[Feature.SLOPE]
+    if slope >= 0 and abs(log_ratio) <= math.log(2) / 2:
+        return None
+    return math.copysign(math.exp(log_ratio), slope)
 
 
 def compute_widenings(features: np.ndarray, centers: np.ndarray) -> np.ndarray:

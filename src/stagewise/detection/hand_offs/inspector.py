@@ -8,6 +8,8 @@ from torch import Tensor
 from stagewise.codecs.hand_off import HandOffCodec, HandOffs, decode_hand_offs, view_hand_offs
 from stagewise.detection.hand_offs.baseline import (
     Baseline,
+    Moments,
+    Predictor,
     Statistics,
     compute_weight_change,
     fit_predictor,
@@ -22,7 +24,7 @@ from stagewise.detection.hand_offs.features import (
     Measurements,
     compute_min_slope_errors,
     compute_widenings,
-    is_rescaled,
+    find_rescaling,
     measure_hand_offs,
     predict_untrained_centers,
 )
@@ -36,6 +38,7 @@ from stagewise.detection.hand_offs.losses import (
 from stagewise.detection.hand_offs.observation import Flag, Observation
 from stagewise.detection.hand_offs.projection import WIDTH
 from stagewise.detection.hand_offs.rules import (
+    can_flag_doubled_losses,
     find_baseline_flags,
     find_cohort_outliers,
     select_thresholds,
@@ -73,14 +76,9 @@ class Inspector:
         """The replica, until `load_sketcher` has copied what it needs."""
         self._weight_sample = sample_weights(replica)
         codec = HandOffCodec(hand_off_codec, 1, layout.model.hidden_size)
-        energy = max(MIN_ROUNDING_ENERGY, 2 * codec.relative_error**2)
-        size = min(layout.model.hidden_size, WIDTH)
-        self._forward_predictor = fit_predictor(
-            baselines[0].moments, size, FORWARD_TOKEN_FLOOR, energy
-        )
-        self._backward_predictor = fit_predictor(
-            baselines[1].moments, size, BACKWARD_TOKEN_FLOOR, energy
-        )
+        self._rounding_energy = max(MIN_ROUNDING_ENERGY, 2 * codec.relative_error**2)
+        self._forward_predictor = self._fit_predictor(baselines[0].moments, is_forward=True)
+        self._backward_predictor = self._fit_predictor(baselines[1].moments, is_forward=False)
 
     def load_sketcher(self) -> Sketcher:
         """The first call copies the embedding or the head, and releases the replica."""
@@ -176,25 +174,71 @@ class Inspector:
         interleaved = group_rows(worker_ids).T
         indices = interleaved[interleaved >= 0][:MAX_BASELINE_MICROBATCHES].tolist()
         rows = [rows for index in indices if (rows := clean[index].rows) is not None]
+        moments = update_moments(baseline.moments, np.concatenate(rows)) if rows else None
+        current = Statistics((lower + upper) / 2, spreads)
+        if rows and baseline.moments is None and not self._is_untrained:
+            # The slope depends on the whitening, which the first results of a checkpoint lack.
+            references, results = map(np.ascontiguousarray, np.split(np.array(rows), 2, axis=2))
+            predictor = self._fit_predictor(moments, is_forward)
+            slopes = measure_hand_offs(references, results, predictor).features[:, Feature.SLOPE]
+            movement = np.median(slopes) - current.centers[Feature.SLOPE]
+            current.centers[Feature.SLOPE] += movement
+            spreads[Feature.SLOPE] = max(spreads[Feature.SLOPE], abs(movement))
         return Baseline(
-            update_moments(baseline.moments, np.concatenate(rows)) if rows else None,
-            update_statistics(baseline.statistics, Statistics((lower + upper) / 2, spreads)),
+            moments,
+            update_statistics(baseline.statistics, current),
             update_average(baseline.weight_sample, self._weight_sample),
         )
 
     def can_checksum_confirm(self, violations: list[Observation], is_forward: bool) -> bool:
         """Return whether a confirmed upload would show the baseline of `violations` to be wrong.
 
-        The checksum does not involve the losses. It also still holds if all its terms are scaled,
-        which an activation that passed rules out for the input gradient of a middle stage.
+        The checksum does not involve the losses. See also `find_rescaling`.
         """
         statistics = self._baselines[0 if is_forward else 1].statistics
         if statistics is None or self._is_untrained or (self._layout.is_last and is_forward):
             return False
-        if _select_measured(violations) != violations:
+        return _select_measured(violations) == violations
+
+    def find_rescaling(self, result: Observation, is_forward: bool) -> float | None:
+        """Return the factor by which `result` may be a usual one, or None if it has no large one.
+
+        The checksum still holds if all its terms are scaled. An activation that passed rules that
+        out for the input gradient of a middle stage.
+        """
+        statistics = self._baselines[0 if is_forward else 1].statistics
+        if (
+            statistics is None
+            or result.features is None
+            or not (is_forward or self._layout.is_last)
+        ):
+            return None
+        return find_rescaling(result.features, statistics.centers)
+
+    def has_unpredicted_token(self, result: Observation, is_forward: bool) -> bool:
+        """Return whether the baseline predicts `result` much worse than its own traffic."""
+        statistics, feature = (
+            self._baselines[0 if is_forward else 1].statistics,
+            Feature.WORST_ERROR,
+        )
+        if statistics is None or result.features is None:
             return False
-        is_scale_known = not is_forward and not self._layout.is_last
-        return is_scale_known or not is_rescaled(_stack_features(violations), statistics.centers)
+        threshold = select_thresholds(self._layout, is_forward).cohort[feature]
+        return bool(result.features[feature] > statistics.centers[feature] + threshold)
+
+    def needs_loss_audits(self) -> bool:
+        """Return whether the statistics would miss a doubled loss, as with a large vocabulary."""
+        if not self._layout.is_last or self._is_untrained:
+            return False
+        statistics = self._baselines[0].statistics
+        return statistics is None or not can_flag_doubled_losses(
+            statistics.centers, statistics.spreads
+        )
+
+    def _fit_predictor(self, moments: Moments | None, is_forward: bool) -> Predictor:
+        size = min(self._layout.model.hidden_size, WIDTH)
+        token_floor = FORWARD_TOKEN_FLOOR if is_forward else BACKWARD_TOKEN_FLOOR
+        return fit_predictor(moments, size, token_floor, self._rounding_energy)
 
     def _select_statistics(
         self, features: np.ndarray, worker_ids: list[int], is_forward: bool

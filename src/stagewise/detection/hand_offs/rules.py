@@ -76,6 +76,15 @@ def find_cohort_outliers(
     return flags
 
 
+def can_flag_doubled_losses(centers: np.ndarray, spreads: np.ndarray) -> bool:
+    """Return whether doubling a loss moves it well beyond the cohort rule's threshold."""
+    feature = LossFeature.NORMALIZER
+    mean_loss = centers[feature] - centers[LossFeature.MEAN_ALIGNMENT]
+    return bool(
+        mean_loss > LOSS_THRESHOLDS.cohort[feature] + 1.5 * SPREAD_MULTIPLE * spreads[feature]
+    )
+
+
 def find_baseline_flags(
     features: np.ndarray,
     worker_ids: Sequence[int],

@@ -13,7 +13,8 @@ from typing import NamedTuple
 import numpy as np
 from torch import Tensor
 
-from stagewise.codecs.gradient import INTEGER_CODECS, RELATIVE_ERRORS, GradientCodec
+from stagewise.codecs.blocks import select_block_size
+from stagewise.codecs.gradient import INTEGER_CODECS, MAX_BLOCK_SIZE, RELATIVE_ERRORS, GradientCodec
 from stagewise.codecs.gradient_decoder import GradientDecoder
 from stagewise.codecs.hand_off import INT8_RELATIVE_ERROR
 from stagewise.codecs.stage import StageCodecs
@@ -94,6 +95,7 @@ class UploadChecksum:
         hidden_size, count = self._layout.model.hidden_size, _get_channel_count(self._layout)
         start = int(np.random.default_rng(seed).integers(hidden_size - count + 1))
         self._channel_count, self._channels = count, slice(start, start + count)
+        self._block_size = select_block_size(hidden_size, MAX_BLOCK_SIZE)
         self._weights = {
             name: self._copy_channels(name, tensor.numpy())
             for name, tensor in self._layout.split(replica.detach()).items()
@@ -187,11 +189,12 @@ class UploadChecksum:
     def _sum_upload(self, decoder: GradientDecoder) -> tuple[_Side, np.ndarray]:
         """Return the upload's side, and whether each channel's gains are large enough.
 
-        The covariance is that of noise as large as the upload.
+        The covariance is that of noise as large as the upload. The codec spreads the noise of a
+        massive value over its whole block, so each value has the mean energy of its block.
         """
         product, covariance = np.zeros((2, self._channel_count, self._channel_count))
         gains = unit_gains = np.ones(self._channel_count, np.float32)
-        is_usable, channels, stop = unit_gains > 0, self._channels, 0
+        is_usable, stop = unit_gains > 0, 0
         for name, shape in self._layout.shapes.items():
             start, stop = stop, stop + math.prod(shape)
             weights = self._weights[name]
@@ -200,11 +203,11 @@ class UploadChecksum:
                 is_usable &= np.abs(gains) > MIN_RELATIVE_GAIN * np.abs(gains).mean()
                 continue
             if name.endswith(OUTPUT_SUFFIXES):
-                rows = self._decode_channel_rows(decoder, start, shape[1])
-                gradient, gains = rows.T, unit_gains
+                rows, energies = self._decode_channel_rows(decoder, start, shape[1])
+                gradient, energies, gains = rows.T, energies.mean(0), unit_gains
             else:
-                gradient = decoder.decode_columns(start, shape, channels)
-            terms = weights * _compute_row_rms(gradient)[:, None]
+                gradient, energies = self._decode_channel_columns(decoder, start, shape)
+            terms = weights * np.sqrt(energies)[:, None]
             product += weights.T @ gradient * (gains[:, None] / gains)
             covariance += terms.T @ terms * (np.outer(gains, gains) / np.square(gains).mean())
         return _Side(product, covariance), is_usable
@@ -213,15 +216,33 @@ class UploadChecksum:
         rows = weights.T if name.endswith(OUTPUT_SUFFIXES) else weights
         return rows[..., self._channels].copy("K")
 
-    def _decode_channel_rows(self, decoder: GradientDecoder, start: int, width: int) -> np.ndarray:
-        """Return the selected rows of the matrix [hidden, `width`] at index `start`."""
+    def _decode_channel_columns(
+        self, decoder: GradientDecoder, start: int, shape: tuple[int, ...]
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """Return the selected columns of the matrix at `start`, and each row's energy."""
+        size, channels = self._block_size, self._channels
+        first, stop = channels.start // size * size, -(-channels.stop // size) * size
+        values = decoder.decode_columns(start, shape, slice(first, stop))
+        columns = np.arange(channels.start, channels.stop) - first
+        fractions = (np.bincount(columns // size) / len(columns)).astype(np.float32)
+        energies = self._measure_block_energies(values).reshape(len(values), -1) @ fractions
+        return values[:, columns[0] : columns[-1] + 1], energies
+
+    def _measure_block_energies(self, values: np.ndarray) -> np.ndarray:
+        return np.square(_compute_row_rms(values.reshape(-1, self._block_size)))
+
+    def _decode_channel_rows(
+        self, decoder: GradientDecoder, start: int, width: int
+    ) -> tuple[np.ndarray, ...]:
+        """Return the selected rows of [hidden, `width`] at `start`, and their energies."""
         # The codec's blocks divide the hidden size, but need not divide `width`.
         alignment, size = self._layout.model.hidden_size, self._channel_count * width
         start += self._channels.start * width
         offset = start % alignment
         values = np.empty(math.ceil((offset + size) / alignment) * alignment, np.float32)
         decoder.decode_range(start - offset, values)
-        return values[offset : offset + size].reshape(-1, width)
+        energies = self._measure_block_energies(values).repeat(self._block_size)
+        return tuple(item[offset : offset + size].reshape(-1, width) for item in (values, energies))
 
     def _decode_hand_offs(self, payloads: Sequence[bytes]) -> np.ndarray:
         """Return the selected channels of all tokens, as [tokens, channels]."""

@@ -102,7 +102,11 @@ class ShareAudit:
         groups = draw_groups(tasks, self.share)
         # A prefix has no checksum, and the codec's noise can hide a dropped microbatch from one.
         needs_audits = self.encoded.prefix_block_count or tasks.has_excluded_work(self.share)
-        fraction = 1 if needs_audits else tasks.verification.audit_fraction
+        fraction = (
+            1
+            if needs_audits or tasks.inspector.needs_loss_audits()
+            else tasks.verification.audit_fraction
+        )
         draws = [generator.random() < fraction for _ in groups]
         record = tasks.pool.detector.get_record(self.link.worker_id)
         # A dispute without a quorum needs the checksum's verdict.
