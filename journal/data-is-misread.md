@@ -15,6 +15,8 @@ Found by two independent model testers of the connectors. Each command succeeded
 | One ID meant two added tokens | The fingerprint omits them | The metadata lists the added tokens that occur |
 | `</s>` in text ended a document with Unigram tokenizers | The model has it as a piece | The encoder renames those pieces |
 | A pattern below `project [v2]/` matched nothing | The whole path was a pattern | An existing directory is literal |
+| `prepare-data` replaced a corpus's own `.meta.json` | Only the `.bin` was checked | All three files are |
+| `utf-16-le` kept the byte-order mark | Only some codecs remove it | The reader does |
 | 12,000 sources gave an unreadable run file | A limit of 1 MiB | 16 MiB |
 
 ## Rejected

@@ -196,3 +196,14 @@ def test_token_file_does_not_hide_the_directory_of_its_name(tmp_path):
     (tmp_path / "corpus/a.jsonl").write_bytes(LINE * 50)
     write_nanogpt_file(tmp_path / "corpus.bin", range(200))
     assert read_source(tmp_path / "corpus").tokens.tobytes() == DOCUMENT * 50
+
+
+def test_companion_file_is_not_replaced_without_overwrite(tmp_path):
+    (tmp_path / "a.jsonl").write_bytes(LINE)
+    prepare_tokens(tmp_path / "a.jsonl").unlink()
+    assert "--overwrite" in prepare_tokens(tmp_path / "a.jsonl", expected_status=1)
+
+
+def test_explicit_byte_order_keeps_no_mark(tmp_path):
+    (path := tmp_path / "a.txt").write_text("\ufefftext", "utf-16-le")
+    assert prepare_tokens(path, "--encoding=utf-16-le").read_bytes() == b"text\0"

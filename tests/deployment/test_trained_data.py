@@ -88,3 +88,7 @@ def test_backup_keeps_the_meaning_of_a_relative_path(root):
     run.run_file.write_text(run.run_file.read_text().replace(str(root), ".."))
     invoke_command("backup", run.path, "-o", root / "backups/monday")
     assert RunDirectory(root / "backups/monday").read_config().data == run.read_config().data
+
+
+def test_evaluate_counts_no_sample_twice(root):
+    assert json.loads(invoke_command("evaluate", root / "run", "--json"))["sample_count"] == 1

@@ -49,6 +49,7 @@ def command(
         raise click.BadParameter(f"PyTorch finds no {device} device", param_hint="--device")
     with open_committed_model(run_directory, step, allows_outdated) as model:
         loss = model.compute_validation_loss(sample_count, device)
+        sample_count = model.sampler.count_validation_samples(sample_count)
     if is_json:
         result = {"step": model.step, "sample_count": sample_count, "validation_loss": loss}
         click.echo(json.dumps(result))

@@ -78,11 +78,13 @@ def command(
     Each INPUT is a file, a directory or a quoted glob pattern. Text and JSON Lines may be
     compressed (.gz, .bz2, .xz, .zst).
     """
+    from stagewise.data.preparation import METADATA_SUFFIX
     from stagewise.data.tokenizer import load_tokenizer
 
     output_file = output if output.suffix == ".bin" else output.with_name(f"{output.name}.bin")
-    if output_file.exists() and not overwrite:
-        raise click.ClickException(f"{output_file} exists. Give --overwrite to replace it.")
+    for path in map(output_file.with_suffix, (".bin", ".idx", METADATA_SUFFIX)):
+        if path.exists() and not overwrite:
+            raise click.ClickException(f"{path} exists. Give --overwrite to replace it.")
     options = ReadOptions(format_name, field, encoding)
     files = _find_input_files(inputs, options)
     tokenizer = load_tokenizer(tokenizer_name, end_token, parse_special_tokens)

@@ -170,7 +170,10 @@ def _open_text(path: Path, encoding: str) -> IO[str]:
 
 def _read_text_blocks(path: Path, options: ReadOptions) -> Iterator[str]:
     with _open_text(path, options.encoding) as file:
-        while block := file.read(16 * FRAGMENT_LENGTH):
+        # Only some encodings remove the byte-order mark.
+        start = file.read(1).removeprefix("\ufeff")
+        while block := start + file.read(16 * FRAGMENT_LENGTH):
+            start = ""
             if "\0" in block:
                 raise UnicodeError("it contains a NUL character")
             yield block

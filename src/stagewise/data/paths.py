@@ -33,6 +33,8 @@ def expand_path(path: str) -> list[Path]:
     for file in files:
         if not file.exists() and (root != location or _has_known_suffix(file)):
             raise DataError(f"{file} is a broken symbolic link. Repair it, or remove it.")
+        if file.is_dir() and not os.access(file, os.R_OK | os.X_OK):
+            raise DataError(f"{file} is a directory that this user cannot read.")
     if files := [_select_link_name(file) for file in files if file.is_file()]:
         return files
     raise DataError(f"{path} does not exist or matches no files")

@@ -18,6 +18,7 @@ import numpy as np
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
 from stagewise.data.fingerprint import compute_data_version
+from stagewise.data.mixture import Mixture
 from stagewise.data.periods import MixtureHistory
 from stagewise.data.permutation import permute_indices
 from stagewise.data.sources import Shard, open_sources
@@ -59,6 +60,11 @@ class Sampler:
         if self._config.data.validation_fraction == 0:
             raise DataError("there is no held-out data, because data.validation_fraction = 0")
         return self._read_mixture(self._initial_history, self._validation, range(count))
+
+    def count_validation_samples(self, count: int) -> int:
+        """Returns how many of the first `count` held-out samples are not repetitions."""
+        counts = Mixture([source.weight for source in self.sources]).count_samples(count)
+        return sum(map(min, counts, (split.window_count for split in self._validation)))
 
     def compute_pass_counts(self, sample_count: int) -> list[float]:
         """Returns how often each source is read in the first `sample_count` training samples."""

@@ -6,6 +6,7 @@ with open_committed_model(run_directory) as model:
 
 import asyncio
 import contextlib
+import functools
 import json
 import logging
 import math
@@ -65,6 +66,10 @@ class CommittedModel:
         self._weights = weights
         self._data = data
 
+    @functools.cached_property
+    def sampler(self) -> Sampler:
+        return Sampler(self.config)
+
     def load_stage_weights(self, stage_index: int) -> Tensor:
         """Returns the stage's flat float32 weights, checked against the hash in the ledger."""
         weights = self._weights.load_stage(stage_index)
@@ -80,7 +85,7 @@ class CommittedModel:
         self, sample_count: int = DEFAULT_SAMPLE_COUNT, device: str = "cpu"
     ) -> float:
         """Returns the mean token loss of the first `sample_count` held-out samples, in nats."""
-        sampler = Sampler(self.config)
+        sampler = self.sampler
         if self._data and not sampler.version.is_same_data(self._data):
             raise DataError(
                 "the data on this machine differs from that of the run, so its held-out part may "

@@ -59,6 +59,7 @@ def export_model(
         for name, content in (extra_files or {}).items():
             replace_file(directory / name, content, is_durable=False)
         if output_directory.exists():
+            shutil.copymode(output_directory, directory)
             output_directory.rmdir()
         rename_tree(directory, output_directory)
 
