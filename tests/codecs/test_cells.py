@@ -151,3 +151,14 @@ def test_prefix_of_a_payload_is_checked_without_the_rest(name, hidden_size):
         payload = prefix.ljust(codec.payload_size, b"\0")
         assert find_mismatch(codec, payload, gradient, prefix_block_count=count) is None
         assert find_mismatch(codec, payload, -gradient, prefix_block_count=count) is not None
+
+
+@pytest.mark.parametrize("factor", [0.2, 1e-3, 0])
+def test_capped_scale_matches_but_no_other(factor):
+    layout = create_layout(ModelConfig(hidden_size=16), 1)
+    codec, gradient = GradientCodec(layout, "int0.5"), create_values(layout.parameter_count)
+    gradient.view(-1, 16)[:, :8] *= factor
+    BlockRotation(16, 0, gradient.device).invert_in_place(gradient)
+    assert find_mismatch(codec, codec.encode(gradient, 0), gradient, error=0.9) is None
+    forged = GradientCodec(layout, "int0.5", max_scale_ratio=3).encode(gradient, 0)
+    assert "scale at coordinate" in find_mismatch(codec, forged, gradient)

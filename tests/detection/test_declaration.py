@@ -129,8 +129,11 @@ def test_dominant_row_of_a_large_upload_cannot_be_left_out(codec_name):
 
 @CODEC_CASES
 @pytest.mark.parametrize("hidden_size", [8, 16, 64, 262])
-def test_honest_upload_is_confirmed(codec_name, hidden_size):
-    codecs = create_codecs(15, hidden_size=hidden_size, intermediate_size=12, head_count=1)
+@pytest.mark.parametrize(("stage_index", "width"), [(1, 3), (15, 12)])
+def test_honest_upload_is_confirmed(codec_name, hidden_size, stage_index, width):
+    codecs = create_codecs(
+        stage_index, hidden_size=hidden_size, intermediate_size=width, head_count=1
+    )
     codec, generator = codecs.get_gradient_codec(codec_name), np.random.default_rng(0)
     blocks = generator.standard_normal((codec.block_count, codec.block_size))
     factors = {

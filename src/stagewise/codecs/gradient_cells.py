@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from stagewise.codecs.quantizer import GAUSSIAN_STEPS
+from stagewise.codecs.quantizer import GAUSSIAN_STEPS, MAX_SUBSAMPLED_SCALE_RATIO
 from stagewise.codecs.scales import STEP_SHIFT
 
 ROUNDING_FACTORS = np.array([[1 - 4e-6], [1 + 4e-6]])
@@ -34,6 +34,11 @@ class BlockCells(NamedTuple):
         residuals = compute_excess(energies, self.scale_bounds * products)
         slopes = 2 * np.abs(blocks).sum(1) + self.scale_bounds[1] * np.abs(self.levels).sum(1)
         errors = {"scale": residuals / slopes}
+        if self.levels.shape[1] < blocks.shape[1]:  # The encoder may have capped a larger scale.
+            peaks = np.abs(blocks).max(1)
+            peak_errors = compute_excess(peaks, self.scale_bounds / MAX_SUBSAMPLED_SCALE_RATIO)
+            deficits = (self.scale_bounds[0] * products - energies) / slopes
+            errors["scale"] = np.minimum(errors["scale"], np.maximum(peak_errors, deficits))
         if self.rms_bounds is not None:
             errors["step"] = compute_excess(np.sqrt(energies / blocks.shape[1]), self.rms_bounds)
         return errors

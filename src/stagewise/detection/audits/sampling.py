@@ -100,7 +100,7 @@ def measure_upload(
     size, widths = layout.parameter_count // len(block_rms), list_row_widths(layout)
     energies, stops = np.square(block_rms, dtype=np.float64), np.cumsum(widths)
     ranges = np.column_stack(((stops - widths) // size, -(-stops // size))).ravel()
-    row_energies = np.add.reduceat(energies, ranges[:-1])[::2] * size / widths
+    row_energies = np.add.reduceat(np.append(energies, 0), ranges)[::2] * size / widths
     return UploadSample(coordinates, block_rms, np.sqrt(row_energies), _compute_rms(block_rms))
 
 
