@@ -96,7 +96,7 @@ def test_record_that_waits_for_etcd_is_not_read_as_confirmed(tmp_path, etcd_clus
         machines.callback(etcd_cluster.start)
         etcd_cluster.kill_member(0)
         run_directory = RunDirectory(machines.operator)
-        with pytest.raises(NoLeaderError):
+        with pytest.raises(NoLeaderError, match="may still take effect"):
             call_leader(run_directory, SetPaused(True), Done, timeout_seconds=2)
         with open_ledger(run_directory) as ledger:
             assert not ledger.get_current_state().is_paused

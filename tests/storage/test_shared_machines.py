@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from stagewise.storage.mirror import Promise
 from tests.storage.test_replication import (
     get_stall_cause,
     heal_cluster,
@@ -169,5 +170,28 @@ async def test_old_and_empty_disks_of_one_machine_lose_no_confirmed_record(seed)
             cluster.start(*names, *generator.sample(cluster.names, 2))
             await asyncio.sleep(generator.choice([0.3, 7]))
         await inject_random_fault(cluster, names, rolls_back_etcd=False)
+    heal_cluster(cluster)
+    await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_epoch_that_never_reached_etcd_outranks_no_confirmed_record():
+    cluster = await start_on_machines("abc", "ef", etcd_hosts="g")
+    old_disk, standby = cluster.copy_disk("verifier-0"), cluster.nodes["coordinator-1"]
+    begin_epoch = standby._begin_epoch
+
+    async def begin_epoch_without_etcd(election):
+        cluster.cut_links.add(("coordinator-1", "etcd"))
+        await begin_epoch(election)
+
+    standby._begin_epoch = begin_epoch_without_etcd
+    cluster.crash_node("coordinator-0", "verifier-2")
+    await cluster.nodes["verifier-1"]._save_promise(Promise(7, "coordinator-0", is_voter=True))
+    await cluster.wait_until(lambda: cluster.cut_links)
+    await asyncio.sleep(1)
+    cluster.crash_node()
+    cluster.logs["verifier-0"] = old_disk
+    cluster.start("coordinator-0", "verifier-0", "verifier-2")
+    await cluster.check_convergence()
     heal_cluster(cluster)
     await cluster.check_convergence()

@@ -14,7 +14,15 @@ from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.deployment.stored_status import read_stored_status
 from stagewise.files import replace_file
 from stagewise.protocol.base import Done, Message, RequestError
-from stagewise.protocol.status import GetStatus, RunStatus, Stall, StartRun
+from stagewise.protocol.status import (
+    EvictWorker,
+    GetStatus,
+    RevokeInvitations,
+    RunStatus,
+    SetPaused,
+    Stall,
+    StartRun,
+)
 from stagewise.transport.connection import Reply
 from stagewise.transport.peers import Peers, get_coordinator_addresses
 from stagewise.transport.system import create_host
@@ -26,14 +34,17 @@ FIRST_EPOCH_TIMEOUT_SECONDS = 30.0
 START_RETRY_SECONDS = 0.25
 PENDING_START = b"pending\n"
 """The content of `new_run_marker` while the ledger may be on only one coordinator's disk."""
+UNKNOWN_OUTCOME = (
+    "The change may still take effect. Check `stagewise status`, or repeat the command."
+)
 
 
 class NoLeaderError(DeploymentError):
     """No coordinator accepted a request."""
 
-    def __init__(self, causes: dict[str, str], is_stopped: bool) -> None:
+    def __init__(self, causes: dict[str, str], is_stopped: bool, advice: str = "") -> None:
         details = "; ".join(f"{name}: {cause}" for name, cause in causes.items())
-        super().__init__(f"no coordinator leads the run ({details})")
+        super().__init__(f"no coordinator leads the run ({details}){advice and '. '}{advice}")
         self.is_stopped = is_stopped
         """Whether every connection failed, as opposed to a timeout or the reply of a standby."""
 
@@ -52,7 +63,12 @@ def call_leader(
     if run_directory.is_stopped_local_run():
         raise NoLeaderError(dict.fromkeys(names, f"not running from {run_directory.path}"), True)
     peers = Peers(host, cluster)
-    reply = asyncio.run(_call_coordinators(peers, names, request, reply_type, timeout_seconds))
+    try:
+        reply = asyncio.run(_call_coordinators(peers, names, request, reply_type, timeout_seconds))
+    except KeyboardInterrupt:
+        if isinstance(request, EvictWorker | RevokeInvitations | SetPaused):
+            raise DeploymentError(f"interrupted. {UNKNOWN_OUTCOME}") from None
+        raise
     has_epoch = not isinstance(request, StartRun)
     if isinstance(reply, RunStatus):
         has_epoch = reply.epoch > 0
@@ -67,11 +83,6 @@ def request_change(run_directory: RunDirectory, request: Message, reply_type: ty
     """Like `call_leader`, for a request that waits until no attempt is open."""
     try:
         return call_leader(run_directory, request, reply_type, CHANGE_TIMEOUT_SECONDS)
-    except NoLeaderError as error:
-        raise DeploymentError(
-            f"{error}. The change may still take effect. Check `stagewise status`, or repeat the "
-            "command."
-        ) from error
     except KeyboardInterrupt:
         raise DeploymentError(
             "interrupted. The change is withdrawn, unless the leader has applied it before it "
@@ -179,7 +190,8 @@ async def _call_coordinators(
         await asyncio.sleep(0.005)
     if uncertain_statuses:
         return cast(Reply, max(uncertain_statuses, key=_rank_status))
-    raise NoLeaderError(causes, is_stopped=len(unreachable_names) == len(names))
+    advice = "" if isinstance(request, GetStatus | StartRun) else UNKNOWN_OUTCOME
+    raise NoLeaderError(causes, len(unreachable_names) == len(names), advice)
 
 
 def _rank_status(status: RunStatus) -> tuple[int, bool, int]:

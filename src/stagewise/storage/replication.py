@@ -245,11 +245,14 @@ class Replicator:
                 raise
 
     async def _replicate_entry(self, entry: Entry) -> None:
-        self._last_entry = entry
-        _notify_waiters(self._work_available)
         shared_append = None
         if self._shared_log is not None:
             shared_append = self._start_task(self._append_to_shared_log(self._shared_log, entry))
+            if self._last_entry is None:
+                # An `Epoch` that etcd lacks would outrank what is confirmed with etcd as a witness.
+                await shared_append
+        self._last_entry = entry
+        _notify_waiters(self._work_available)
         await self._chain.extend([entry])
         if shared_append is not None:
             await shared_append
