@@ -43,13 +43,13 @@ def add_independent_strike(pool, worker_id):
     pool.add_strike(worker_id, AttemptId(1, number, number), "audit", "a test")
 
 
-def delay_last_round(monkeypatch, on_round):
+def delay_last_round(monkeypatch, on_round, min_step=0):
     """Call `on_round` with the attempt once stage 0 has its sum, and then delay the report."""
     reduce_gradients = Stage.reduce_gradients
 
     async def reduce_and_wait(stage, request):
         report = await reduce_gradients(stage, request)
-        if request.stage_index == 0 and report.squared_norm:
+        if request.stage_index == 0 and report.squared_norm and request.attempt.step >= min_step:
             monkeypatch.setattr(Stage, "reduce_gradients", reduce_gradients)
             on_round(stage._get_open_attempt(request.attempt))
             await asyncio.sleep(1)
@@ -117,8 +117,8 @@ def test_held_out_loss_of_an_evicted_auditor_is_measured_again(monkeypatch):
     overrides = ["training.max_steps_in_flight=1", "training.min_admitted_fraction=0.1"]
     overrides += ["training.validation_interval_steps=3", "training.validation_sample_count=1"]
     with create_harness(*SMALL_STAGES, "local.emulate_links=false", *overrides) as harness:
+        delay_last_round(monkeypatch, attempts.append, min_step=3)
         harness.run_steps(3)
-        delay_last_round(monkeypatch, attempts.append)
         harness.run_until(lambda: attempts and auditor_ids)
         run_for_seconds(harness, 0.3)
         monkeypatch.setattr(
