@@ -7,7 +7,8 @@ tester of the operator's tools got the same mixture from a bundle with an outdat
 **Fix.** Each stage reports a fingerprint: the commit of a hub model, or a hash of a directory's weight files. The
 `Initialization` record needs them equal, and the run stalls with both verifiers' names until they are. All files of a
 hub model come from the commit of its cached `config.json`. A hash of the content was rejected for hub models, because each
-verifier would download every shard. At least one verifier must have read the coordinator's `model.checkpoint`.
+verifier would download every shard. At least one verifier must have read the coordinator's `model.checkpoint`, and its
+tokenizer must be that of the data.
 
 The comparison with `transformers` ran only two layers. It runs a second time with all layers and 256 tokens, and
 `per_layer_config` is refused. One run with all layers and 4,096 tokens was tried first: `load_config` took 45 s for SmolLM2-135M.

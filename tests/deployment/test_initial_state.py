@@ -126,3 +126,13 @@ def test_outdated_bundles_do_not_start_the_run_from_their_checkpoint(tmp_path):
         machines.start_run()
         machines.wait_for_status(lambda status: "Copy the bundles again" in str(status["stalls"]))
         assert not has_initial_state(machines)
+
+
+def test_checkpoint_whose_tokenizer_changed_after_init_does_not_start(tmp_path):
+    save_checkpoint(tmp_path / "checkpoint")
+    with create_machines(tmp_path) as machines:
+        path = tmp_path / "checkpoint" / "tokenizer.json"
+        path.write_text(path.read_text().replace("word100", "replacement"))
+        machines.start_run()
+        machines.wait_for_status(lambda status: "another tokenizer" in str(status["stalls"]))
+        assert not has_initial_state(machines)

@@ -17,6 +17,7 @@ from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.volunteer import open_identity, read_invitation
 from stagewise.launcher.resources import reserve_addresses
 from tests.cluster import STAGEWISE_COMMAND, create_overrides, invoke_command
+from tests.deployment.machines import wait_until
 
 
 def initialize_run(directory, *arguments):
@@ -124,7 +125,7 @@ def test_init_refuses_a_wildcard_address(tmp_path):
     assert "--listen" in invoke_command("init", tmp_path, "--verifier=0.0.0.0", expected_status=1)
 
 
-def test_verifier_without_the_checkpoint_exits_with_the_cause(tmp_path):
+def test_verifier_without_the_checkpoint_stalls_with_the_cause(tmp_path):
     with contextlib.ExitStack() as stack:
         coordinator, verifier = reserve_addresses([], 2, stack)
         initialize_run(tmp_path, "--coordinator", coordinator, "--verifier", verifier)
@@ -133,7 +134,13 @@ def test_verifier_without_the_checkpoint_exits_with_the_cause(tmp_path):
         bundle.run_file.write_text(bundle.run_file.read_text().replace("[model]", setting))
         start_command(stack, "coordinator", tmp_path / "bundles" / "coordinator-0")
         invoke_command("start", tmp_path)
-        output = start_command(stack, "verifier", bundle.path).communicate()[0]
+        process = start_command(stack, "verifier", bundle.path)
+        wait_until(
+            lambda: "absent is not a directory" in invoke_command("status", tmp_path, "--json")
+        )
+        assert process.poll() is None
+        process.terminate()
+        output = process.communicate()[0]
     assert "absent is not a directory" in output and "Traceback" not in output
 
 

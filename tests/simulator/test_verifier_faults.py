@@ -8,9 +8,11 @@ import pytest
 from stagewise.protocol.settings import REVISION_KEY, get_shared_settings
 from stagewise.protocol.status import ChangeSettings, SetPaused
 from stagewise.storage.blob_id import get_blob_path
+from stagewise.storage.mirror import LedgerMirror
 from stagewise.testing.simulator.capacity import compute_required_memory
 from stagewise.testing.simulator.disk import FakeFiles
 from stagewise.testing.simulator.world import ViolationError
+from stagewise.transport.peers import Peers
 from stagewise.verifier.durability import StageStorage
 from tests.simulator.test_capacity import OwnerFailureSimulation
 
@@ -157,5 +159,51 @@ def test_settings_beyond_the_memory_are_refused():
         for count, expected_count in ((9, 9), (1024, 9)):
             await change_settings(simulation, {"training.microbatch_count": count})
             assert get_status(simulation).settings["training.microbatch_count"] == expected_count
+
+    run_episode(run)
+
+
+def test_failed_link_to_a_standby_does_not_exclude_the_only_holder():
+    async def run(simulation, owner):
+        cluster = simulation.cluster
+        for standby in cluster.verifiers[3:]:
+            routes = [(owner.name, standby.name), (standby.name, owner.name)]
+            cluster.network.blocked_routes.update(routes)
+        await simulation.require_commits(3)
+        simulation.injector.kill_process(cluster.verifiers[0])
+        await simulation.require_commits(3)
+
+    run_episode(run, lambda cluster: (len(cluster.verifiers), len(cluster.stage_workers)) == (5, 3))
+
+
+def test_stages_leave_a_verifier_whose_mirror_stops_advancing(monkeypatch):
+    handle_request = LedgerMirror.handle_request
+
+    async def run(simulation, owner):
+        async def hang_on_owner(mirror, message):
+            if mirror._host.disk._disk is owner.disk:
+                await asyncio.sleep(10**6)
+            return await handle_request(mirror, message)
+
+        monkeypatch.setattr(LedgerMirror, "handle_request", hang_on_owner)
+        await simulation.require_commits(6)
+
+    run_episode(run)
+
+
+def test_stages_move_if_only_new_connections_between_two_verifiers_fail(monkeypatch):
+    get_connection = Peers.get_connection
+
+    async def run(simulation, owner):
+        async def refuse_new_dials(peers, name, channel="control"):
+            if peers._network._process is owner.process and name == "verifier-0":
+                connection = peers._connections.get((name, channel))
+                if channel == "hand_offs" or connection is None or connection.is_closed:
+                    raise ConnectionError("the name does not resolve")
+            return await get_connection(peers, name, channel)
+
+        await asyncio.sleep(3)
+        monkeypatch.setattr(Peers, "get_connection", refuse_new_dials)
+        await simulation.require_commits(6)
 
     run_episode(run)

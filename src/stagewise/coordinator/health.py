@@ -23,6 +23,7 @@ LATENCY_RATIO = 4
 # A verifier gets its stages back after it has been healthy for this many timeouts.
 STABLE_TIMEOUT_COUNT = 3
 WORKER_ACCESS_TIMEOUT_COUNT = 5
+LAG_TIMEOUT_COUNT = 10
 # Only a returned stage shows whether these faults are repaired, so the delay doubles each time.
 MIN_BACKOFF_SECONDS = 60.0
 MAX_BACKOFF_SECONDS = 3600.0
@@ -36,6 +37,8 @@ class _VerifierHealth:
     """The time since the verifier was last silent for half of the timeout."""
     catch_up_seconds: float = 0.0
     """The time for which the verifier has reported a ledger that is not current."""
+    lag_seconds: float = 0.0
+    """The time for which its ledger has been behind the leader's without growing."""
     healthy_seconds: float = 0.0
     failure: str | None = None
     """Why the verifier could not serve, until `backoff_seconds` pass without a recurrence."""
@@ -63,6 +66,7 @@ class HealthMonitor:
         """By verifier that is excluded for a failed link, the other end of that link."""
         self._worker_access = WorkerAccessMonitor(WORKER_ACCESS_TIMEOUT_COUNT * failover_seconds)
         self._changed = asyncio.Event()
+        self.ledger_length = 0
         self.activity = ""
         """Sent with each poll, for the volunteers."""
 
@@ -157,6 +161,8 @@ class HealthMonitor:
             return f"{name} has failed repeatedly: {health.report.failure}"
         if health.catch_up_seconds > self._timeout_seconds:
             return f"{name} has not caught up with the ledger in {health.catch_up_seconds:.0f} s"
+        if health.lag_seconds > LAG_TIMEOUT_COUNT * self._timeout_seconds:
+            return f"{name} has stored no new ledger record in {health.lag_seconds:.0f} s"
         return None
 
     def _exclude_for_failed_links(self) -> None:
@@ -180,8 +186,13 @@ class HealthMonitor:
 
         candidates = [name for name in self._verifiers if self._find_machine_fault(name) is None]
         candidates.sort(key=get_exclusion_cost)
+        sources: dict[int, list[str]] = {}
+        for name in candidates:
+            if (report := self.get_report(name)) and report.capacity and report.is_current:
+                for stage_index in report.capacity.loadable_stages:
+                    sources.setdefault(stage_index, []).append(name)
         self._unreachable_peers = choose_excluded_verifiers(
-            failed_links, candidates, self._machines
+            failed_links, candidates, self._machines, sources.values()
         )
 
     def _adopt_reported_silence(self) -> None:
@@ -221,6 +232,8 @@ class HealthMonitor:
             if health.report is not None:
                 catch_up_seconds = health.catch_up_seconds + POLL_SECONDS
                 health.catch_up_seconds = 0.0 if health.report.is_current else catch_up_seconds
+                is_behind = health.report.ledger_length < self.ledger_length
+                health.lag_seconds = health.lag_seconds + POLL_SECONDS if is_behind else 0.0
         self._adopt_reported_silence()
         self._exclude_for_failed_links()
         self._advance_backoffs()
@@ -248,6 +261,8 @@ class HealthMonitor:
                     self._peers.disconnect(name)
                 health.report = None
             else:
+                if health.report is None or report.ledger_length != health.report.ledger_length:
+                    health.lag_seconds = 0.0
                 health.report, health.silent_seconds = report, 0.0
                 health.latencies.append(min(loop.time() - start_time, self._failover_seconds))
                 self.notify()

@@ -34,6 +34,13 @@ def find_checkpoint_conflicts(
             "the bundles again, and restart the nodes"
         )
         return [Stall(None, cause)]
+    tokenizers = {item.tokenizer_fingerprint for item in (state.data, reports[0]) if item}
+    if len(tokenizers - {""}) > 1:
+        cause = (
+            "its verifier's model.checkpoint has another tokenizer than the run's data. Restore "
+            "the checkpoint and restart the verifiers, or create a new run"
+        )
+        return [Stall(0, cause)]
     first, *others = (report.initial if report else None for report in reports)
     return [
         Stall(

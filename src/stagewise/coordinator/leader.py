@@ -286,6 +286,7 @@ class Leader:
     async def _enrol_workers(self) -> None:
         while True:
             await asyncio.sleep(POLL_SECONDS)
+            self._health.ledger_length = self._ledger.state.length
             self._health.activity = self._describe_activity()
             self._registry.update_census(self._config)
             if not self._window:  # An open attempt records evictions where they refuse no step.

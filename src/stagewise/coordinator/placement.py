@@ -192,11 +192,13 @@ def choose_excluded_verifiers(
     failed_links: Collection[tuple[str, str]],
     candidates: Sequence[str],
     machines: Mapping[str, str] | None = None,
+    sources: Collection[Collection[str]] = (),
 ) -> dict[str, str]:
     """Return the verifiers to leave out so that no failed link is used, each with one peer.
 
     The verifier with the most failed links goes first, and a tie goes to the earlier of
     `candidates`. Two candidates on different `machines` remain, because a stage needs two copies.
+    If possible, so does one of each of `sources`: the verifiers from which a stage can be loaded.
     """
     excluded: dict[str, str] = {}
     while len(remaining := [name for name in candidates if name not in excluded]) > 2:
@@ -211,6 +213,7 @@ def choose_excluded_verifiers(
         ]
         if not removable:
             break
-        name = max(removable, key=lambda name: link_counts[name])
+        remaining_sources = [set(names).intersection(remaining) for names in sources]
+        name = max(removable, key=lambda name: ({name} not in remaining_sources, link_counts[name]))
         excluded[name] = next(peer for peer in remaining if frozenset((name, peer)) in links)
     return excluded

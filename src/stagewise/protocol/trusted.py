@@ -193,6 +193,8 @@ class StageReport(msgspec.Struct, frozen=True):
     """The stored state of step 0, until the ledger has it."""
     checkpoint: str | None = None
     """The `model.checkpoint` from which `initial` was read."""
+    tokenizer_fingerprint: str = ""
+    """For stage 0, that of `checkpoint`, if it has a tokenizer."""
 
 
 class Capacity(msgspec.Struct, frozen=True):
@@ -208,6 +210,8 @@ class Capacity(msgspec.Struct, frozen=True):
     resident_bytes: int = 0
     machine_available_bytes: int | None = None
     """The memory that this process holds, and what its machine has available."""
+    loadable_stages: list[int] = msgspec.field(default_factory=list)
+    """The stages whose current state is wholly on the disk."""
 
 
 class LostOwner(msgspec.Struct, frozen=True, array_like=True):

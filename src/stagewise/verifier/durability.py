@@ -13,6 +13,8 @@ from dataclasses import dataclass
 from typing import TypeGuard
 
 from stagewise.config import RunConfig
+from stagewise.data.errors import DataError
+from stagewise.data.tokenizer import load_checkpoint_tokenizer
 from stagewise.model.errors import CheckpointError
 from stagewise.model.huggingface import compute_checkpoint_fingerprint
 from stagewise.model.layout import StageLayout
@@ -54,7 +56,7 @@ class StageStorage:
         self._new_snapshot: _Snapshot | None = None
         """`_written_snapshot`, once the backup has it too."""
         self._initial_stage: InitialStage | None = None
-        self._checkpoint_fingerprint = ""
+        self._checkpoint_fingerprint = self.tokenizer_fingerprint = ""
         self._checkpoint_metadata: bytes | None = None
         self._settings_hash = hash_config(config)
 
@@ -203,6 +205,11 @@ class StageStorage:
         if self._layout.is_first:
             files = read_checkpoint_metadata(checkpoint)
             self._checkpoint_metadata = encode_checkpoint_metadata(files)
+            try:
+                tokenizer = load_checkpoint_tokenizer(checkpoint)
+            except DataError as error:
+                raise CheckpointError(str(error)) from error
+            self.tokenizer_fingerprint = tokenizer.fingerprint if tokenizer else ""
         state = create_initial_state(self._layout, self._config)
         if compute_checkpoint_fingerprint(checkpoint) != self._checkpoint_fingerprint:
             raise CheckpointError(f"{checkpoint} changed while it was read")

@@ -121,6 +121,7 @@ class HostedStage:
                 stall_cause=INITIAL_SNAPSHOT_CAUSE,
                 initial=self._storage.get_initial_stage(self._ledger),
                 checkpoint=self._layout.model.checkpoint,
+                tokenizer_fingerprint=self._storage.tokenizer_fingerprint,
             )
         return report
 

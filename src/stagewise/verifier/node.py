@@ -40,9 +40,10 @@ from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers, get_node_addresses
 from stagewise.verifier.admission import Admissions
 from stagewise.verifier.attempt.flow import Sender
+from stagewise.verifier.durability import STORAGE_ERRORS
 from stagewise.verifier.export import WeightExporter
 from stagewise.verifier.failures import FailureTracker
-from stagewise.verifier.hosting import HostedStage
+from stagewise.verifier.hosting import REPAIR_SECONDS, HostedStage
 from stagewise.verifier.reachability import LinkProber
 from stagewise.verifier.resources import NO_LIMITS, ResourceLimits, measure_capacity, probe_disk
 from stagewise.verifier.surplus import delete_surplus_copies
@@ -137,6 +138,7 @@ class Verifier:
                 self._group.create_task(
                     delete_surplus_copies(self._name, self._mirror, self._blobs)
                 )
+                self._group.create_task(self._fetch_missing_blobs())
                 await self._monitor_resources()
         finally:
             self._mirror.on_change = lambda: None
@@ -231,6 +233,10 @@ class Verifier:
     def _record_failure(self, error: BaseException, is_fatal: bool = False) -> None:
         now = asyncio.get_running_loop().time()
         self._failures.record_failure(error, self._mirror.state, now, is_fatal)
+        if isinstance(error, ConnectionError):
+            for placement in self._placements:
+                if placement.owner == self._name and placement.backup:
+                    self._prober.reconnect(placement.backup)
 
     def _start_stage(self, stage_index: int) -> None:
         logger.info("taking over stage %d", stage_index)
@@ -321,6 +327,7 @@ class Verifier:
                 try:
                     connections[index] = await self._peers.get_connection(owner, "hand_offs")
                 except ConnectionError as error:
+                    self._prober.reconnect(owner)
                     detail = f"cannot reach {owner}, which runs stage {index}: {error}"
                     raise RequestError("stalled", detail) from error
         return connections
@@ -365,6 +372,19 @@ class Verifier:
         except OSError as error:
             self._disk_error = str(error)
         self._disk_latencies.append(min(loop.time() - start_time, DISK_TIMEOUT_SECONDS))
+
+    async def _fetch_missing_blobs(self) -> None:
+        """Restore this copy of each stage even while its owner cannot load it."""
+        while True:
+            await asyncio.sleep(REPAIR_SECONDS)
+            if self._capacity is None or self._disk_error or not self._mirror.has_live_leader:
+                continue
+            for index, blob_ids in self._capacity.missing_blobs.items():
+                with contextlib.suppress(*STORAGE_ERRORS):
+                    for blob_id in blob_ids:
+                        is_live = blob_id in self._mirror.state.get_live_blobs()
+                        if is_live and self._name in self._mirror.state.placements[index].holders:
+                            await self._blobs.repair_blob(blob_id)
 
     async def _scrub_disk(self) -> None:
         while True:

@@ -50,6 +50,11 @@ class LinkProber:
     def set_placements(self, placements: Sequence[Placement]) -> None:
         self._linked_verifiers = find_linked_verifiers(placements, self._name)
 
+    def reconnect(self, name: str) -> None:
+        """Make the next probe dial, because an open connection hides that new ones fail."""
+        if name not in self._unanswered_since:
+            self._peers.disconnect(name)
+
     def get_silent_seconds(self) -> dict[str, float]:
         now = asyncio.get_running_loop().time()
         return {name: now - start_time for name, start_time in self._unanswered_since.items()}

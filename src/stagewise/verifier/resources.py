@@ -37,6 +37,7 @@ async def measure_capacity(
 ) -> Capacity:
     # Before the listing, which lacks the blobs of a step that commits meanwhile.
     stage_blobs = [ledger.get_stage_blobs(index) for index in range(len(ledger.stages))]
+    current_blobs = [ledger.get_current_blobs(index) for index in range(len(ledger.stages))]
     held = [index for index, item in enumerate(ledger.placements) if name in item.holders]
     file_sizes = await host.disk.measure_files(BLOB_DIRECTORY)
     free_bytes = await host.disk.measure_free_space()
@@ -51,6 +52,9 @@ async def measure_capacity(
             index: sum(file_sizes.get(blob_id, 0) for blob_id in blob_ids)
             for index, blob_ids in enumerate(stage_blobs)
         },
+        loadable_stages=[
+            index for index, ids in enumerate(current_blobs) if file_sizes.keys() >= set(ids)
+        ],
         missing_blobs={
             index: [blob_id for blob_id in stage_blobs[index] if blob_id not in file_sizes]
             for index in held
