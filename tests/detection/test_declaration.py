@@ -9,6 +9,7 @@ import torch
 from stagewise.codecs.gradient import INTEGER_CODECS
 from stagewise.codecs.scales import STEP_SHIFT
 from stagewise.codecs.stage import StageCodecs
+from stagewise.codecs.tokens import encode_tokens
 from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.detection.audits.claims import TOLERANCE
 from stagewise.detection.audits.measurements import (
@@ -176,6 +177,18 @@ def test_selected_blocks_give_the_values_of_the_whole_gradient(
     for measure in (sampler.sample_gradient, sampler.measure_values):
         expected = measure(gradient)
         np.testing.assert_allclose(measure(selection), expected, atol=1e-5 * np.abs(expected).max())
+
+
+def test_forged_embedding_row_of_a_rare_token_is_rejected():
+    codecs, generator = create_codecs(0, vocabulary_size=20_000), torch.Generator().manual_seed(0)
+    codec, inputs = codecs.get_gradient_codec("int1"), encode_tokens(np.arange(64)[None])
+    gradient = torch.randn(codecs.layout.parameter_count, generator=generator)
+    gradient[64 * 64 : 64 * 20_000], gradient[:64] = 0, gradient[:64] / 10
+    forged = torch.cat((-gradient[:64], gradient[64:]))
+    for seed in range(5):
+        encoded = EncodedGradient("int1", seed, memoryview(codec.encode(forged, seed)))
+        upload = draw_challenge(codecs, inputs, encoded, seed)
+        assert not is_declaration_confirmed(codecs, upload, gradient, gradient)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Ordinary blocks are only sampled.")

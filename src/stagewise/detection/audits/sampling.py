@@ -40,7 +40,8 @@ MIN_COORDINATE_COUNT = 1024
 MIN_WHOLE_BLOCK_COUNT = 32
 """For `MIN_COORDINATE_COUNT` coordinates. A smaller sample has proportionally fewer."""
 COORDINATES_PER_HEAD_ROW = 2
-"""The optimizer amplifies the small gradient of a rare token's row, and one row is a backdoor."""
+"""The optimizer amplifies the small gradient of a rare token's row, and one row is a backdoor.
+The same holds for the embedding rows of a share's tokens."""
 STAGE_RMS_FRACTION = 0.01
 """A block whose terms cancel keeps their rounding errors, so its unit has this floor."""
 SHARE_NORM_EXPONENT = 0.75
@@ -71,8 +72,12 @@ def draw_upload_sample(
     codec_seed: int,
     seed: int,
     fraction: float = 1.0,
+    token_ids: np.ndarray | None = None,
 ) -> UploadSample | None:
-    """Return None if `payload` is not finite. `fraction` scales the number of coordinates."""
+    """Return None if `payload` is not finite. `fraction` scales the number of coordinates.
+
+    At the first stage, `token_ids` are those of the share.
+    """
     block_rms = codec.measure_blocks(payload)
     if not np.isfinite(block_rms).all():
         return None
@@ -80,10 +85,18 @@ def draw_upload_sample(
     cumulative_weights = _accumulate_weights(block_rms, np.cumsum([0, *layout.sizes]) // size)
     positions = _draw_strata(generator, math.ceil(fraction * get_coordinate_count(layout)))
     blocks = np.searchsorted(cumulative_weights, positions * cumulative_weights[-1])
+
+    def draw_row_blocks(rows: np.ndarray) -> np.ndarray:
+        """Return blocks in each of `rows` of a table, counted from the table's start."""
+        width = layout.model.hidden_size // size
+        count = math.ceil(fraction * COORDINATES_PER_HEAD_ROW * len(rows))
+        offsets = (_draw_strata(generator, count) * (len(rows) * width)).astype(np.int64)
+        return rows[offsets // width] * width + offsets % width
+
+    if token_ids is not None:
+        blocks = np.concatenate((blocks, draw_row_blocks(np.unique(token_ids))))
     if layout.is_last:
-        head_count = COORDINATES_PER_HEAD_ROW * layout.model.vocabulary_size
-        positions = _draw_strata(generator, math.ceil(fraction * head_count))
-        offsets = (positions * (layout.sizes[-1] // size)).astype(np.int64)
+        offsets = draw_row_blocks(np.arange(layout.model.vocabulary_size))
         blocks = np.concatenate((blocks, codec.block_count - 1 - offsets))
     indices = blocks * size + generator.integers(codec.code_count, size=len(blocks))
     empty = GradientSample(codec.name, codec_seed, b"", b"", seed=int(generator.integers(2**63)))
@@ -128,7 +141,9 @@ def bound_audit_size(layout: StageLayout, microbatch_count: int) -> int:
     model = layout.model
     token_count = microbatch_count * (model.sequence_length + 1)
     hand_off_count = 2 * token_count * (model.hidden_size // CHANNELS_PER_SAMPLE + 2)
-    head_count = layout.is_last * COORDINATES_PER_HEAD_ROW * model.vocabulary_size
+    head_count = (
+        (layout.is_first + layout.is_last) * COORDINATES_PER_HEAD_ROW * model.vocabulary_size
+    )
     coordinate_count = 3 * (get_coordinate_count(layout) + head_count)
     whole_count = 2 * MIN_WHOLE_BLOCK_COUNT * MAX_BLOCK_SIZE
     row_size = 4 * (

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from stagewise.codecs.stage import StageCodecs
+from stagewise.codecs.tokens import decode_tokens
 from stagewise.detection.audits.claims import TOLERANCE
 from stagewise.detection.audits.measurements import (
     BUCKET_SIZE,
@@ -74,7 +75,10 @@ def draw_challenge(
     """Blocks. Raises `InconsistentUploadError` if no gradient of `inputs` has this encoding."""
     codec = codecs.get_gradient_codec(encoded.codec)
     fraction = (encoded.prefix_block_count or codec.block_count) / codec.block_count
-    sample = draw_upload_sample(codecs.layout, codec, encoded.payload, encoded.seed, seed, fraction)
+    token_ids = decode_tokens(inputs) if codecs.layout.is_first else None
+    sample = draw_upload_sample(
+        codecs.layout, codec, encoded.payload, encoded.seed, seed, fraction, token_ids
+    )
     if sample is None:
         raise InconsistentUploadError("the weight gradient is not finite")
     if codec.has_impossible_scale(encoded.payload):
