@@ -38,6 +38,11 @@ The first version looped without end with 8 attackers in one stage. Each round d
 requested operands that could never be confirmed, because their sender had another result refuted. A pass whose
 operands were audited on request is now never requested again.
 
+The second version counted no result of a worker as confirmed once another of its results was refuted. An independent
+model tester of the audits then had an ally zero one microbatch. Nearly every later share contained one of the ally's other
+microbatches, so 12 noise uploads gave one strike, although a forgery that passed would have been committed. Such results
+are now confirmed by a quorum.
+
 Rejected without building: withdrawing a strike afterwards, which the ledger and the worker's self-test would have
 to undo; and giving strikes only in shadow shares, which an intermittent attacker always passes.
 
@@ -47,7 +52,8 @@ A strike takes effect in its attempt's reduce phase, and not when its dispute en
 more round trips and one more round, and a refusal three more round trips. Below `audit_fraction = 1`, the hand-offs
 of up to 64 microbatches are audited every 20 attempts, and in every attempt while a suspect is connected.
 
-A hand-off whose auditors all collude counts as confirmed, unless another result of its worker is refuted in that attempt.
+An ally that corrupts a microbatch of a forged share takes the strike in place of the forger, whose upload is then
+discarded whatever its audit says. A hand-off whose auditors all collude counts as confirmed, unless another result of its worker is refuted in that attempt.
 
 ## Tests
 

@@ -172,3 +172,23 @@ def test_cancelling_gradients_cost_only_their_senders(penalized_stages):
         harness.add_attacks(["framing_gradients,stage=1,count=2,period=1"])
         harness.run_steps(8)
         assert set(penalized_stages) == {1}
+
+
+class SingleZeroActivation:
+    """Zeroes its first activation, and computes all other results correctly."""
+
+    reviewer, is_done = "honest", False
+
+    def corrupt_activation(self, output, context):
+        output[0] *= self.is_done
+        self.is_done = True
+        return output
+
+
+def test_correct_results_of_a_refuted_ally_cancel_no_strike():
+    overrides = ("model.stage_count=2", "model.layer_count=2", "local.workers_per_stage=9")
+    with create_harness(*overrides, "training.microbatch_count=192") as harness:
+        forgers = "noise,target=weight_gradient,reviewer=honest,stage=1,count=2"
+        harness.add_attacks([f"{__name__}:SingleZeroActivation,stage=0", forgers])
+        harness.run_steps(1)
+    assert len(harness.totals.state.worker_records) == 3
