@@ -5,9 +5,15 @@ import pytest
 
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
-from stagewise.detection.eviction_policy import BACKOFF_ATTEMPTS, FAILURE_DECAY_ATTEMPTS
+from stagewise.detection.eviction_policy import (
+    BACKOFF_ATTEMPTS,
+    FAILURE_DECAY_ATTEMPTS,
+    DecayingScore,
+    WorkerRecord,
+    is_in_backoff,
+)
 from stagewise.model.layout import create_layout
-from stagewise.protocol.records import AttemptId
+from stagewise.protocol.records import AttemptId, Evidence
 
 CONFIG = RunConfig()
 WORKER_ID = 3
@@ -22,74 +28,113 @@ def add_strike(detector, number, worker_id=WORKER_ID):
     return detector.add_strike(worker_id, AttemptId(1, number, number), "audit", "wrong")
 
 
-@pytest.mark.parametrize(("period", "strike_count"), [(1, 5), (10, 5), (19, 6), (30, 9)])
-def test_periodic_strikes_evict_across_restarts(period, strike_count):
+def count_strikes_to_evict(period, suspends, passes_shares):
+    """Strike periodically, with a restart of the verifier after each strike."""
     detector = create_detector()
-    for index in range(strike_count - 1):
-        add_strike(detector, index * period)
-        detector.pass_shadow_share(WORKER_ID)
+    for index in range(100):
+        assert add_strike(detector, index * period)
+        if suspends:
+            detector.suspend_worker(WORKER_ID)
+        if passes_shares:
+            detector.pass_shadow_share(WORKER_ID)
         detector = create_detector(detector.encode_state())
-        assert not detector.is_evicted(WORKER_ID)
-    add_strike(detector, (strike_count - 1) * period)
-    (decision,) = detector.get_eviction_decisions()
-    assert (decision.worker_id, decision.evidence.first_step) == (WORKER_ID, 0)
+        for decision in detector.get_eviction_decisions():
+            assert (decision.worker_id, decision.evidence.first_step) == (WORKER_ID, 0)
+            return index + 1
+    return None
+
+
+@pytest.mark.parametrize("period", [4, 10, 19, 50])
+def test_strike_during_the_probation_evicts(period):
+    assert count_strikes_to_evict(period, suspends=False, passes_shares=True) == 2
+
+
+@pytest.mark.parametrize("period", [4, 60, 1000])
+def test_consecutive_strikes_evict_a_suspended_worker_at_any_interval(period):
+    assert count_strikes_to_evict(period, suspends=True, passes_shares=False) == 5
+
+
+@pytest.mark.parametrize(("period", "expected_count"), [(4, 11), (10, 13), (50, None)])
+def test_frequent_strikes_evict_a_suspended_worker(period, expected_count):
+    assert count_strikes_to_evict(period, suspends=True, passes_shares=True) == expected_count
+
+
+def test_late_verdict_on_work_of_the_probation_evicts():
+    detector = create_detector()
+    add_strike(detector, 0)
+    detector.attempt_number = 500
+    add_strike(detector, 4)
+    assert detector.is_evicted(WORKER_ID)
+
+
+def test_fault_of_four_attempts_gives_one_strike():
+    detector = create_detector()
+    assert [number for number in range(5) if add_strike(detector, number)] == [0, 4]
 
 
 def test_fault_counts_once_in_all_attempts_that_were_open():
     detector = create_detector()
-    detector.attempt_number = 13
-    counted = [number for number in (10, 10, 11, 12, 13, 14) if add_strike(detector, number)]
-    assert counted == [10, 14]
+    detector.attempt_number = 17
+    counted = [number for number in (10, *range(10, 19)) if add_strike(detector, number)]
+    assert counted == [10, 18]
 
 
 def test_open_attempt_counts_if_it_had_sent_no_task_before_the_last_strike():
     detector = create_detector()
-    detector.attempt_number = 13
-    assert detector.add_strike(WORKER_ID, AttemptId(1, 10, 10), "audit", "wrong", 11)
-    assert [number for number in (10, 11, 13, 13) if add_strike(detector, number)] == [13]
+    detector.attempt_number = 17
+    assert detector.add_strike(WORKER_ID, AttemptId(1, 10, 10), "audit", "wrong", 15)
+    assert [number for number in (10, 15, 17, 17) if add_strike(detector, number)] == [17]
 
 
-def test_transient_faults_evict_none_of_480_workers():
+@pytest.mark.parametrize("fault_probability", [1e-3, 1e-2])
+def test_transient_faults_evict_none_of_480_workers(fault_probability):
     generator = np.random.default_rng(0)
     for _ in range(480):
         detector = create_detector()
-        for number in np.flatnonzero(generator.random(10_000) < 1e-3).tolist():
+        is_faulty = generator.random(10_000) < fault_probability
+        for number in np.flatnonzero(is_faulty).tolist():
+            if number > detector.get_record(WORKER_ID).last_strike_attempt + 1:
+                detector.pass_shadow_share(WORKER_ID)
             add_strike(detector, number)
+            detector.suspend_worker(WORKER_ID)
             assert not detector.is_evicted(WORKER_ID)
 
 
-def add_fault(detector, first_number, strike_count):
-    """Add consecutive strikes, a restart of the verifier, and a correct share."""
-    for number in range(first_number, first_number + strike_count):
-        add_strike(detector, number)
-    detector = create_detector(detector.encode_state())
-    detector.confirm_share(WORKER_ID, AttemptId(1, number + 1, number + 1))
-    return detector
-
-
-@pytest.mark.parametrize(
-    ("strike_counts", "is_evicted"),
-    [
-        ([3, 2], False),
-        ([4, 3, 2, 1], False),
-        ([5], True),
-        ([4, 4], True),
-        ([4, 3, 2, 1, 1], True),
-    ],
-)
-def test_fault_that_outlasts_the_self_test_counts_once_after_it_ends(strike_counts, is_evicted):
+def test_correct_share_from_before_the_last_strike_does_not_interrupt_consecutive_strikes():
     detector = create_detector()
-    for index, strike_count in enumerate(strike_counts):
-        detector = add_fault(detector, 8 * index, strike_count)
-    assert detector.is_evicted(WORKER_ID) == is_evicted
-
-
-def test_correct_share_from_before_the_last_strike_merges_nothing():
-    detector = create_detector()
-    for number in range(5):
+    for number in range(0, 20, 4):
         add_strike(detector, number)
+        detector.suspend_worker(WORKER_ID)
         detector.confirm_share(WORKER_ID, AttemptId(1, number, number))
     assert detector.is_evicted(WORKER_ID)
+
+
+@pytest.mark.parametrize("suspends", [False, True])
+def test_only_a_suspension_keeps_a_worker_from_admitted_work_during_its_probation(suspends):
+    detector = create_detector()
+    detector.add_failure(WORKER_ID)
+    add_strike(detector, 10)
+    if suspends:
+        detector.suspend_worker(WORKER_ID)
+    record = detector.get_record(WORKER_ID)
+    assert [is_in_backoff(record, number) for number in (15, 60, 100)] == [suspends, suspends, True]
+
+
+def test_strike_does_not_interrupt_a_backoff():
+    detector = create_detector()
+    for _ in range(2):
+        detector.add_failure(WORKER_ID)
+        detector.pass_shadow_share(WORKER_ID)
+    add_strike(detector, 10)
+    assert is_in_backoff(detector.get_record(WORKER_ID), 20)
+
+
+@pytest.mark.parametrize(("score", "is_evicted"), [(3.9, False), (4.9, True)])
+def test_record_of_release_0_4_0_keeps_its_decision(score, is_evicted):
+    detector = create_detector()
+    evidence = Evidence("audit", 0, 4, score, 4, "wrong")
+    detector.import_record(WORKER_ID, WorkerRecord(DecayingScore(score, 4), evidence))
+    assert detector.is_evicted(WORKER_ID) == is_evicted
 
 
 def test_work_stays_audited_after_a_strike_has_decayed():

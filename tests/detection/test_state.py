@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from stagewise.detection.eviction_policy import MAX_STRIKE_SCORE, decide_eviction
+from stagewise.detection.eviction_policy import decide_eviction
 from stagewise.detection.hand_offs.features import Feature
 from stagewise.detection.hand_offs.losses import LossFeature
 from stagewise.detection.state import decode_state, encode_state
@@ -44,7 +44,7 @@ def test_migration_keeps_strikes_and_pending_evictions(released_state):
     old, evidence = msgspec.msgpack.decode(released_state), Evidence("slope", 1, 2, 21.0, 20.0, "")
     old["forward"][2][0] = [{7: [[0.0, 10.0], [2, 1]]}, {8: evidence}]
     records = decode_state(encode_state(decode_state(msgspec.msgpack.encode(old)))).records
-    assert records[7].strikes.value == MAX_STRIKE_SCORE / 2
+    assert records[7].strikes.value == 2
     assert decide_eviction(7, records[7]) is None
     assert decide_eviction(8, records[8]).evidence == evidence
 

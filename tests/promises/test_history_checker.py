@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from stagewise.codecs.tokens import encode_tokens
-from stagewise.detection.eviction_policy import WorkerRecord, add_strike, merge_consecutive_strikes
+from stagewise.detection.eviction_policy import WorkerRecord, add_strike, suspend_worker
 from stagewise.protocol.records import (
     Commit,
     Enrolment,
@@ -349,18 +349,15 @@ def test_uncommitted_attempt_counts_if_two_honest_peers_answer(history, peer_cou
     assert count_attacked_attempts(altered)[attacker] == expected_count
 
 
-def test_merged_strikes_are_not_lost_strikes(history):
-    record, records = WorkerRecord(), []
-    for number in (0, 1, 2, 4):
-        if number == 4:
-            record = merge_consecutive_strikes(record, confirmed_attempt=3)
-        record = add_strike(record, replace(EVIDENCE, last_step=number), number, number, number)
+@pytest.mark.parametrize("is_score_reset", [False, True])
+def test_only_time_lowers_the_strike_score(history, is_score_reset):
+    record, records = WorkerRecord(), [Enrolment(tuple(history.timeline.identities))]
+    for number in (0, 4, 8):
+        previous = WorkerRecord() if is_score_reset else suspend_worker(record)
+        record = add_strike(previous, replace(EVIDENCE, last_step=number), number, number, number)
         records.append(Strikes({0: msgspec.msgpack.encode(record)}))
-    records.insert(0, Enrolment(tuple(history.timeline.identities)))
-    assert record.strikes.value < 2
-    assert not list(
-        check_strike_durability(dataclasses.replace(history, events=[], records=records))
-    )
+    altered = dataclasses.replace(history, events=[], records=records)
+    assert any(check_strike_durability(altered)) == is_score_reset
 
 
 def test_noise_does_not_change_the_losses_of_one_repeated_token(history):

@@ -28,6 +28,8 @@ def create_slow_worker(harness, uplink_mbit, downlink_mbit):
         pytest.param("input_gradient", 3, 300, id="slow_hand_offs"),
         pytest.param("weight_gradient", 8, 300, id="upload_exceeds_the_budget"),
         pytest.param("input_gradient", 20, 6, id="delta_takes_longer_than_a_step"),
+        pytest.param("weight_gradient", 2, 300, id="share_takes_several_steps"),
+        pytest.param("input_gradient", 20, 3, id="delta_takes_several_steps"),
     ],
 )
 def test_p4_attacker_on_a_very_slow_link_is_evicted(target, uplink_mbit, downlink_mbit):

@@ -78,7 +78,11 @@ class StageDetector:
         self.state.records[worker_id] = max(
             current,
             record,
-            key=lambda item: (item.last_strike_attempt, item.failures.attempt_number),
+            key=lambda item: (
+                eviction_policy.is_eviction_decided(item),
+                item.last_strike_attempt,
+                item.failures.attempt_number,
+            ),
         )
 
     def extend_strike(self, worker_id: int, last_task_attempt: int) -> None:
@@ -128,8 +132,11 @@ class StageDetector:
         if self.violation_attempts.get(worker_id, attempt.number) < attempt.number:
             del self.violation_attempts[worker_id]
         if (record := self.state.records.get(worker_id)) is not None:
-            merged = eviction_policy.merge_consecutive_strikes(record, attempt.number)
-            self.state.records[worker_id] = merged
+            self.state.records[worker_id] = eviction_policy.confirm_share(record, attempt.number)
+
+    def suspend_worker(self, worker_id: int) -> None:
+        if (record := self.state.records.get(worker_id)) is not None:
+            self.state.records[worker_id] = eviction_policy.suspend_worker(record)
 
     def pass_shadow_share(self, worker_id: int) -> None:
         if (record := self.state.records.get(worker_id)) is not None:
@@ -142,8 +149,8 @@ class StageDetector:
 
     def is_evicted(self, worker_id: int) -> bool:
         """Return whether the eviction is decided, even if it is not durable yet."""
-        decision = eviction_policy.decide_eviction(worker_id, self.get_record(worker_id))
-        return decision is not None or worker_id in self.evicted_ids
+        record = self.get_record(worker_id)
+        return eviction_policy.is_eviction_decided(record) or worker_id in self.evicted_ids
 
     def follow_ledger(self, attempt_count: int, evicted_ids: Container[int]) -> None:
         """Delete the records of the workers whose eviction is durable."""

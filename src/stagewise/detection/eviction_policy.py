@@ -1,21 +1,25 @@
 """The only rule that evicts a worker, and the only one that keeps it from admitted work.
 
-A *strike* is a result that is shown to be wrong. Strikes evict only across independent events:
-work counts if its attempt sent the worker nothing before it was told of its last strike, and so
-before it reloaded its weights and tested its device. A *failure* is a strike, or anything else that
-cost the run time, such as a timeout. Failures never evict, but each one lengthens the backoff.
-Time is counted in attempts, and both scores fall with it. A fault can outlast the test of the
-device, so consecutive strikes count as one once a correct share ends them. Further good results
-lower no score.
+A *strike* is a result that is shown to be wrong. It covers the following attempts, at least until
+the worker has been told and has tested itself, so that one transient fault gives one strike.
+It also starts a *probation*, in which the next strike evicts. The honest program avoids that risk
+with a *suspension*: it gives up its work for as long. Strikes evict a suspended worker only if they
+are consecutive or frequent. journal/eviction-policy.md derives the limits.
+
+A *failure* is anything that cost the run time, such as a timeout. It never evicts. Each failure and
+each strike lengthens the backoff. Time is counted in attempts, and both scores fall with it.
 """
 
 import msgspec
 
 from stagewise.protocol.records import EvictionDecision, Evidence
 
-MAX_STRIKE_SCORE = 4
+MIN_COVERED_ATTEMPT_COUNTS = (4, 3)
+"""Of a first strike, and of a consecutive one. The attempt of the wrong result is included."""
+PROBATION_ATTEMPT_COUNT = 50
+MAX_CONSECUTIVE_STRIKE_COUNT = 4
+MAX_STRIKE_SCORE = 10
 STRIKE_DECAY_ATTEMPTS = 50
-"""Five strikes within 50 attempts evict, or six within 100."""
 BACKOFF_ATTEMPTS = (4, 256, 512)
 """By the number of earlier failures."""
 FAILURE_DECAY_ATTEMPTS = 500
@@ -39,16 +43,21 @@ class WorkerRecord(msgspec.Struct, frozen=True, omit_defaults=True):
 
     strikes: DecayingScore = DecayingScore()
     evidence: Evidence | None = None
-    """Describes the last strike. It is never cleared."""
+    """Describes the last strike, which evicts if its score exceeds its threshold. Never cleared."""
     failures: DecayingScore = DecayingScore()
     backoff_end: int = 0
     """The first attempt in which the worker may get admitted work again."""
     needs_shadow_share: bool = False
     """Set from a failure until the worker has delivered a later share."""
     consecutive_strike_count: int = 0
-    """The strikes since the last confirmed share."""
+    """The strikes since the last share that passed."""
     needs_retest: bool = False
     """Set from a wrong result on unconfirmed operands until a later share. It is no failure."""
+    probation_end: int = 0
+    """A strike for work of an earlier attempt evicts."""
+    suspension_end: int = 0
+    backoff_start: int = 0
+    """A strike's backoff follows the probation, which would otherwise test no admitted work."""
 
     @property
     def last_strike_attempt(self) -> int:
@@ -64,27 +73,59 @@ def add_strike(
     newest_attempt: int,
 ) -> WorkerRecord:
     """Count a wrong result of attempt `work_attempt`. The caller then tells the worker."""
-    if work_attempt <= record.last_strike_attempt:
+    if work_attempt <= record.last_strike_attempt or is_eviction_decided(record):
         return record
-    strikes = record.strikes.add_one(max(work_attempt, last_task_attempt), STRIKE_DECAY_ATTEMPTS)
-    first = record.evidence if record.evidence and strikes.value > 1 else evidence
-    evidence = msgspec.structs.replace(
-        evidence, first_step=first.first_step, score=strikes.value, threshold=MAX_STRIKE_SCORE
+    last_task_attempt = max(work_attempt, last_task_attempt)
+    covered_count = MIN_COVERED_ATTEMPT_COUNTS[record.consecutive_strike_count > 0]
+    covered_attempt = max(work_attempt + covered_count - 1, last_task_attempt)
+    strikes = record.strikes.add_one(covered_attempt, STRIKE_DECAY_ATTEMPTS)
+    consecutive_count = record.consecutive_strike_count + 1
+    score, threshold = strikes.value, MAX_STRIKE_SCORE
+    if work_attempt < record.probation_end:
+        score, threshold = 2, 1
+    elif consecutive_count > MAX_CONSECUTIVE_STRIKE_COUNT:
+        score, threshold = consecutive_count, MAX_CONSECUTIVE_STRIKE_COUNT
+    first = record.evidence if record.evidence and max(score, consecutive_count) > 1 else evidence
+    probation_end = max(covered_attempt, newest_attempt) + PROBATION_ATTEMPT_COUNT
+    # Otherwise a wrong shadow share would interrupt a backoff.
+    had_backoff = record.failures.attempt_number < work_attempt and is_in_backoff(
+        record, work_attempt
     )
-    record = add_failure(pass_shadow_share(record), newest_attempt)
-    count = record.consecutive_strike_count + 1
     return msgspec.structs.replace(
-        record, strikes=strikes, evidence=evidence, consecutive_strike_count=count
+        add_failure(pass_shadow_share(record), newest_attempt),
+        strikes=strikes,
+        evidence=msgspec.structs.replace(
+            evidence,
+            first_step=first.first_step,
+            score=float(score),
+            threshold=float(threshold),
+            attempt_number=last_task_attempt,
+        ),
+        consecutive_strike_count=consecutive_count,
+        probation_end=probation_end,
+        backoff_start=0 if had_backoff else probation_end,
     )
 
 
-def merge_consecutive_strikes(record: WorkerRecord, confirmed_attempt: int) -> WorkerRecord:
-    """A share of `confirmed_attempt` was correct. A decision to evict is final."""
-    strikes, count = record.strikes, record.consecutive_strike_count
-    if not count or confirmed_attempt <= strikes.attempt_number or strikes.value > MAX_STRIKE_SCORE:
+def confirm_share(record: WorkerRecord, confirmed_attempt: int) -> WorkerRecord:
+    """A share of `confirmed_attempt` was correct. That lowers no score."""
+    if confirmed_attempt <= record.last_strike_attempt:
         return record
-    merged = DecayingScore(max(1.0, strikes.value - (count - 1)), strikes.attempt_number)
-    return msgspec.structs.replace(record, strikes=merged, consecutive_strike_count=0)
+    probation_end = record.probation_end if confirmed_attempt < record.probation_end else 0
+    return msgspec.structs.replace(record, consecutive_strike_count=0, probation_end=probation_end)
+
+
+def suspend_worker(record: WorkerRecord) -> WorkerRecord:
+    """Replace the probation with a backoff that is at least as long."""
+    if not record.probation_end:
+        return record
+    return msgspec.structs.replace(
+        record,
+        probation_end=0,
+        suspension_end=record.probation_end,
+        backoff_start=0,
+        backoff_end=max(record.backoff_end, record.probation_end),
+    )
 
 
 def extend_strike(record: WorkerRecord, last_task_attempt: int) -> WorkerRecord:
@@ -102,17 +143,24 @@ def add_failure(record: WorkerRecord, attempt_number: int) -> WorkerRecord:
     return msgspec.structs.replace(
         record,
         failures=DecayingScore(level, attempt_number),
-        backoff_end=attempt_number + BACKOFF_ATTEMPTS[round(level) - 1],
+        backoff_start=0,
+        backoff_end=max(record.suspension_end, attempt_number + BACKOFF_ATTEMPTS[round(level) - 1]),
         needs_shadow_share=True,
     )
 
 
 def pass_shadow_share(record: WorkerRecord) -> WorkerRecord:
-    return msgspec.structs.replace(record, needs_shadow_share=False, needs_retest=False)
+    return msgspec.structs.replace(
+        record, needs_shadow_share=False, needs_retest=False, consecutive_strike_count=0
+    )
+
+
+def is_in_backoff(record: WorkerRecord, attempt_number: int) -> bool:
+    return record.backoff_start <= attempt_number < record.backoff_end
 
 
 def is_suspect(record: WorkerRecord, attempt_number: int) -> bool:
-    """A suspect gets a shadow share in every attempt, and its confirmations do not count."""
+    """A suspect's confirmations do not count. Unless suspended, it gets a share in each attempt."""
     return record.strikes.get_value(attempt_number, STRIKE_DECAY_ATTEMPTS) > 0
 
 
@@ -123,7 +171,11 @@ def count_extra_auditors(record: WorkerRecord, attempt_number: int) -> int:
     )
 
 
+def is_eviction_decided(record: WorkerRecord) -> bool:
+    return record.evidence is not None and record.evidence.score > record.evidence.threshold
+
+
 def decide_eviction(worker_id: int, record: WorkerRecord) -> EvictionDecision | None:
-    if record.evidence is None or record.strikes.value <= MAX_STRIKE_SCORE:
+    if record.evidence is None or not is_eviction_decided(record):
         return None
     return EvictionDecision(worker_id, record.evidence)

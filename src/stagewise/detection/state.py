@@ -1,16 +1,19 @@
 """The durable state of one stage's detector, and its stored form."""
 
+import math
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from stagewise.detection.eviction_policy import MAX_STRIKE_SCORE, DecayingScore, WorkerRecord
+from stagewise.detection.eviction_policy import DecayingScore, WorkerRecord
 from stagewise.detection.hand_offs.baseline import Baseline, Moments, Statistics
 from stagewise.protocol.records import Evidence
 
 FORMAT_VERSION = 4
 VERSION_3_THRESHOLD = 20.0
+VERSION_3_STRIKE_SCORE = 4
+"""The strike score that corresponds to `VERSION_3_THRESHOLD`."""
 VERSION_3_COLUMNS = {11: [0, 1, 2, 4, 7, 8, 10], 8: [2, 3, 4, 5, 6, 7]}
 """By the stored feature count, the columns of each `Feature` or of each `LossFeature`."""
 
@@ -89,15 +92,17 @@ def _migrate_version_3(data: bytes) -> DetectorState:
     strikes = [scores for item in directions for scores in (item.strikes.scores, item.disputes)]
     entries = [(key, *item) for scores in strikes for key, item in scores.workers.items()]
     for worker_id, values, steps in sorted(entries, key=lambda entry: max(entry[1])):
-        score = MAX_STRIKE_SCORE * min(max(values) / VERSION_3_THRESHOLD, 1)
-        evidence = Evidence("violation", min(steps), max(steps), score, MAX_STRIKE_SCORE, "")
+        score = VERSION_3_STRIKE_SCORE * min(max(values) / VERSION_3_THRESHOLD, 1)
+        evidence = Evidence("violation", min(steps), max(steps), score, VERSION_3_STRIKE_SCORE, "")
         state.records[worker_id] = WorkerRecord(DecayingScore(score, max(steps)), evidence)
     # Honest workers have scores in the other tests too, so only their decisions carry over.
     others = [item.ranks.scores for item in directions]
     others.append(msgspec.msgpack.decode(old.uploads, type=_Version3Uploads).evidence)
     for scores in (*strikes, *others):
         for worker_id, evidence in scores.evictions.items():
-            state.records[worker_id] = WorkerRecord(DecayingScore(MAX_STRIKE_SCORE + 1), evidence)
+            score = max(evidence.score, math.nextafter(evidence.threshold, math.inf))
+            evidence = msgspec.structs.replace(evidence, score=score)
+            state.records[worker_id] = WorkerRecord(DecayingScore(VERSION_3_STRIKE_SCORE), evidence)
     return state
 
 

@@ -26,7 +26,7 @@ class AttackPlan(msgspec.Struct, frozen=True):
 
 
 class FirstAttack(msgspec.Struct, frozen=True):
-    """The attempt in which a worker first altered a value."""
+    """The oldest attempt in which a worker altered a value."""
 
     step: int
     attempt_number: int
@@ -82,8 +82,9 @@ def read_first_attack(run_directory: RunDirectory, name: str) -> FirstAttack | N
 
 
 def record_first_attack(run_directory: RunDirectory, name: str, attack: FirstAttack) -> None:
-    """Called by the attacker. The record of an earlier process of the same worker is kept."""
-    if read_first_attack(run_directory, name) is None:
+    """Called by the attacker. The record of an older attempt is kept."""
+    recorded = read_first_attack(run_directory, name)
+    if recorded is None or attack.attempt_number < recorded.attempt_number:
         write_json(_get_first_attack_file(run_directory, name), attack)
 
 

@@ -29,7 +29,7 @@ class WorkerSummary(msgspec.Struct, frozen=True):
     first_attack_step: int | None
     evicted_step: int | None
     attempts_to_evict: int | None
-    """Includes refused attempts. The attempt of the first attack counts as 1."""
+    """Includes refused and open attempts. The attempt of the first attack counts as 1."""
 
 
 class Summary(msgspec.Struct, frozen=True):
@@ -116,7 +116,7 @@ def _summarize_workers(run_directory: RunDirectory, state: LedgerState) -> list[
                 first_attack_step=first.step if first else None,
                 evicted_step=eviction.step if eviction else None,
                 attempts_to_evict=(
-                    eviction.attempt_number - first.attempt_number + 1
+                    eviction.last_attempt_number - first.attempt_number + 1
                     if eviction and first
                     else None
                 ),

@@ -48,6 +48,8 @@ class StageExecutor:
 
     checks_results = True
     """Whether the worker reports a task error in place of a non-finite result."""
+    suspends_after_strike = True
+    """Whether the worker gives up its work while one more fault would evict it."""
 
     def __init__(
         self,

@@ -45,6 +45,8 @@ class Evidence(msgspec.Struct, frozen=True):
     detail: str
     unix_time: float | None = None
     """When the eviction was recorded. `create_eviction` sets it."""
+    attempt_number: int = 0
+    """The newest attempt that had sent the worker a task at its last strike, or 0 if unknown."""
 
 
 class EvictionDecision(msgspec.Struct, frozen=True):

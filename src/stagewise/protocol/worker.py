@@ -136,6 +136,10 @@ class SelfTest(Message, frozen=True):
     reason: str
 
 
+class Suspend(Message, frozen=True):
+    """A notification after a `SelfTest`: the worker gives up its work during the probation."""
+
+
 class WeightsChunk(Message, frozen=True):
     """Part of a full replica. The last chunk installs the replica."""
 
@@ -371,6 +375,7 @@ WORKER_MESSAGES = (
     Ready,
     ShareLimit,
     Drain,
+    Suspend,
     LinkSample,
     Tensors,
     WeightGradient,

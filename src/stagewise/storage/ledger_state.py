@@ -58,6 +58,11 @@ class EvictedWorker(msgspec.Struct, frozen=True):
     step: int
     attempt_number: int
 
+    @property
+    def last_attempt_number(self) -> int:
+        """Includes the attempts that were still open, and had sent the worker a task."""
+        return max(self.attempt_number, self.evidence.attempt_number)
+
 
 class StoredStage(msgspec.Struct, frozen=True):
     """The blobs that rebuild one version of one stage."""

@@ -6,7 +6,6 @@ is self-consistent: its answer to a challenge describes the weight gradient that
 
 import contextlib
 import copy
-import functools
 import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
@@ -68,7 +67,10 @@ class AttackObserver:
 
 
 class AttackingExecutor(StageExecutor):
-    """Honest before `spec.start_step`. Calls `on_first_attack` when a hook first has an effect."""
+    """Honest before `spec.start_step`.
+
+    Calls `on_first_attack` when a hook first has an effect, and when one has in an older attempt.
+    """
 
     checks_results = False
 
@@ -86,7 +88,8 @@ class AttackingExecutor(StageExecutor):
         self._seed, self._sleep = seed, sleep
         self._exchange = exchange or Exchange({})
         self._observer = observer or AttackObserver()
-        self._on_first_attack = functools.cache(on_first_attack)
+        self._on_first_attack = on_first_attack
+        self._first_attack_number: int | None = None
         self._original = self
         self._reviewer: AttackingExecutor | None = None
         self._is_reviewer = False
@@ -96,6 +99,9 @@ class AttackingExecutor(StageExecutor):
         self._load_adversary(spec)
         self._reviewer_mode: ReviewerMode = getattr(self._adversary, "reviewer", "attack")
         self.checks_results = getattr(self._adversary, "checks_results", self.checks_results)
+        self.suspends_after_strike = self.checks_results or getattr(
+            self._adversary, "suspends", False
+        )
 
     def load_weights(self, flat: Tensor) -> None:
         super().load_weights(flat)
@@ -322,7 +328,10 @@ class AttackingExecutor(StageExecutor):
     def _report_attack(self) -> None:
         """The original executor follows its siblings, so that `on_first_attack` can read it."""
         self._original.step, self._original.attempt_number = self.step, self.attempt_number
-        self._on_first_attack()
+        first_number = self._original._first_attack_number
+        if first_number is None or self.attempt_number < first_number:
+            self._original._first_attack_number = self.attempt_number
+            self._on_first_attack()
 
     def _store_rows(self, name: str, keys: Sequence[int], rows: Tensor | None) -> None:
         if rows is not None:

@@ -90,6 +90,10 @@ class Engine:
         return self._health.max_share_size
 
     @property
+    def suspends_after_strike(self) -> bool:
+        return self._executor.suspends_after_strike
+
+    @property
     def depth(self) -> int:
         return max(1, len(self._attempts))
 

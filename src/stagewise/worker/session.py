@@ -7,7 +7,15 @@ from collections import deque
 from collections.abc import Sequence
 
 from stagewise.protocol.base import Done, Message, RequestError
-from stagewise.protocol.worker import Drain, LedgerReceipt, Progress, ShareLimit, WeightsChunk
+from stagewise.protocol.worker import (
+    Drain,
+    LedgerReceipt,
+    Progress,
+    SelfTest,
+    ShareLimit,
+    Suspend,
+    WeightsChunk,
+)
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.worker.costs import count_flops
@@ -97,6 +105,9 @@ class Session:
         if isinstance(message, LedgerReceipt):
             self._receipt = message.content
             return None
+        if isinstance(message, SelfTest) and self._engine.suspends_after_strike:
+            # It precedes the result of every task that can give the next strike.
+            self._connection.notify(Suspend())
         if isinstance(message, WeightsChunk):
             self._progress.downloaded_bytes = message.offset + len(message.content)
             self._progress.download_total_bytes = self._engine.codecs.replica.full_size

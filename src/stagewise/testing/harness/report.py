@@ -4,7 +4,8 @@ import collections
 
 import msgspec
 
-from stagewise.protocol.records import Commit, Evidence, Record, Refusal
+from stagewise.detection import eviction_policy
+from stagewise.protocol.records import Commit, Evidence, Record, Refusal, Strikes
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.testing.harness.workload import SampleKind, Workload
 
@@ -57,6 +58,9 @@ class RunTotals:
         self.refusal_causes: collections.Counter[str] = collections.Counter()
         self.consecutive_refusal_count = 0
         self.max_consecutive_refusal_count = 0
+        self.strike_counts: collections.Counter[int] = collections.Counter()
+        """By the worker's number of consecutive strikes."""
+        self.max_strike_score = 0.0
         self.last_sample_ids: list[int] = []
         """By microbatch index, the samples that the last committed attempt planned."""
         self._workload = workload
@@ -84,6 +88,11 @@ class RunTotals:
             self.max_consecutive_refusal_count = max(
                 self.max_consecutive_refusal_count, self.consecutive_refusal_count
             )
+        elif isinstance(record, Strikes):
+            for data in record.records.values():
+                conduct = msgspec.msgpack.decode(data, type=eviction_policy.WorkerRecord)
+                self.strike_counts[conduct.consecutive_strike_count] += 1
+                self.max_strike_score = max(self.max_strike_score, conduct.strikes.value)
         self.state.apply(record)
 
     def create_summary(self) -> dict[str, object]:
@@ -92,6 +101,8 @@ class RunTotals:
             "attempt_count": self.attempt_count,
             "max_consecutive_refusal_count": self.max_consecutive_refusal_count,
             "refusal_causes": dict(self.refusal_causes.most_common(3)),
+            "strike_counts": self.strike_counts,
+            "max_strike_score": self.max_strike_score,
             "identity_count": len(self.state.workers),
             "planned_count": self.planned_count,
             "flagged_count": self.flagged_count,

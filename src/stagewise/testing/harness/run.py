@@ -149,7 +149,7 @@ class Harness:
             record.committed_step_count = state.committed_step_counts[worker_id]
             if (eviction := state.evictions.get(worker_id)) is not None:
                 record.evicted_step, record.evidence = eviction.step, eviction.evidence
-                record.evicted_attempt = eviction.attempt_number
+                record.evicted_attempt = eviction.last_attempt_number
         return list(records.values())
 
     def rebuild_weights(self) -> list[Tensor]:

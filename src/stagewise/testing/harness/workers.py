@@ -135,7 +135,9 @@ class SimulatedWorker(AttackObserver):
 
     def _record_attack(self) -> None:
         self._has_altered_values = True
-        if self.record.attack is not None and self.record.first_attack_step is None:
+        first_number = self.record.first_attack_attempt
+        is_oldest = first_number is None or self.executor.attempt_number < first_number
+        if self.record.attack is not None and is_oldest:
             self.record.first_attack_step = self.executor.step
             self.record.first_attack_attempt = self.executor.attempt_number
 
@@ -169,6 +171,11 @@ class _ReplaceableExecutor(StageExecutor):
     def __init__(self, worker: SimulatedWorker) -> None:
         super().__init__(worker.executor.layout)
         self._worker = worker
+
+    @property
+    def suspends_after_strike(self) -> bool:  # type: ignore[override]
+        """A device fault alters the results, but not the program."""
+        return self._worker.record.attack is None or self._worker.executor.suspends_after_strike
 
     def create_sibling(self) -> Any:
         return self._worker.executor.create_sibling()

@@ -45,9 +45,6 @@ def check_strike_durability(history: History) -> Iterator[str]:
             attempt_count = new.strikes.attempt_number - old.strikes.attempt_number
             is_new = new.evidence != old.evidence
             expected = old.strikes.value + is_new - attempt_count / STRIKE_DECAY_ATTEMPTS
-            # Consecutive strikes count as one after a correct share has ended them.
-            ended_count = old.consecutive_strike_count + is_new - new.consecutive_strike_count
-            expected -= max(0, ended_count - 1)
             if new.strikes.value < expected - _SCORE_TOLERANCE:
                 yield f"{name} lost a strike between {old.strikes} and {new.strikes}"
 

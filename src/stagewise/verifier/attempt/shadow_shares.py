@@ -47,6 +47,8 @@ class ShadowShares:
         tasks, detector = self._tasks, self._tasks.pool.detector
         record = detector.get_record(link.worker_id)
 
+        is_suspect = detector.is_suspect(link.worker_id)
+
         def has_new_strike() -> bool:
             return detector.get_record(link.worker_id).evidence is not record.evidence
 
@@ -71,15 +73,21 @@ class ShadowShares:
             encoded = await self._request_upload(share) if is_usable else None
         if encoded is None:
             await audit_unused_results(tasks, self._auditors, share)
+            if is_suspect and _has_violation(share):
+                self._strike_if_outdated(link, "its hand-off was a violation")
             return
         audit = ShareAudit(tasks, self._auditors, share, encoded, is_shadow=True)
         is_right = await audit.decide_verdict() is Verdict.ACCEPT
-        if audit.is_violation and self._is_outdated() and detector.is_suspect(link.worker_id):
-            # The peers' uploads were committed since, so the stage does not share the anomaly.
-            detail = "its weight gradient failed the checksum, and was too late for an audit"
-            tasks.pool.add_strike(link.worker_id, tasks.attempt, "violation", detail)
+        if is_suspect and audit.is_violation:
+            self._strike_if_outdated(link, "its weight gradient failed the checksum")
         if is_right or (self._is_outdated() and not has_new_strike()):
             detector.pass_shadow_share(link.worker_id)
+
+    def _strike_if_outdated(self, link: WorkerLink, violation: str) -> None:
+        """The peers' results were committed since, so the stage does not share the anomaly."""
+        if self._is_outdated():
+            detail = f"{violation}, and was too late for an audit"
+            self._tasks.pool.add_strike(link.worker_id, self._tasks.attempt, "violation", detail)
 
     def _is_outdated(self) -> bool:
         """Return whether the peers have released the weights, as they can during a slow share."""
@@ -108,8 +116,7 @@ class ShadowShares:
         if is_delivered and Direction.BACKWARD in share[0].confirmed_operands:
             is_delivered = await tasks.request_all(tasks.request_backward, share)
         await self._flag_results(share)
-        flags = (result.flag for work in share for result in work.results.values())
-        return is_delivered and not any(flag and flag.is_violation for flag in flags)
+        return is_delivered and not _has_violation(share)
 
     async def _request_upload(self, share: list[WorkItem]) -> EncodedGradient | None:
         tasks, link, capacity = self._tasks, share[0].link, self._tasks.pool.capacity
@@ -128,3 +135,8 @@ class ShadowShares:
                 sources = self._sources.work_items if self._sources.has_whole_paths else []
                 peers = [work for work in sources if work.microbatch not in indices]
                 self._tasks.flag_results(direction, returned, peers)
+
+
+def _has_violation(share: list[WorkItem]) -> bool:
+    flags = (result.flag for work in share for result in work.results.values())
+    return any(flag and flag.is_violation for flag in flags)

@@ -177,11 +177,13 @@ class WorkerMaintenance:
             return False
         if link.worker_id in self._pool.pending_strike_ids or detector.is_evicted(link.worker_id):
             return False
+        is_urgent = record.needs_shadow_share or record.needs_retest
+        if detector.attempt_number < record.suspension_end and not is_urgent:
+            return False
         if detector.is_suspect(link.worker_id):
             # Only an attempt without a task before the last strike can give another.
             last_attempt = max(link.last_share_attempt, record.strikes.attempt_number)
             return detector.attempt_number > last_attempt
-        is_urgent = record.needs_shadow_share or record.needs_retest
         interval = 1 if is_urgent else SHADOW_INTERVAL_ATTEMPTS
         # The worker ID spreads the periodic shares over the interval.
         phase = (link.last_share_attempt + link.worker_id) % interval

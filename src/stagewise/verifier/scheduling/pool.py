@@ -11,7 +11,7 @@ import msgspec
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
-from stagewise.detection.eviction_policy import WorkerRecord
+from stagewise.detection.eviction_policy import WorkerRecord, is_in_backoff
 from stagewise.detection.membership import compute_quorum
 from stagewise.detection.uploads.checksum import list_checkable_codecs
 from stagewise.protocol.base import Done
@@ -127,12 +127,10 @@ class WorkerPool:
     def select_reliable_links(self, links: list[WorkerLink]) -> list[WorkerLink]:
         """Leave out the workers in backoff, but no more than can be hostile."""
         records = {link: self.detector.get_record(link.worker_id) for link in links}
-        by_backoff = sorted(links, key=lambda link: -records[link].backoff_end)
-        excluded = {
-            link
-            for link in by_backoff[: (len(self.links) + 1) // 3]
-            if records[link].backoff_end > self.detector.attempt_number
-        }
+        number = self.detector.attempt_number
+        in_backoff = [link for link in links if is_in_backoff(records[link], number)]
+        in_backoff.sort(key=lambda link: -records[link].backoff_end)
+        excluded = set(in_backoff[: (len(self.links) + 1) // 3])
         excluded.update(link for link in links if records[link].needs_retest)
         return [
             link for link in links if not (link in excluded or records[link].needs_shadow_share)
@@ -244,19 +242,24 @@ class WorkerPool:
                 continue
             self._adopted_records[worker_id] = records[worker_id]
             record = msgspec.msgpack.decode(records[worker_id], type=WorkerRecord)
+            was_pending = worker_id in self.pending_strike_ids
             if (
                 record.last_strike_attempt
                 >= self.detector.get_record(worker_id).last_strike_attempt
             ):
                 self.pending_strike_ids.discard(worker_id)
             self.detector.import_record(worker_id, record)
-            if (link := self.links.get(worker_id)) and worker_id not in self.pending_strike_ids:
+            if worker_id in self.pending_strike_ids:
+                continue
+            if link := self.links.get(worker_id):
                 self.detector.extend_strike(worker_id, link.last_task_attempt)
                 self.request_self_test(link)
+            elif was_pending:  # It may have had more tasks before it disconnected.
+                self.detector.extend_strike(worker_id, self.detector.attempt_number)
 
     def request_self_test(self, link: WorkerLink) -> None:
         if link.worker_id in self.pending_strike_ids:
             return
-        evidence = self.detector.get_record(link.worker_id).evidence
-        if evidence is not None and self.detector.is_suspect(link.worker_id):
-            link.send_request(SelfTest(evidence.detail), Done, SELF_TEST_COST)
+        record = self.detector.get_record(link.worker_id)
+        if record.evidence and (record.probation_end or self.detector.is_suspect(link.worker_id)):
+            link.send_request(SelfTest(record.evidence.detail), Done, SELF_TEST_COST)

@@ -10,7 +10,7 @@ from stagewise.detection.detector import StageDetector
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.status import WorkerState
 from stagewise.protocol.trusted import WorkerReport
-from stagewise.protocol.worker import MAX_TASK_SIZE, Drain, Progress, Ready, ShareLimit
+from stagewise.protocol.worker import MAX_TASK_SIZE, Drain, Progress, Ready, ShareLimit, Suspend
 from stagewise.training.state import StageState
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Disk
@@ -86,6 +86,8 @@ class StageWorkers:
                 link.is_draining = True
             elif isinstance(message, ShareLimit):
                 link.max_share_size = message.max_share_size
+            elif isinstance(message, Suspend):
+                self.pool.detector.suspend_worker(worker_id)
             else:
                 connection.close(f"a worker may not send {type(message).__name__} after Ready")
                 raise RequestError("unexpected_message", type(message).__name__)
