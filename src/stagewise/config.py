@@ -60,6 +60,8 @@ class TrainingConfig(Section, frozen=True, kw_only=True):
     """Workers compute the loss of this many held-out samples in each interval. 0 disables it."""
     settings_revision: NonNegativeInt = 0
     """Orders the versions of this file. `init`, `configure` and `local` increase it."""
+    settings_history: tuple[str, ...] = ()
+    """Written by `init`: the versions on which this file's changes are based, and its own."""
 
 
 class OptimizerConfig(Section, frozen=True, kw_only=True):

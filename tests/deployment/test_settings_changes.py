@@ -6,13 +6,14 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from stagewise.deployment import control
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.protocol.records import Commit, Settings
 from stagewise.protocol.settings import STORED_RUN_DEFAULTS
+from stagewise.protocol.status import ChangeSettings
 from stagewise.storage.files import read_records
+from stagewise.transport.connection import Connection
 from tests.cluster import invoke_command, run_command, start_cluster
 from tests.deployment.test_separate_commands import initialize_run, start_command, wait_for_status
 from tests.deployment.update_logs import read_learning_rates
@@ -26,10 +27,12 @@ CONSTANT_RATE = [
 ]
 
 
-def lose_reply(call_leader):
-    def call_and_fail(*arguments):
-        call_leader(*arguments)
-        raise control.NoLeaderError({}, is_stopped=True)
+def lose_reply(call):
+    async def call_and_fail(connection, request, reply_type):
+        reply = await call(connection, request, reply_type)
+        if isinstance(request, ChangeSettings):
+            raise ConnectionError("the reply is lost")
+        return reply
 
     return call_and_fail
 
@@ -50,11 +53,11 @@ def test_configure_changes_the_rate_and_the_codecs_under_running_workers(tmp_pat
         assert all(worker.state != "evicted" for worker in status.workers)
         assert list(map(cluster.get_pid, cluster.nodes)) == process_ids
         with monkeypatch.context() as patch:
-            patch.setattr(control, "call_leader", lose_reply(control.call_leader))
+            patch.setattr(Connection, "call", lose_reply(Connection.call))
             arguments = ("configure", tmp_path, "--set=training.max_sample_retries=5")
             assert "may still take effect" in invoke_command(*arguments, expected_status=1)
         cluster.wait_for_steps(cluster.get_status().committed_step_count + 1)
-        assert "already has" in invoke_command("configure", tmp_path)
+        assert "already has" in invoke_command(*arguments)
         for override, cause in [("training.seed=1", "cannot change"), ("data.revision=1", "init")]:
             arguments = ("configure", tmp_path, "--set", override)
             assert cause in invoke_command(*arguments, expected_status=1)
@@ -124,6 +127,6 @@ def test_stored_run_keeps_its_value_of_a_key_that_its_file_lacks(tmp_path, monke
     run_directory.run_file.write_text("[training]\nseed = 4\n")
     initialize_run(tmp_path)
     assert run_directory.read_config().training.max_sample_retries == 3
-    text = run_directory.run_file.read_text()
-    run_directory.run_file.write_text(text.replace("max_sample_retries = 3", ""))
+    for path in tmp_path.rglob("run.toml"):
+        path.write_text(path.read_text().replace("max_sample_retries = 3", ""))
     assert run_directory.read_config().training.max_sample_retries == 9

@@ -1,16 +1,25 @@
 """`stagewise configure`."""
 
+import contextlib
+
 import click
+from msgspec.structs import replace
 
 from stagewise.cli.options import override_option, pass_run_directory
 from stagewise.config import RunConfig
+from stagewise.data.errors import DataError
+from stagewise.deployment.checkpoint_metadata import resolve_checkpoint
 from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import call_leader, request_change
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.provisioning import update_run_files
-from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.deployment.run_file import load_config
+from stagewise.deployment.run_update import check_file_is_current, replace_history
+from stagewise.deployment.stored_status import read_longest_ledger
+from stagewise.model.errors import CheckpointError
 from stagewise.protocol.settings import (
+    HISTORY_KEY,
     NODE_KEY_PREFIXES,
     REVISION_KEY,
     SettingValues,
@@ -26,7 +35,8 @@ from stagewise.protocol.status import (
     RunStatus,
     VerifiersAdded,
 )
-from stagewise.storage.settings import assign_revision
+from stagewise.storage.settings import assign_revision, identify_settings
+from stagewise.transport.peers import extend_cluster
 
 
 @click.command("configure")
@@ -41,19 +51,19 @@ def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
     config = load_config(overrides=overrides, base=stored, is_started=True)
     check_continuation(stored, config)
     _check_node_settings(stored, config)
+    _check_file_edits(run_directory, stored)
     recorded = call_leader(run_directory, GetStatus(), RunStatus).settings
     changes = describe_changes(recorded, get_shared_settings(config))
-    _check_revision(run_directory, recorded, config)
-    config = assign_revision(config, recorded)
-    # If the reply is lost, the run file must not be older than the ledger.
-    update_run_files(run_directory, config)
-    request = ChangeSettings(get_shared_settings(config))
+    check_file_is_current(run_directory, recorded, config)
+    config = replace_history(_assign_next_revision(config, recorded), ())
+    request = ChangeSettings(get_shared_settings(config), recorded.get(REVISION_KEY))
     if request.values == recorded:
         click.echo("The run already has these settings.")
     else:
         reply = request_change(run_directory, request, Applied)
         revision, step = config.training.settings_revision, reply.committed_step_count
         click.echo("\n".join([*changes, f"Revision {revision} applies from step {step}."]))
+    update_run_files(run_directory, config)
     addition = AddVerifiers(config.cluster.verifiers)
     for name in request_change(run_directory, addition, VerifiersAdded).names:
         click.echo(f"Added {name}.")
@@ -61,20 +71,36 @@ def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
 
 def _check_node_settings(stored: RunConfig, config: RunConfig) -> None:
     for change in describe_changes(flatten_config(stored), flatten_config(config)):
-        if change.startswith(NODE_KEY_PREFIXES):
+        if change.startswith(NODE_KEY_PREFIXES) and not change.startswith(HISTORY_KEY):
             raise DeploymentError(
                 f"{change}: each node reads this key from its own run file. Change it with "
                 "`stagewise init`, copy the run files, and restart the nodes."
             )
 
 
-def _check_revision(
-    run_directory: RunDirectory, recorded: SettingValues, config: RunConfig
-) -> None:
-    """Refuse an outdated run file, which would undo the changes that it lacks."""
-    changes = describe_changes(get_shared_settings(config), recorded)
-    if changes and config.training.settings_revision < recorded[REVISION_KEY]:
-        raise DeploymentError(
-            f"{run_directory.run_file} is older than the run's settings ({'; '.join(changes)}). "
-            f"Enter the values to keep, and set {REVISION_KEY} = {recorded[REVISION_KEY]}."
-        )
+def _check_file_edits(run_directory: RunDirectory, config: RunConfig) -> None:
+    """Refuse an edit of run.toml that only `init` can apply."""
+    bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
+    if bundle.run_file.exists():
+        previous = bundle.read_config()
+        cluster = extend_cluster(previous.cluster, config.cluster.verifiers)
+        _check_node_settings(replace(previous, cluster=cluster, model=config.model), config)
+    elif run_directory.has_ledger():
+        from stagewise.data.sampler import Sampler
+
+        recorded = read_longest_ledger(run_directory)[1].data
+        with contextlib.suppress(CheckpointError, DataError):  # The files may be elsewhere.
+            version = Sampler(resolve_checkpoint(run_directory, config)).version
+            if recorded and not version.is_same_data(recorded):
+                raise DeploymentError(
+                    f"[data] in {run_directory.run_file} differs from the run's data. It applies "
+                    "when the coordinators restart with a higher data.revision."
+                )
+
+
+def _assign_next_revision(config: RunConfig, recorded: SettingValues) -> RunConfig:
+    """A revision that `init` gave to other values may be in a coordinator's run file."""
+    history, training = config.training.settings_history, config.training
+    if history and identify_settings(get_shared_settings(config)) != history[-1]:
+        training = replace(training, settings_revision=training.settings_revision + 1)
+    return assign_revision(replace(config, training=training), recorded)

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import click
+from msgspec.structs import replace
 from rich.filesize import decimal as format_bytes
 from rich.table import Table
 
@@ -19,12 +20,15 @@ from stagewise.deployment.checkpoint_metadata import (
     store_checkpoint_metadata,
 )
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.launch_settings import restore_quorum
 from stagewise.deployment.provisioning import provision_bundles
-from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.run_file import load_config
-from stagewise.deployment.run_update import prepare_update
+from stagewise.deployment.quorum_read import read_current_state
+from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
+from stagewise.deployment.run_file import CHECKPOINT_DEFAULTS, load_config
+from stagewise.deployment.run_update import prepare_update, replace_history
 from stagewise.deployment.settings import format_value
 from stagewise.model.huggingface import check_checkpoint_weights, has_tied_embeddings
+from stagewise.protocol.settings import flatten_config
 
 NEW_DIRECTORY = click.Path(file_okay=False, path_type=Path)
 FIRST_PORTS = {"coordinators": 7400, "verifiers": 7410}
@@ -100,10 +104,19 @@ def command(
     if run_directory.has_ledger() and not run_directory.bundles_directory.exists():
         raise DeploymentError(f"{directory} holds a run that has started. Use a new directory.")
     base = _read_base_config(run_directory)
-    if from_run:
-        base = _export_initial_weights(RunDirectory(from_run), from_step, run_directory)
     is_started = has_started(run_directory)
+    if from_run:
+        base, required = _export_initial_weights(RunDirectory(from_run), from_step, run_directory)
+        overrides = (*required, *overrides)
+        if run_directory.run_file.exists():
+            base = load_config(run_directory.run_file, overrides=required, base=base)
+    elif base:
+        overrides = (*_list_model_edits(run_directory, base), *overrides)
     config = load_config(run_file, preset, overrides, base, is_started)
+    if base and from_run and config.model.checkpoint != base.model.checkpoint:
+        raise click.UsageError("--from-run sets model.checkpoint.")
+    if base and config.model.checkpoint and not base.model.checkpoint:
+        config = load_config(run_file, preset, overrides, _lower_default_rate(base), is_started)
     if added_verifiers:
         hosts["verifiers"] = (*(hosts["verifiers"] or config.cluster.verifiers), *added_verifiers)
     for key, arguments in hosts.items():
@@ -144,6 +157,24 @@ def _read_base_config(run_directory: RunDirectory) -> RunConfig | None:
     return load_config(run_directory.run_file) if is_new else run_directory.read_config()
 
 
+def _list_model_edits(run_directory: RunDirectory, base: RunConfig) -> list[str]:
+    """Return the edits of [model] as overrides, which a checkpoint's shape does not replace."""
+    bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
+    previous = flatten_config(bundle.read_config() if bundle.run_file.exists() else base)
+    return [
+        f"{key}={format_value(value)}"
+        for key, value in flatten_config(base).items()
+        if key.startswith("model.") and value not in (previous[key], None)
+    ]
+
+
+def _lower_default_rate(base: RunConfig) -> RunConfig:
+    """Return `base` with the default learning rate of a checkpoint, unless it has its own."""
+    if base.optimizer.learning_rate != RunConfig().optimizer.learning_rate:
+        return base
+    return replace(base, optimizer=replace(base.optimizer, **CHECKPOINT_DEFAULTS["optimizer"]))
+
+
 def _complete_addresses(arguments: Sequence[str], first_port: int) -> list[str]:
     """Give consecutive ports to the nodes that share a host and have no port."""
     node_counts: collections.Counter[str] = collections.Counter()
@@ -154,6 +185,8 @@ def _complete_addresses(arguments: Sequence[str], first_port: int) -> list[str]:
                 f"{host} is not an address that other machines can dial. Give the public name or "
                 "address, and start the node with --listen to bind another one."
             )
+        if host.count(":") > 1 and not host.startswith("["):
+            raise DeploymentError(f"{host} is not HOST[:PORT]. Put an IPv6 address in brackets.")
         has_port = ":" in host and not host.endswith("]")
         addresses.append(host if has_port else f"{host}:{first_port + node_counts[host]}")
         node_counts[host] += 1
@@ -162,24 +195,31 @@ def _complete_addresses(arguments: Sequence[str], first_port: int) -> list[str]:
 
 def _export_initial_weights(
     source: RunDirectory, step: int | None, run_directory: RunDirectory
-) -> RunConfig:
-    """Return the settings of `source`, with the export as the checkpoint."""
+) -> tuple[RunConfig, list[str]]:
+    """Return the settings of `source` for the export, and the overrides that outrank a run file."""
     from stagewise.deployment.committed_model import open_committed_model
 
     if run_directory.list_credential_names():
         raise DeploymentError(f"{run_directory.path} already holds a run. Use a new directory.")
     checkpoint = run_directory.path.resolve() / "initial-weights"
-    # Left by an earlier call whose settings were refused.
-    shutil.rmtree(checkpoint, ignore_errors=True)
+    if checkpoint.exists():
+        raise DeploymentError(f"{checkpoint} exists. Move it away, or use a new directory.")
+
+    def remove_unused_export() -> None:
+        if not run_directory.list_credential_names():
+            shutil.rmtree(checkpoint, ignore_errors=True)
+
+    click.get_current_context().call_on_close(remove_unused_export)
     with open_committed_model(source, step) as model:
         model.export(checkpoint)
-    config = source.read_config()
+    config = read_current_state(source).resolve_config(source.read_config())
+    config = replace_history(restore_quorum(source, config), ())
     # With the same seed, the new run would repeat the samples of the first steps.
     overrides = [
         f"model.checkpoint={format_value(str(checkpoint))}",
         f"training.seed={config.training.seed + 1}",
     ]
-    return load_config(overrides=overrides, base=config)
+    return load_config(overrides=overrides, base=config), overrides
 
 
 def _print_requirements(config: RunConfig) -> None:

@@ -11,9 +11,10 @@ import click
 from stagewise.cli.formatting import KERNEL_NOTICE, create_console, format_goodput
 from stagewise.cli.options import EXISTING_FILE, override_option
 from stagewise.cli.progress import ProgressDisplay
+from stagewise.deployment.launch_settings import keep_configured_values
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_file import load_config
-from stagewise.deployment.stored_status import read_stored_status
+from stagewise.deployment.stored_status import read_longest_ledger, read_stored_status
 from stagewise.files import write_json
 from stagewise.launcher.summary import Summary, create_summary
 
@@ -74,6 +75,11 @@ def command(
         f"{SHORTHAND_KEYS[name]}={value}" for name, value in shorthands.items() if value is not None
     )
     config = load_config(run_file, preset, overrides, base=existing, is_started=True)
+    if existing:
+        recorded = read_longest_ledger(run_directory)[1].settings
+        config, changes = keep_configured_values(run_directory, recorded, config)
+        for change in changes:
+            click.echo(f"Kept from `stagewise configure`: {change}. To undo it, edit run.toml.")
     # For `module:Class` adversaries. The nodes inherit the path.
     sys.path.append(str(Path.cwd()))
     for signal_number in STOP_SIGNALS:
@@ -81,6 +87,8 @@ def command(
         if signal_number != signal.SIGHUP or signal.getsignal(signal_number) != signal.SIG_IGN:
             signal.signal(signal_number, signal.default_int_handler)
     with LocalCluster(directory, config, attacks) as cluster:
+        if (verification := cluster.config.verification) != config.verification:
+            click.echo(f"For this launch, min_live_workers is {verification.min_live_workers}.")
         is_finished = _follow_progress(cluster)
     click.echo("The nodes have stopped. Computing the summary.")
     summary = create_summary(cluster.run_directory)

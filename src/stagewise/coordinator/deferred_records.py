@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Callable
 
 from stagewise.protocol.records import Record
+from stagewise.protocol.settings import REVISION_KEY
 from stagewise.storage.errors import LeadershipLostError, RecordError
 from stagewise.storage.ledger import Ledger
 
@@ -14,30 +15,39 @@ class DeferredRecords:
 
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
-        self._queue: deque[tuple[Record, Callable[[], bool], asyncio.Future[int]]] = deque()
+        self._queue: deque[tuple[Record, Callable[[], None], asyncio.Future[int]]] = deque()
         self._is_closed = False
 
     def __len__(self) -> int:
         return len(self._queue)
 
-    async def submit_record(self, record: Record, is_withdrawn: Callable[[], bool]) -> int:
+    async def submit_record(
+        self, record: Record, is_withdrawn: Callable[[], bool], base_revision: int | None = None
+    ) -> int:
         """Wait until `record` is confirmed, and return the committed step count before it.
 
-        Raises the errors of `Ledger.append`, and `RecordError` if `is_withdrawn` at its turn.
+        Raises the errors of `Ledger.append`, and `RecordError` if `is_withdrawn` at its turn,
+        or if the settings then have another revision than `base_revision`.
         """
+
+        def check_request() -> None:
+            if is_withdrawn():
+                raise RecordError("the command ended before the change could apply")
+            if base_revision not in (None, self._ledger.state.settings.get(REVISION_KEY)):
+                raise RecordError("another command has changed the settings meanwhile")
+
         if self._is_closed:
             raise LeadershipLostError("the leader's term has ended")
         result = asyncio.get_running_loop().create_future()
-        self._queue.append((record, is_withdrawn, result))
+        self._queue.append((record, check_request, result))
         return await asyncio.shield(result)
 
     async def append_records(self) -> None:
         while self._queue:
-            record, is_withdrawn, result = self._queue[0]
+            record, check_request, result = self._queue[0]
             step_count = self._ledger.state.committed_step_count
             try:
-                if is_withdrawn():
-                    raise RecordError("the command ended before the change could apply")
+                check_request()
                 await self._ledger.append(record)
                 result.set_result(step_count)
             except RecordError as error:

@@ -47,7 +47,7 @@ from stagewise.storage.errors import LeadershipLostError, RecordError
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.log import LocalLog, Log
 from stagewise.storage.machines import Locator
-from stagewise.storage.settings import select_latest_config
+from stagewise.storage.settings import is_change_ignored, select_latest_config
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.peers import (
@@ -137,6 +137,11 @@ class Coordinator:
         reports = [leader.get_stage_report(index) for index in range(len(state.stages))]
         status = create_run_status(state, config, run_state, unix_time, stalls, reports)
         warnings = (*self._ledger.list_conflicts(), *leader.list_faults(), *status.warnings)
+        if is_change_ignored(self._config, state.settings):
+            warnings += (
+                f"the run file of {self._name} has changes to outdated settings, which do not "
+                "apply. Use `stagewise configure`",
+            )
         return replace(
             status,
             warnings=warnings,
@@ -174,7 +179,7 @@ class Coordinator:
             with _convert_ledger_errors():
                 self._leader.check_settings(message.values)
             record = Settings(message.values, applies_retention=True)
-            return _append_between_attempts(self._leader, connection, record)
+            return _append_between_attempts(self._leader, connection, record, message.base_revision)
         if isinstance(message, RequestRollback):
             return self._roll_back_run(self._leader, connection, message.step_count)
         if isinstance(message, AddVerifiers):
@@ -236,12 +241,14 @@ async def _evict_worker(leader: Leader, decision: EvictionDecision) -> Done:
 
 
 async def _append_between_attempts(
-    leader: Leader, connection: Connection, record: Record
+    leader: Leader, connection: Connection, record: Record, base_revision: int | None = None
 ) -> Applied:
     """A command that the operator interrupts closes `connection`, which withdraws `record`."""
     with _convert_ledger_errors():
         return Applied(
-            await leader.deferred_records.submit_record(record, lambda: connection.is_closed)
+            await leader.deferred_records.submit_record(
+                record, lambda: connection.is_closed, base_revision
+            )
         )
 
 

@@ -142,4 +142,4 @@ class RunDirectory:
                 f"{self.path} is not a run directory: it has no {self.run_file.name}. "
                 "Create one with `stagewise local` or `stagewise init`."
             )
-        return read_stored_config(self.run_file)
+        return read_stored_config(self.run_file, self.get_bundle(FIRST_COORDINATOR_NAME).run_file)

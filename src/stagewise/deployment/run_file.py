@@ -19,13 +19,20 @@ from stagewise.deployment.constraints import check_relations
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.settings import SettingError, Settings, convert_settings
 from stagewise.model.errors import CheckpointError
-from stagewise.protocol.settings import STORED_RUN_DEFAULTS, group_sections
+from stagewise.protocol.settings import STORED_RUN_DEFAULTS, flatten_config, group_sections
 
 PRESET_DIRECTORY = Path(__file__).with_name("presets")
 MAX_RUN_FILE_BYTES = 1 << 24
 RUN_FILE_FORMAT_VERSION = 1
 RENAMED_KEYS = {("local", "bfloat16_worker_fraction"): "alternate_kernel_fraction"}
 """The current name of each key that stored run files have under another name."""
+DERIVED_KEY_PREFIXES = (
+    "model.",
+    "training.settings_",
+    "optimizer.learning_rate",
+    "cluster.coordinators",
+    "cluster.verifiers",
+)
 # The default rate suits small models with random weights, and would ruin trained ones.
 CHECKPOINT_DEFAULTS: Settings = {"optimizer": {"learning_rate": 2e-4}}
 
@@ -63,10 +70,19 @@ def load_config(
     return config
 
 
-def read_stored_config(path: Path) -> RunConfig:
-    """Read the run file of an existing run, which an earlier release may have written."""
-    defaults = group_sections(STORED_RUN_DEFAULTS | {"data.reader_version": 1})
-    return convert_settings(_merge_settings(defaults, read_settings(path)))
+def read_stored_config(path: Path, bundle_file: Path | None = None) -> RunConfig:
+    """Read the run file of an existing run, which an earlier release may have written.
+
+    `bundle_file` has the values that `init` derived, in case `path` omits them.
+    """
+    defaults = STORED_RUN_DEFAULTS | {"data.reader_version": 1}
+    if bundle_file is not None and bundle_file.is_file():
+        derived = flatten_config(read_stored_config(bundle_file))
+        prefixes = (*defaults, *DERIVED_KEY_PREFIXES)
+        defaults = {key: value for key, value in derived.items() if key.startswith(prefixes)}
+        if defaults.pop("model.checkpoint") is None:
+            defaults = {key: defaults[key] for key in defaults if not key.startswith("model.")}
+    return convert_settings(_merge_settings(group_sections(defaults), read_settings(path)))
 
 
 def read_settings(path: Path) -> Settings:

@@ -1,5 +1,7 @@
 """Checks an edited run file against the run that it must continue."""
 
+import contextlib
+
 from msgspec.structs import replace
 
 from stagewise.config import RunConfig
@@ -7,13 +9,24 @@ from stagewise.data.errors import DataError
 from stagewise.data.version import check_data_version
 from stagewise.deployment.checkpoint_metadata import resolve_checkpoint
 from stagewise.deployment.constraints import check_continuation
-from stagewise.deployment.control import detect_start
+from stagewise.deployment.control import (
+    STATUS_TIMEOUT_SECONDS,
+    NoLeaderError,
+    call_leader,
+    detect_start,
+)
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
-from stagewise.protocol.settings import get_shared_settings
+from stagewise.protocol.settings import (
+    REVISION_KEY,
+    SettingValues,
+    describe_changes,
+    get_shared_settings,
+)
+from stagewise.protocol.status import GetStatus, RunStatus
 from stagewise.storage.ledger_state import LedgerState
-from stagewise.storage.settings import assign_revision
+from stagewise.storage.settings import assign_revision, identify_settings, is_based_on
 from stagewise.transport.peers import select_members
 
 
@@ -35,7 +48,44 @@ def prepare_update(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
     except (DeploymentError, DataError):
         if detect_start(run_directory):
             raise
-    return assign_revision(config, get_shared_settings(previous))
+    if not describe_changes(get_shared_settings(previous), get_shared_settings(config)):
+        history = previous.training.settings_history
+        return replace_history(assign_revision(config, get_shared_settings(previous)), history)
+    predecessors = [get_shared_settings(previous)]
+    history = previous.training.settings_history or (identify_settings(predecessors[0]),)
+    if recorded := _request_settings(run_directory, previous):
+        check_file_is_current(run_directory, recorded, config)
+        predecessors.append(recorded)
+        history += (identify_settings(recorded),)
+    config = assign_revision(config, *predecessors)
+    history += (identify_settings(get_shared_settings(config)),)
+    return replace_history(config, tuple(dict.fromkeys(history)))
+
+
+def replace_history(config: RunConfig, history: tuple[str, ...]) -> RunConfig:
+    return replace(config, training=replace(config.training, settings_history=history))
+
+
+def check_file_is_current(
+    run_directory: RunDirectory, recorded: SettingValues, config: RunConfig
+) -> None:
+    """Refuse an outdated run file, which would undo the changes that it lacks."""
+    changes = describe_changes(get_shared_settings(config), recorded)
+    if changes and not is_based_on(config, recorded):
+        revision = max(recorded[REVISION_KEY], config.training.settings_revision + 1)
+        raise DeploymentError(
+            f"{run_directory.run_file} is older than the run's settings ({'; '.join(changes)}). "
+            f"Enter the values to keep, and set {REVISION_KEY} = {revision}."
+        )
+
+
+def _request_settings(run_directory: RunDirectory, config: RunConfig) -> SettingValues:
+    """Return the settings in force, or none if no coordinator answers."""
+    if not run_directory.new_run_marker.exists():
+        with contextlib.suppress(NoLeaderError):
+            arguments = (GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS, config)
+            return call_leader(run_directory, *arguments).settings
+    return {}
 
 
 def check_verifier_addition(state: LedgerState, previous_count: int) -> None:

@@ -14,6 +14,7 @@ from stagewise.protocol.status import RunState, RunStatus
 from stagewise.storage.errors import LogDamagedError
 from stagewise.storage.files import read_confirmed_length, read_state
 from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.settings import select_latest_config
 from stagewise.storage.sqlite_log import LedgerFile
 
 
@@ -40,6 +41,7 @@ def read_stored_status(run_directory: RunDirectory) -> RunStatus:
     with open_ledger(run_directory) as ledger:
         state = ledger.state
         uncertainty = ledger.describe_uncertainty() or ledger.describe_copied_sources()
+    config = select_latest_config(state.settings, config)
     if state.length == 0:
         state.apply(Genesis(run_directory.load_any_credentials().run_id, config.model))
     is_finished = state.committed_step_count >= config.training.step_count

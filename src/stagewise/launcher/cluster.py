@@ -34,11 +34,17 @@ from stagewise.deployment.checkpoint_metadata import (
 from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import NoLeaderError, call_leader
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.launch_settings import (
+    find_superseded_values,
+    lower_quorum,
+    read_launch_settings,
+    restore_quorum,
+    write_launch_settings,
+)
 from stagewise.deployment.provisioning import provision_run
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.run_update import check_verifier_addition
+from stagewise.deployment.run_update import check_verifier_addition, replace_history
 from stagewise.deployment.stored_status import read_longest_ledger
-from stagewise.detection.membership import compute_quorum
 from stagewise.file_limit import raise_open_file_limit
 from stagewise.launcher.attackers import extend_attack_plan, read_attack_plan, write_attack_plan
 from stagewise.launcher.messages import NodeExited, NodeSpec, Role
@@ -46,10 +52,10 @@ from stagewise.launcher.resources import lock_run_directory, reserve_addresses
 from stagewise.launcher.supervisor import Supervisor
 from stagewise.launcher.topology import create_node_specs, get_verifier_count
 from stagewise.model.huggingface import check_checkpoint_weights
-from stagewise.protocol.settings import get_shared_settings
+from stagewise.protocol.settings import apply_stored_settings, get_shared_settings
 from stagewise.protocol.status import GetStatus, RunStatus
 from stagewise.storage.files import flush_ledger
-from stagewise.storage.settings import assign_revision
+from stagewise.storage.settings import assign_revision, is_based_on
 
 POLL_INTERVAL_SECONDS = 0.2
 STATUS_TIMEOUT_SECONDS = 10.0
@@ -60,7 +66,13 @@ LOG_TAIL_BYTES = 4096
 def read_existing_config(run_directory: RunDirectory) -> RunConfig | None:
     """Return the configuration of the run to resume, or None if the run has not started."""
     if run_directory.has_ledger():
-        return run_directory.read_config()
+        config, recorded = (
+            run_directory.read_config(),
+            read_longest_ledger(run_directory)[1].settings,
+        )
+        if recorded and not is_based_on(config, recorded):  # A `configure` lost its reply.
+            config = apply_stored_settings(config, recorded)
+        return restore_quorum(run_directory, config)
     is_started = run_directory.list_credential_names() and not run_directory.new_run_marker.exists()
     if is_started or run_directory.bundles_directory.exists():
         raise DeploymentError(
@@ -193,17 +205,11 @@ class LocalCluster:
         )
         worker_count = config.local.workers_per_stage
         scheduling = replace(config.scheduling, min_workers_per_stage=worker_count)
-        # The operator trusts this machine, so it may have one worker for each stage.
-        verification = config.verification
-        if existing and worker_count < existing.local.workers_per_stage:
-            # The workers that no longer start remain members of their stages.
-            quorum = compute_quorum(worker_count, worker_count, verification)
-            verification = replace(verification, min_live_workers=quorum.required_count)
-        if worker_count < verification.min_worker_count:
-            verification = replace(verification, min_live_workers=worker_count)
-        self.config = replace(
-            config, cluster=cluster, scheduling=scheduling, verification=verification
+        launch, self.config = lower_quorum(
+            read_launch_settings(run_directory),
+            replace(config, cluster=cluster, scheduling=scheduling),
         )
+        self.config, superseded = replace_history(self.config, ()), {}
         metadata_location = find_checkpoint_metadata(run_directory, config)
         data_config = replace_checkpoint(config, metadata_location)
         if existing:
@@ -212,13 +218,23 @@ class LocalCluster:
             check_data_version(state.data, Sampler(data_config).version)
             if len(cluster.verifiers) > len(existing.cluster.verifiers):
                 check_verifier_addition(state, len(existing.cluster.verifiers))
-            predecessors = (get_shared_settings(existing), state.settings)
+            predecessors = (get_shared_settings(run_directory.read_config()), state.settings)
+            values = get_shared_settings(config)
+            superseded = {
+                key: value
+                for key, value in find_superseded_values(launch, state.settings).items()
+                if values[key] == state.settings[key]
+            }
             self.config = assign_revision(self.config, *predecessors)
         if existing is None or existing.data != config.data:
             check_data(data_config)
         if existing is None and config.model.checkpoint:
             check_checkpoint_weights(config.model)
         plan = extend_attack_plan(read_attack_plan(run_directory), self._attacks, config)
+        launched = get_shared_settings(self.config)
+        write_launch_settings(
+            run_directory, replace(launch, launched=launched, superseded=superseded)
+        )
         credentials = provision_run(run_directory, self.config)
         store_checkpoint_metadata(run_directory, metadata_location)
         write_attack_plan(run_directory, plan)

@@ -16,7 +16,8 @@ SettingValues = dict[str, Any]
 """Values of built-in types, by `section.key`."""
 
 REVISION_KEY = "training.settings_revision"
-NODE_KEY_PREFIXES = ("model.checkpoint", "data.", "cluster.", "monitoring.", "local.")
+HISTORY_KEY = "training.settings_history"
+NODE_KEY_PREFIXES = (HISTORY_KEY, "model.checkpoint", "data.", "cluster.", "monitoring.", "local.")
 """Paths, addresses and outputs. The ledger has the fingerprint of `[data]`: see `data.version`."""
 FIXED_KEY_PREFIXES = ("model.", "training.seed", "compression.weights")
 """The stored weights, their replicas and the sample IDs in the ledger depend on these keys."""

@@ -142,6 +142,7 @@ class ChangeSettings(Message, frozen=True):
     """Operator to coordinator: record settings of a higher revision. The reply is `Applied`."""
 
     values: SettingValues
+    base_revision: int | None = None
 
 
 class RequestRollback(Message, frozen=True):

@@ -1,7 +1,7 @@
 """Decides between the settings in the ledger and those in a coordinator's run file.
 
-The higher `training.settings_revision` wins, so a coordinator with an old run file cannot undo a
-change when it takes the lead.
+A run file wins only if it has a higher `training.settings_revision`, and descends from the ledger's
+settings. So a coordinator with an outdated file cannot undo a change when it takes the lead.
 """
 
 import msgspec
@@ -17,15 +17,50 @@ from stagewise.protocol.settings import (
     describe_changes,
     flatten_sections,
     get_shared_settings,
+    hash_config,
 )
 from stagewise.storage.errors import RecordError, SettingsConflictError
 
 
 def select_latest_config(recorded: SettingValues, file_config: RunConfig) -> RunConfig:
     """Return the configuration with which a coordinator leads."""
-    if not recorded or file_config.training.settings_revision > recorded[REVISION_KEY]:
+    if not recorded:
+        return file_config
+    is_newer = file_config.training.settings_revision > recorded[REVISION_KEY]
+    if is_newer and is_based_on(file_config, recorded):
         return file_config
     return apply_stored_settings(file_config, recorded)
+
+
+def identify_settings(values: SettingValues) -> str:
+    """Return an item of `training.settings_history`, whichever release stored `values`."""
+    return f"{values[REVISION_KEY]}:{hash_config(apply_stored_settings(RunConfig(), values))}"
+
+
+def is_based_on(file_config: RunConfig, recorded: SettingValues) -> bool:
+    """Return whether the author of `file_config` knew `recorded`.
+
+    A revision that differs from that of the history was entered by the operator, who says so.
+    """
+    history, revision = (
+        file_config.training.settings_history,
+        file_config.training.settings_revision,
+    )
+    if history and history[-1].startswith(f"{revision}:"):
+        return identify_settings(recorded) in history
+    return revision >= recorded[REVISION_KEY]
+
+
+def is_change_ignored(file_config: RunConfig, recorded: SettingValues) -> bool:
+    """Return whether `init` wrote `file_config` without knowing a change that `recorded` has."""
+    history = file_config.training.settings_history
+    return bool(
+        recorded
+        and history
+        and file_config.training.settings_revision >= recorded[REVISION_KEY]
+        and history[-1] == identify_settings(get_shared_settings(file_config))
+        and not is_based_on(file_config, recorded)
+    )
 
 
 def validate_settings(model: ModelConfig, recorded: SettingValues, new: SettingValues) -> None:
@@ -53,6 +88,8 @@ def check_file_settings(
 ) -> None:
     """Raise `SettingsConflictError` unless `file_config` is older, equal or a valid successor."""
     if file_config.training.settings_revision < recorded.get(REVISION_KEY, 0):
+        return
+    if is_change_ignored(file_config, recorded):
         return
     try:
         validate_settings(model, recorded, get_shared_settings(file_config))

@@ -1,0 +1,25 @@
+# Outdated and refused run files changed the settings
+
+Found by independent model testers of histories, of the operator's tools and of the connectors.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A refused or interrupted `configure` rewrote the bundles, and applied later or ended a coordinator | It wrote the files first, in case the reply was lost | It writes them after the ledger has accepted |
+| Repeating a failed `configure` undid another operator's change | The file then had the ledger's revision with other values | The same, and the leader checks the revision on which a queued change is based |
+| Two `init --set` in an outdated directory undid a `configure` | A higher revision won, whatever it descended from | The file lists its ancestors, and applies only if the ledger's settings are among them. `init` refuses at once if a leader answers |
+| The same `local` command undid a `configure` | Its arguments outranked the run's file | `local` ignores a value of an earlier launch that `configure` has replaced, and says so |
+| An edit of `[data]` was reported as in force | The file was compared with itself | It is compared with the bundle, or with the ledger |
+| A second `init` of a short file selected AdamW | Omitted keys meant release 0.3.0 | They come from the bundle |
+| `status` and `--from-run` used a bundle's old settings | They read the file | They read the ledger |
+| Setting a renamed key left both names | The writer did not rename | It does |
+| `init` reverted an edit of `[model]`, and kept the rate of random weights for a new checkpoint | The directory's file was the lowest layer | An edit counts as explicit |
+
+## Rejected
+
+- **Only asking the leader in `init`.** The documented procedure also works while the nodes are down.
+- **One base hash in the file.** After two `init` calls, the ledger may have the first one's settings or the earlier ones.
+- **Ending a coordinator whose file has diverged.** A standby would be lost for another operator's command. It leads with the ledger's settings, and `status` warns.
+
+**Cost.** After a lost reply, the run file is older than the ledger until the command is repeated.
+
+**Tests.** `tests/deployment/test_outdated_settings.py` and `tests/coordinator/test_deferred_records.py`.

@@ -1,0 +1,104 @@
+"""The ledger decides the settings: no outdated, refused or derived value replaces them."""
+
+import shutil
+
+import pytest
+
+from stagewise.deployment.run_directory import RunDirectory
+from tests.cluster import create_overrides, invoke_command, run_command, start_cluster
+from tests.deployment.machines import Machines
+
+RATE_KEY = "optimizer.learning_rate"
+
+
+def edit_run_file(directory, old, new):
+    text = (directory / "run.toml").read_text()
+    assert old in text
+    (directory / "run.toml").write_text(text.replace(old, new))
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with Machines(tmp_path, 1) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"])
+        yield machines
+
+
+@pytest.mark.parametrize("init_count", [1, 2])
+def test_init_of_an_outdated_directory_undoes_no_configure(machines, init_count):
+    colleague = shutil.copytree(machines.operator, machines.root / "colleague")
+    invoke_command("configure", colleague, f"--set={RATE_KEY}=0.001")
+    arguments = "init", machines.operator, "--set"
+    assert "is older than" in invoke_command(*arguments, "training.step_count=9", expected_status=1)
+    machines.kill_nodes("coordinator-0")
+    for index in range(init_count):
+        invoke_command(*arguments, f"training.step_count={10 + index}")
+    shutil.copy(
+        machines.operator / "bundles/coordinator-0/run.toml", machines.root / "coordinator-0"
+    )
+    machines.start_nodes("coordinator-0")
+    status = machines.wait_for_status(lambda status: "do not apply" in str(status["warnings"]))
+    assert status["settings"][RATE_KEY] == 0.001
+    assert "is older than" in invoke_command("configure", machines.operator, expected_status=1)
+
+
+def test_refused_configure_changes_no_bundle(machines):
+    bundle_file = machines.operator / "bundles/coordinator-0/run.toml"
+    expected = bundle_file.read_text()
+    for old, new in [
+        ('weights = "int0.5"', 'weights = "int2"'),
+        ("\nrevision = 0", "\nrevision = 1"),
+    ]:
+        edit_run_file(machines.operator, old, new)
+        invoke_command("configure", machines.operator, expected_status=1)
+        assert bundle_file.read_text() == expected
+        edit_run_file(machines.operator, new, old)
+
+
+def test_repeated_local_keeps_a_configure_and_restores_the_quorum(tmp_path):
+    sizes = {"stage_count": 1, "steps": 1, "workers_per_stage": 1}
+    with start_cluster(tmp_path, overrides=[f"{RATE_KEY}=0.02"], **sizes) as cluster:
+        assert cluster.wait_until_finished().settings["verification.min_live_workers"] == 1
+        invoke_command("configure", tmp_path, f"--set={RATE_KEY}=0.001")
+    overrides = [
+        *create_overrides(**sizes | {"steps": 2, "workers_per_stage": 2}),
+        f"{RATE_KEY}=0.02",
+    ]
+    run_command("local", "--run-dir", tmp_path, *(f"--set={item}" for item in overrides))
+    config = cluster.run_directory.read_config()
+    assert (config.optimizer.learning_rate, config.verification.min_live_workers) == (0.001, "auto")
+
+
+def test_second_init_of_a_short_run_file_keeps_the_defaults(tmp_path):
+    for step_count in (500, 600):
+        (tmp_path / "run.toml").write_text(f"training.step_count = {step_count}\n")
+        invoke_command("init", tmp_path)
+        config = RunDirectory(tmp_path).get_bundle("coordinator-0").read_config()
+        assert (config.optimizer.name, config.training.step_count) == ("muon", step_count)
+
+
+def test_renamed_key_can_be_set(tmp_path):
+    invoke_command("init", tmp_path)
+    edit_run_file(tmp_path, "alternate_kernel_fraction", "bfloat16_worker_fraction")
+    invoke_command("init", tmp_path, "--set=local.alternate_kernel_fraction=0.5")
+    assert RunDirectory(tmp_path).read_config().local.alternate_kernel_fraction == 0.5
+
+
+def test_from_run_uses_the_weights_and_keeps_the_operators_files(tmp_path):
+    first, second, weights = (
+        tmp_path / name for name in ("first", "second", "second/initial-weights")
+    )
+    with start_cluster(first, stage_count=1, steps=1) as cluster:
+        cluster.wait_until_finished()
+    invoke_command("export", first, "-o", weights)
+    invoke_command("init", second, "--from-run", first, "--from-step=7", expected_status=1)
+    other = weights.rename(tmp_path / "other")
+    (second / "run.toml").write_text(f"{RATE_KEY} = 0.0001\n")
+    (tmp_path / "own.toml").write_text(f'model.checkpoint = "{other}"\n')
+    invoke_command("init", second, "--from-run", first, "--run-file", tmp_path / "own.toml")
+    config = RunDirectory(second).read_config()
+    assert (config.model.checkpoint, config.optimizer.learning_rate) == (str(weights), 0.0001)
+    shutil.copy(second / "bundles/coordinator-0/run.toml", second)
+    edit_run_file(second, "rotary_base = 10000.0", "rotary_base = 500000.0")
+    assert "500000" in invoke_command("init", second, expected_status=1)
