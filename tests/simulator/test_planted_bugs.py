@@ -182,7 +182,7 @@ def disable_failover(monkeypatch):
 
 
 def ignore_failed_links(monkeypatch):
-    monkeypatch.setattr(health, "choose_excluded_verifiers", lambda links, candidates: {})
+    monkeypatch.setattr(health, "choose_excluded_verifiers", lambda *arguments: {})
 
 
 @pytest.mark.parametrize(
