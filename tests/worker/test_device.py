@@ -9,6 +9,7 @@ from stagewise.config import ModelConfig
 from stagewise.model.layout import create_layout
 from stagewise.worker.device import create_tested_executor, explain_unusable_gpu
 from stagewise.worker.errors import WorkerError
+from stagewise.worker.memory import estimate_host_bytes
 
 LAYOUT = create_layout(ModelConfig(), 1)
 AMPLE_BYTES = 2**40
@@ -28,6 +29,18 @@ def test_gpu_worker_needs_both_kinds_of_memory(
     monkeypatch.setattr(psutil, "virtual_memory", lambda: SimpleNamespace(available=host_bytes))
     with pytest.raises(WorkerError, match=f"Stage 1 needs .* {expected_location}.*Close other"):
         create_tested_executor(LAYOUT, "cuda")
+
+
+def test_memory_check_respects_the_limit_of_a_container(monkeypatch):
+    monkeypatch.setattr("stagewise.transport.memory._read_cgroup_limits", lambda: [1000])
+    with pytest.raises(WorkerError, match=r"Stage 1 needs .* of system memory"):
+        create_tested_executor(LAYOUT, "cpu")
+
+
+def test_gpu_worker_needs_five_pinned_buffers_of_a_power_of_two():
+    buffer_size, remainder = divmod(estimate_host_bytes(LAYOUT, has_device_memory=True), 5)
+    assert (buffer_size.bit_count(), remainder) == (1, 0)
+    assert buffer_size / 2 < 4 * LAYOUT.parameter_count <= buffer_size
 
 
 @pytest.mark.parametrize(

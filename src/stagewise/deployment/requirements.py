@@ -9,7 +9,7 @@ from typing import NamedTuple
 from stagewise.config import RunConfig
 from stagewise.model.layout import create_layout
 from stagewise.storage.footprint import PROCESS_BYTES, estimate_footprint, estimate_stage_sizes
-from stagewise.worker.memory import HOST_BYTES_PER_PARAMETER, estimate_device_bytes
+from stagewise.worker.memory import estimate_device_bytes, estimate_host_bytes
 
 COMMIT_BYTES_PER_STAGE = 500
 COMMIT_BYTES_PER_WORKER = 3
@@ -74,7 +74,7 @@ def _estimate_stage(
     )
     share = hand_offs / worker_count
     parameter_count = layout.parameter_count
-    worker_memory = PROCESS_BYTES + HOST_BYTES_PER_PARAMETER * parameter_count
+    worker_memory = PROCESS_BYTES + estimate_host_bytes(layout, has_device_memory=True)
     return verifier, Requirements(
         worker_memory,
         4 * parameter_count,

@@ -1,16 +1,18 @@
 """Selects the device, and checks that it fits a stage and computes it correctly."""
 
+import functools
 import os
 import shutil
 
-import psutil
 import torch
 
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import StageLayout
 from stagewise.model.warm_up import warm_up_cpu_kernels
 from stagewise.numerics.devices import set_current_device
+from stagewise.transport.memory import measure_machine_memory, measure_usable_memory
 from stagewise.worker.errors import MEMORY_REMEDY, WorkerError
+from stagewise.worker.health import is_out_of_memory
 from stagewise.worker.memory import estimate_device_bytes, estimate_host_bytes
 from stagewise.worker.self_test import run_self_test
 
@@ -46,10 +48,17 @@ def create_tested_executor(layout: StageLayout, device_name: str = "auto") -> St
     set_current_device(device)
     torch.set_float32_matmul_precision("highest")  # An environment variable can enable TF32.
     _check_memory(layout, device)
-    executor = StageExecutor(layout, device)
-    run_self_test(executor)
-    if not executor.uses_torch:
-        warm_up_cpu_kernels()
+    try:
+        executor = StageExecutor(layout, device)
+        run_self_test(executor)
+        if not executor.uses_torch:
+            warm_up_cpu_kernels()
+    except (RuntimeError, MemoryError, OSError) as error:
+        if not is_out_of_memory(error):
+            raise
+        raise WorkerError(
+            f"Stage {layout.stage_index} needs more memory than is free. {MEMORY_REMEDY}"
+        ) from error
     return executor
 
 
@@ -68,12 +77,19 @@ def _measure_free_bytes(device: torch.device) -> int:
     return torch.cuda.mem_get_info(device)[0]
 
 
+@functools.cache
+def _measure_program_bytes() -> int:
+    """Return the resident bytes before the first stage. A later stage can reuse all others."""
+    return measure_machine_memory()[0]
+
+
 def _check_memory(layout: StageLayout, device: torch.device) -> None:
     checks = []
     if is_cuda := device.type == "cuda":
         checks.append((f"on {device}", estimate_device_bytes(layout), _measure_free_bytes(device)))
     host_bytes = estimate_host_bytes(layout, is_cuda)
-    checks.append(("of system memory", host_bytes, psutil.virtual_memory().available))
+    free_bytes = max(0, measure_usable_memory() - _measure_program_bytes())
+    checks.append(("of system memory", host_bytes, free_bytes))
     for location, required, available in checks:
         if required > available:
             raise WorkerError(

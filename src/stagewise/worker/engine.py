@@ -81,13 +81,16 @@ class Engine:
             MAX_BATCH_SIZE, MAX_BATCH_TOKEN_COUNT // layout.model.sequence_length
         )
         self._executor = executor
+        self.has_device_memory = executor.device.type == "cuda"
         self._replicas = ReplicaStore(self.codecs.replica, executor.device)
-        self._health = DeviceHealth(executor, max_share_size)
+        self._health = DeviceHealth(executor, MAX_SHARE_SIZE)
+        self.estimated_share_size = max_share_size
+        """The microbatches for which the machine had memory when it was last measured."""
         self._attempts: dict[AttemptId, WorkerAttempt] = {}
 
     @property
     def max_share_size(self) -> int:
-        return self._health.max_share_size
+        return min(self._health.max_share_size, self.estimated_share_size)
 
     @property
     def suspends_after_strike(self) -> bool:
@@ -201,7 +204,7 @@ class Engine:
             }
             for attempt in self._attempts.values():
                 attempt.release_if_challenged()
-            self._health.record_attempt()
+            self._health.record_attempt(request.attempt.step)
             executor = self._executor.create_sibling()
             executor.load_weights(self._replicas.get_replica(request.replica_hash))
             executor.begin_attempt(request.attempt.step, request.attempt.number)

@@ -1,8 +1,10 @@
 """Decides what a failed request means: nothing, a smaller share, or the end of the worker."""
 
+import errno
 import logging
 import math
-from collections import defaultdict
+import re
+from collections import defaultdict, deque
 
 import torch
 
@@ -17,15 +19,23 @@ logger = logging.getLogger(__name__)
 MAX_FAILED_ATTEMPT_COUNT = 5
 """An error is persistent if one type of request fails in this many attempts and never succeeds."""
 SHARE_DECREASE_FACTOR = 0.75
-SHARE_RECOVERY_ATTEMPT_COUNT = 1000
-"""One decrease is undone after this many attempts: the shortage may have ended."""
-OUT_OF_MEMORY_PHRASES = ("out of memory", "can't allocate memory", "not enough memory")
-"""PyTorch's allocators for the CPU and for Apple's GPUs raise a plain `RuntimeError`."""
+MIN_RECOVERY_ATTEMPT_COUNT, SHARE_RECOVERY_ATTEMPT_COUNT = 4, 1000
+"""The range of the attempts after which one decrease is undone: the shortage may have ended."""
+RECOVERY_BACKOFF_FACTOR = 16
+"""Applies if an increase ends in another error, which costs the worker a backoff."""
+OUT_OF_MEMORY_PATTERN = re.compile(
+    r"out of memory|can't allocate memory|not enough memory|bad_alloc|ALLOC(ATION)?_FAILED"
+    r"|^could not create a primitive$"
+)
+"""PyTorch's other allocators, oneDNN, cuBLAS and cuDNN raise a plain `RuntimeError`."""
 
 
 def is_out_of_memory(error: Exception) -> bool:
-    has_phrase = any(phrase in str(error) for phrase in OUT_OF_MEMORY_PHRASES)
-    return has_phrase or isinstance(error, MemoryError | torch.OutOfMemoryError)
+    return (
+        isinstance(error, MemoryError | torch.OutOfMemoryError)
+        or (isinstance(error, OSError) and error.errno == errno.ENOMEM)
+        or OUT_OF_MEMORY_PATTERN.search(str(error)) is not None
+    )
 
 
 class DeviceHealth:
@@ -38,20 +48,33 @@ class DeviceHealth:
         self._decrease_attempt: AttemptId | None = None
         self._attempt_count = 0
         """Since `max_share_size` last changed."""
+        self._recovery_attempt_count = MIN_RECOVERY_ATTEMPT_COUNT
+        self._was_increased = False
+        self._recent_steps = deque[int](maxlen=2 * MIN_RECOVERY_ATTEMPT_COUNT)
 
     def test_device(self) -> None:
         """Raise `WorkerError` unless the device computes correctly."""
         try:
-            run_short_self_test(self._executor)
-        except RuntimeError as error:
+            try:
+                run_short_self_test(self._executor)
+            except (WorkerError, RuntimeError):  # The fault may be transient.
+                run_short_self_test(self._executor)
+        except (RuntimeError, MemoryError, OSError) as error:
             if not is_out_of_memory(error):
                 raise self._create_failure(error, DEVICE_REMEDY) from error
 
-    def record_attempt(self) -> None:
+    def record_attempt(self, step: int) -> None:
+        """While `step` does not advance, the limit may be the cause, and an error costs nothing."""
         self._attempt_count += 1
-        if self._attempt_count >= SHARE_RECOVERY_ATTEMPT_COUNT:
+        steps = self._recent_steps
+        is_stalled = len(steps) == steps.maxlen and step <= steps[0]
+        steps.append(step)
+        min_count = MIN_RECOVERY_ATTEMPT_COUNT if is_stalled else self._recovery_attempt_count
+        if self._attempt_count >= min_count:
             size = math.ceil(self.max_share_size / SHARE_DECREASE_FACTOR)
             self.max_share_size, self._attempt_count = min(size, self._initial_share_size), 0
+            self._recovery_attempt_count = max(MIN_RECOVERY_ATTEMPT_COUNT, min_count // 2)
+            self._was_increased = True
 
     def record_success(self, request: Message) -> None:
         self._failed_attempts.pop(type(request), None)
@@ -69,6 +92,10 @@ class DeviceHealth:
         elif attempt is None or attempt != self._decrease_attempt:
             self.max_share_size = int(min(share_size, self.max_share_size) * SHARE_DECREASE_FACTOR)
             self._decrease_attempt, self._attempt_count = attempt, 0
+            if self._was_increased:
+                count = RECOVERY_BACKOFF_FACTOR * self._recovery_attempt_count
+                self._recovery_attempt_count = min(count, SHARE_RECOVERY_ATTEMPT_COUNT)
+            self._was_increased = False
             logger.warning("Out of memory: accepting %d microbatches a step.", self.max_share_size)
 
     def _count_failure(

@@ -25,8 +25,10 @@ def estimate_device_bytes(layout: StageLayout) -> int:
 
 def estimate_host_bytes(layout: StageLayout, has_device_memory: bool) -> int:
     """Return the system memory that is independent of the share."""
-    device_bytes = 0 if has_device_memory else estimate_device_bytes(layout)
-    return HOST_BYTES_PER_PARAMETER * layout.parameter_count + device_bytes
+    if not has_device_memory:
+        return HOST_BYTES_PER_PARAMETER * layout.parameter_count + estimate_device_bytes(layout)
+    # The replica, and each attempt's upload or offloaded sum. PyTorch rounds a pinned buffer up.
+    return (1 + PLANNED_ATTEMPT_COUNT) << (4 * layout.parameter_count - 1).bit_length()
 
 
 def estimate_max_share_size(layout: StageLayout, has_device_memory: bool, usable_bytes: int) -> int:

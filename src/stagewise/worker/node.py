@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping
 
 from stagewise.config import CompressionConfig
 from stagewise.model.layout import StageLayout, create_layout
-from stagewise.protocol.worker import MAX_SHARE_SIZE, Admission
+from stagewise.protocol.worker import MAX_SHARE_SIZE, Admission, ShareLimit
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
 from stagewise.transport.identity import WorkerKey
@@ -23,6 +23,7 @@ from stagewise.worker.session import Session
 from stagewise.worker.status import WorkerProgress
 
 DRAIN_CHECK_SECONDS = 0.5
+MEMORY_CHECK_SECONDS = 5.0
 
 
 async def run_worker(
@@ -49,7 +50,7 @@ async def run_worker(
     drain = drain or asyncio.Event()
     joiner = Joiner(host, invitation, key, name, download_rate, known_verifiers or {})
     engine: Engine | None = None
-    engine_settings: tuple[int, CompressionConfig] | None = None
+    engine_settings: tuple[int, str, str] | None = None
     owner: str | None = None
     while not drain.is_set():
         progress.verifier, progress.activity = None, "connecting to the run"
@@ -62,7 +63,7 @@ async def run_worker(
             progress.verifier = admission.owner
             if on_admission is not None:
                 on_admission(admission)
-            settings = (admission.stage_index, admission.compression)
+            settings = get_engine_settings(admission)
             if engine is not None and settings != engine_settings:
                 # Release the device's memory before the next engine allocates it.
                 engine = None
@@ -75,8 +76,12 @@ async def run_worker(
                 token_count = layout.model.sequence_length
                 host = select_compute_host(host, layout.parameter_count * token_count)
             session = Session(host, connection, engine, progress, compute_rate)
-            owner = await session.run(joiner, admission.owner, drain)
-            del session
+            monitor = asyncio.create_task(_monitor_memory(host, connection, engine))
+            try:
+                owner = await session.run(joiner, admission.owner, drain)
+            finally:
+                monitor.cancel()
+            del session, monitor
         except WorkerError:
             if engine is not None:
                 await save_replica(host, engine)
@@ -86,6 +91,23 @@ async def run_worker(
     if engine is not None:
         progress.activity = "saving the weights"
         await save_replica(host, engine)
+
+
+def get_engine_settings(admission: Admission) -> tuple[int, str, str]:
+    """Return the values whose change needs a new engine. Each upload request names its codec."""
+    return admission.stage_index, admission.compression.hand_off, admission.compression.weights
+
+
+async def _monitor_memory(host: Host, connection: Connection, engine: Engine) -> None:
+    """Follow other programs' memory use. The kernel's OOM killer gives no error first."""
+    while True:
+        await asyncio.sleep(MEMORY_CHECK_SECONDS)
+        previous_size = engine.max_share_size
+        engine.estimated_share_size = estimate_max_share_size(
+            engine.codecs.layout, engine.has_device_memory, host.measure_usable_memory()
+        )
+        if engine.max_share_size != previous_size:
+            connection.notify(ShareLimit(engine.max_share_size))
 
 
 async def _create_engine(

@@ -24,7 +24,7 @@ async def load_cached_replica(host: Host, engine: Engine) -> None:
                 content = await host.disk.read_file(f"{CACHE_DIRECTORY}/{replica_hash}")
                 chunk = WeightsChunk(replica_hash, 0, content or b"")
                 await host.run_blocking(engine.execute_batch, [chunk])
-    except (OSError, RequestError) as error:
+    except (OSError, MemoryError, RuntimeError, RequestError) as error:
         logger.warning("Cannot use the saved weights, so they are downloaded: %s", error)
 
 
@@ -35,5 +35,5 @@ async def save_replica(host: Host, engine: Engine) -> None:
             names = await host.disk.list_files(CACHE_DIRECTORY)
             await host.disk.delete_files([f"{CACHE_DIRECTORY}/{name}" for name in names])
             await host.disk.write_files({f"{CACHE_DIRECTORY}/{replica_hash}": content})
-    except (OSError, RuntimeError) as error:
+    except (OSError, MemoryError, RuntimeError) as error:
         logger.warning("Cannot save the weights, so the next start downloads them: %s", error)

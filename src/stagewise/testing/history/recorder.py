@@ -8,7 +8,7 @@ from blake3 import blake3
 
 from stagewise.codecs.residual import ResidualCodec
 from stagewise.codecs.stage import StageCodecs
-from stagewise.config import CompressionConfig, RunConfig
+from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
 from stagewise.detection.state import decode_state
 from stagewise.model.layout import StageLayout, create_layout
@@ -48,6 +48,7 @@ from stagewise.testing.history.events import (
 )
 from stagewise.testing.history.tap import TappedMessage
 from stagewise.verifier import hosting
+from stagewise.worker.node import get_engine_settings
 
 Task = Forward | Backward | TakeOver | Upload | ChallengeUpload | Audit
 
@@ -61,7 +62,7 @@ class MessageRecorder:
         self._tasks: dict[tuple[int, int], Task] = {}
         self._committed_step_count = 0
         self._residual_codec: ResidualCodec | None = None
-        self._settings: tuple[int, CompressionConfig] | None = None
+        self._settings: tuple[int, str, str] | None = None
         write_event(ProcessStarted(node=name))
 
     def record_message(self, tapped: TappedMessage) -> None:
@@ -83,7 +84,7 @@ class MessageRecorder:
             self._residual_codec = StageCodecs(layout, message.compression).residual
             previous, is_evicted = self._settings, message.eviction is not None
             if message.owner == verifier:
-                self._settings = (message.stage_index, message.compression)
+                self._settings = get_engine_settings(message)
             return Joined(
                 message.worker_id, is_evicted, self._settings != previous, node=self._name
             )

@@ -1,0 +1,36 @@
+"""A running worker follows changes of its machine and of the run's settings."""
+
+from stagewise.config import CompressionConfig, ModelConfig
+from stagewise.protocol.worker import Admission
+from stagewise.testing.simulator.machine import FakeHost
+from stagewise.worker.node import get_engine_settings
+from tests.testing.harness_runs import create_harness
+
+
+def test_only_the_upload_codec_can_change_without_a_new_download():
+    def get_settings(**fields):
+        compression = CompressionConfig(**fields)
+        return get_engine_settings(Admission(0, 0, "", {}, ModelConfig(), compression, None))
+
+    assert get_settings(weight_gradient="int8") == get_settings()
+    assert get_settings() not in (get_settings(weights="float32"), get_settings(hand_off="float32"))
+
+
+def test_share_limit_follows_the_free_memory_of_the_machine(monkeypatch):
+    overrides = ("model.stage_count=1", "model.layer_count=1", "local.workers_per_stage=3")
+    monkeypatch.setattr("stagewise.worker.node.MEMORY_CHECK_SECONDS", 0.5)
+    with create_harness(*overrides) as harness:
+        harness.run_steps(1)
+        machines = [worker.machine for worker in harness.cluster.workers]
+        measure_memory = FakeHost.measure_usable_memory
+        monkeypatch.setattr(
+            FakeHost,
+            "measure_usable_memory",
+            lambda host: 0 if host._machine in machines else measure_memory(host),
+        )
+        harness.run_steps(100, max_refusal_count=1)
+        assert "no memory" in str(harness.totals.refusal_causes)
+        machines.clear()
+        step_count = harness.totals.step_count + 2
+        harness.run_steps(step_count)
+        assert harness.totals.step_count == step_count
