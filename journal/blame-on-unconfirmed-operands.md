@@ -43,6 +43,9 @@ model tester of the audits then had an ally zero one microbatch. Nearly every la
 microbatches, so 12 noise uploads gave one strike, although a forgery that passed would have been committed. Such results
 are now confirmed by a quorum.
 
+Postponed uploads exposed an older mistake, which the simulator found: a route kept each worker that any round had named,
+even if its redone upload then failed, so it disagreed with the commit's contributors.
+
 Rejected without building: withdrawing a strike afterwards, which the ledger and the worker's self-test would have
 to undo; and giving strikes only in shadow shares, which an intermittent attacker always passes.
 

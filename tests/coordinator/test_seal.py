@@ -81,3 +81,10 @@ def test_only_flags_on_remaining_workers_use_up_retries():
     )
     assert requeued == {100: 1, 101: 3, 103: 0}
     assert dropped == (102,)
+
+
+def test_route_omits_a_worker_whose_redone_upload_was_replaced():
+    seal = AttemptSeal(MICROBATCH_COUNT, create_reports())
+    for uploader_id in (17, 18):
+        seal.apply_round(create_round(1, added_workers={0: [10, uploader_id]}))
+    assert seal.routes[0][1].workers == (10, 18)

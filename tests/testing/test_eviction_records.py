@@ -125,8 +125,10 @@ def test_held_out_loss_of_an_evicted_auditor_is_measured_again(monkeypatch):
             "stagewise.verifier.attempt.held_out.HeldOutAudit.repeat_audits", skip_audits
         )
         harness.call_coordinator(EvictWorker(auditor_ids[0], "a test"))
+        harness.run_until(lambda: harness.totals.attempt_count > 3)
+        assert harness.totals.state.validations == []
         harness.run_steps(5)
-    assert [item.step_count for item in harness.totals.state.validations] == [4]
+    assert len(harness.totals.state.validations) == 1
 
 
 async def skip_audits(*arguments):

@@ -188,7 +188,7 @@ class SingleZeroActivation:
 def test_correct_results_of_a_refuted_ally_cancel_no_strike():
     overrides = ("model.stage_count=2", "model.layer_count=2", "local.workers_per_stage=9")
     with create_harness(*overrides, "training.microbatch_count=192") as harness:
-        forgers = "noise,target=weight_gradient,reviewer=honest,stage=1,count=2"
+        forgers = "upload_poisoning,mode=noise,max_count=1,reviewer=honest,stage=1,count=2"
         harness.add_attacks([f"{__name__}:SingleZeroActivation,stage=0", forgers])
         harness.run_steps(1)
     assert len(harness.totals.state.worker_records) == 3

@@ -22,6 +22,7 @@ class AttemptSeal:
         self._flags = {
             index: worker for report in reports for index, worker in report.flags.items()
         }
+        self._flow_hops = [report.hops for report in reports]
         self._removed_counts = Counter[int]()
         for stage_index, report in enumerate(reports):
             self._removed_counts[stage_index] += len(report.flags) + report.unflagged_drop_count
@@ -51,10 +52,10 @@ class AttemptSeal:
                 self._remove_microbatch(index, stage_index)
             for index, added in report.added_workers.items():
                 if (route := self.routes.get(index)) is not None:
-                    workers = tuple(dict.fromkeys((*route[stage_index].workers, *added)))
-                    route[stage_index] = msgspec.structs.replace(
-                        route[stage_index], workers=workers
-                    )
+                    # A worker of an earlier round has no bytes in the step if its upload failed.
+                    hop = self._flow_hops[stage_index][index]
+                    workers = tuple(dict.fromkeys((*hop.workers, *added)))
+                    route[stage_index] = msgspec.structs.replace(hop, workers=workers)
 
     def excuse_violations(self, microbatches: Iterable[int]) -> None:
         """The flags of `microbatches` are a worker's fault, and use up no retry."""
