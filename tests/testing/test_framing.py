@@ -185,10 +185,20 @@ class SingleZeroActivation:
         return output
 
 
+class SingleNegatedUpload:
+    """Negates its first weight gradient."""
+
+    reviewer, sign = "honest", -1
+
+    def corrupt_weight_gradient(self, gradients, context):
+        sign, self.sign = self.sign, 1
+        return {name: sign * gradient for name, gradient in gradients.items()}
+
+
 def test_correct_results_of_a_refuted_ally_cancel_no_strike():
     overrides = ("model.stage_count=2", "model.layer_count=2", "local.workers_per_stage=9")
     with create_harness(*overrides, "training.microbatch_count=192") as harness:
-        forgers = "upload_poisoning,mode=noise,max_count=1,reviewer=honest,stage=1,count=2"
+        forgers = f"{__name__}:SingleNegatedUpload,stage=1,count=2"
         harness.add_attacks([f"{__name__}:SingleZeroActivation,stage=0", forgers])
         harness.run_steps(1)
     assert len(harness.totals.state.worker_records) == 3
