@@ -4,6 +4,7 @@ import asyncio
 import functools
 import logging
 import math
+import os
 import signal
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -128,7 +129,13 @@ def command(
             raise SystemExit(EXIT_EVICTED) from None
         except WorkerError as error:
             raise click.ClickException(escape_text(str(error))) from error
-    click.echo(f"Left the run. {progress.accepted_count:,} of your microbatches were committed.")
+    click.echo(_describe_departure(progress))
+
+
+def _describe_departure(progress: WorkerProgress) -> str:
+    if progress.step is None:  # No verifier has reported the worker's total.
+        return "Left the run."
+    return f"Left the run. {progress.accepted_count:,} of your microbatches were committed."
 
 
 def _select_device_name(requested_name: str) -> str:
@@ -160,10 +167,13 @@ async def _run_with_display(
     """The first stop signal drains the worker, and the second ends it at once."""
     loop, progress, drain = asyncio.get_running_loop(), WorkerProgress(), asyncio.Event()
     node = asyncio.ensure_future(run_node(progress=progress, drain=drain))
+    display = asyncio.create_task(display_progress(console, progress))
 
     def stop_node() -> None:
         if drain.is_set():
-            node.cancel()
+            console.show_cursor()
+            click.echo("\n" * console.is_terminal + _describe_departure(progress))
+            os._exit(0)  # A normal exit would wait for the thread of the running computation.
         else:
             console.print("Finishing the current work. Press Ctrl-C again to leave at once.")
             drain.set()
@@ -171,10 +181,8 @@ async def _run_with_display(
     # `loop.add_signal_handler` does not exist on Windows.
     for signal_number in STOP_SIGNALS:
         signal.signal(signal_number, lambda *_: loop.call_soon_threadsafe(stop_node))
-    display = asyncio.create_task(display_progress(console, progress))
     await asyncio.wait([node])
     display.cancel()
     await asyncio.wait([display])
-    if not node.cancelled():
-        node.result()
+    node.result()
     return progress

@@ -79,6 +79,8 @@ def open_identity(state_directory: Path) -> Iterator[WorkerKey]:
     try:
         with filelock.FileLock(state_directory / "lock", blocking=False):
             if not key_file.exists():
+                # The file tells the verifiers that they have enrolled the key.
+                (state_directory / VERIFIERS_FILE_NAME).unlink(missing_ok=True)
                 WorkerKey.generate().save(key_file)
             yield WorkerKey.load(key_file)
     except filelock.Timeout:
@@ -87,4 +89,6 @@ def open_identity(state_directory: Path) -> Iterator[WorkerKey]:
             "and state directory."
         ) from None
     except CredentialsError as error:
-        raise DeploymentError(f"{error}. Restore the file, or ask for a new invitation.") from error
+        raise DeploymentError(
+            f"{error}. Restore the file, or delete it and ask for a new invitation."
+        ) from error
