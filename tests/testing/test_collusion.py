@@ -112,7 +112,7 @@ def test_eviction_of_departed_workers_ends_the_stall():
     with create_harness(*NINE_WORKERS) as harness:
         harness.run_steps(3)
         kill_workers(departed := list_honest_workers(harness)[2:])
-        assert_stalled(harness, "evict those that will not return")
+        assert_stalled(harness, "Restart or add workers, or lower verification.min_live_workers")
         for worker_id in get_worker_ids(harness, departed[:4]):
             harness.call_coordinator(EvictWorker(worker_id, "departed"))
         assert_commits(harness)

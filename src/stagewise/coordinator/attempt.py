@@ -311,6 +311,9 @@ class Attempt:
                     return Stall(stage_index, cause)
         return self.refusal
 
+    def describe_wait(self) -> Stall:
+        return self._caller.describe_wait(asyncio.get_running_loop().time() - self.start_time)
+
     async def _record_evictions(
         self, reports: Iterable[FlowReport | ReduceReport | Settled | Aborted]
     ) -> None:

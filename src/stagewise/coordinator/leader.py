@@ -48,6 +48,8 @@ FREE_REFUSAL_COUNT = 20
 MAX_REFUSAL_DELAY_SECONDS = 2.0
 # Of the even spacing of attempts. Below 1, so that the spacing itself never sets the pace.
 MIN_SPACING_FRACTION = 0.8
+# An attempt that is overdue by this much is a stall, even if no rule knows the cause.
+UNEXPLAINED_STALL_SECONDS = 10.0
 
 
 class Leader:
@@ -72,6 +74,7 @@ class Leader:
         self._registry = WorkerRegistry(ledger, host.random, self._list_stage_reports)
         self._refusal_count = 0
         self._retry_time = 0.0
+        self._attempt_end_time = asyncio.get_running_loop().time()
         self._window = AttemptWindow(self._record_attempt_end)
         # Reports from before the last refusal or assignment say nothing about the next attempt.
         self._required_ledger_length = ledger.state.length
@@ -109,6 +112,10 @@ class Leader:
             # It comes first, because no stage can move or be served without the ledger.
             stalls.insert(0, Stall(None, self._ledger.stall_cause))
         stall = (oldest.find_stall() if oldest else None) or self._refusal
+        if oldest and now > oldest.start_time + allowed_seconds + UNEXPLAINED_STALL_SECONDS:
+            stall = stall or oldest.describe_wait()
+        elif not oldest and now > self._attempt_end_time + UNEXPLAINED_STALL_SECONDS:
+            stall = stall or self._find_lagging_owner(self._required_ledger_length)
         return stalls or ([stall] if stall else [])
 
     def list_faults(self) -> list[str]:
@@ -151,10 +158,10 @@ class Leader:
 
     def _record_attempt_end(self, refusal: Stall | None) -> None:
         self._refusal, self._refusal_count = refusal, self._refusal_count + 1 if refusal else 0
+        now = self._attempt_end_time = asyncio.get_running_loop().time()
         if refusal is not None:
             self._required_ledger_length = self._ledger.state.length
             delay_seconds = max(0, self._refusal_count - FREE_REFUSAL_COUNT) * POLL_SECONDS
-            now = asyncio.get_running_loop().time()
             self._retry_time = now + min(delay_seconds, MAX_REFUSAL_DELAY_SECONDS)
         self._health.notify()
 
@@ -274,11 +281,14 @@ class Leader:
         )
 
     def _has_current_reports(self, ledger_length: int) -> bool:
-        return all(
-            (report := self._health.get_report(placement.owner)) is not None
-            and report.ledger_length >= ledger_length
-            for placement in self._ledger.state.placements
-        )
+        return self._find_lagging_owner(ledger_length) is None
+
+    def _find_lagging_owner(self, ledger_length: int) -> Stall | None:
+        for index, placement in enumerate(self._ledger.state.placements):
+            report = self._health.get_report(placement.owner)
+            if report is None or report.ledger_length < ledger_length:
+                return Stall(index, f"its verifier, {placement.owner}, lacks recent ledger records")
+        return None
 
     def _list_stage_reports(self) -> list[StageReport | None]:
         return list(map(self.get_stage_report, range(self._config.model.stage_count)))

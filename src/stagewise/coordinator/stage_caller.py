@@ -6,11 +6,20 @@ from typing import Any
 
 from stagewise.coordinator.health import HealthMonitor
 from stagewise.protocol.base import RequestError
+from stagewise.protocol.paths import AuditPaths
 from stagewise.protocol.records import Placement
 from stagewise.protocol.status import Stall
-from stagewise.protocol.trusted import StageMessage
+from stagewise.protocol.trusted import Abort, Plan, Prepare, Reduce, StageMessage
 from stagewise.transport.connection import Reply
 from stagewise.transport.peers import Peers
+
+AWAITED_WORK = {
+    Plan: "the forward and backward passes",
+    Reduce: "the uploads and audits",
+    AuditPaths: "the audits of hand-offs",
+    Prepare: "the storage of the step",
+    Abort: "the audits of a refusal",
+}
 
 
 class AttemptRefusedError(Exception):
@@ -63,6 +72,16 @@ class StageCaller:
                 return default
 
         return await asyncio.gather(*map(call_stage, requests))
+
+    def describe_wait(self, age_seconds: float) -> Stall:
+        """Return the stall of an attempt that has been open for `age_seconds`."""
+        cause = f"the oldest attempt has been open for {age_seconds:.0f} s, and waits for "
+        if not (indices := sorted(self.pending_requests)):
+            return Stall(None, cause + "the coordinator's data or ledger")
+        cause += AWAITED_WORK.get(type(self.pending_requests[indices[0]]), "a verifier's reply")
+        if len(indices) == 1:
+            return Stall(indices[0], cause)
+        return Stall(None, f"{cause} at stages {', '.join(map(str, indices))}")
 
     async def _call_stage(self, request: StageMessage, reply_type: type[Reply]) -> Reply:
         owner = self._placements[request.stage_index].owner

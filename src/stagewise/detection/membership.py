@@ -28,13 +28,10 @@ class Quorum(NamedTuple):
 
     def describe_shortage(self, worker_count: int, state: str) -> str:
         """Return the cause of a stall in which only `worker_count` workers are in `state`."""
-        repairs = ["Restart or add workers"]
-        if worker_count > 1 and self.required_count == _compute_size(self.member_count):
-            repairs.append("evict those that will not return")
-        repairs.append("lower verification.min_live_workers if you trust the remaining ones")
         return (
             f"too few workers to check each other: {worker_count} of {self.member_count} members "
-            f"{state}, and a step needs {self.required_count}. {', or '.join(repairs)}"
+            f"{state}, and a step needs {self.required_count}. Restart or add workers, or lower "
+            "verification.min_live_workers if you trust the remaining ones"
         )
 
 
