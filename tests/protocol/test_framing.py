@@ -18,7 +18,7 @@ from stagewise.protocol.framing import (
     encode_frame_parts,
 )
 from stagewise.protocol.parts import MIN_SHARED_BYTES
-from stagewise.protocol.rate import TLS_RECORD_BYTES
+from stagewise.protocol.rate import TLS_RECORD_BYTES, RateEstimator
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.trusted import Direction, HandOff
 from stagewise.protocol.worker import LinkSample, Tensors, WeightsDelta
@@ -99,6 +99,13 @@ def test_short_frames_show_a_slower_link_before_the_next_long_frame():
     for _ in range(5):
         receive_frame(200_000, 1e6)
     assert [round(receive_frame(8000, 1e5)) for _ in range(3)] == [10**6, 10**6, 10**5]
+
+
+def test_rate_estimate_recovers_without_another_long_frame():
+    estimator = RateEstimator()
+    for size, bytes_per_second in [(200_000, 5e5)] * 5 + [(32_768, 4e6)] * 16:
+        estimator.add_sample(size, size / bytes_per_second)
+    assert estimator.bytes_per_second == pytest.approx(4e6)
 
 
 def test_frames_within_one_tls_record_do_not_raise_the_rate_estimate():

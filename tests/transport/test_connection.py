@@ -15,7 +15,7 @@ from stagewise.protocol.framing import (
     encode_control_frame,
     encode_frame,
 )
-from stagewise.protocol.worker import Hello, LinkSample, MeasureLink, Tensors
+from stagewise.protocol.worker import Hello, LinkSample, MeasureLink, Ready, Tensors
 from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.transport.connection import Connection
 
@@ -128,14 +128,18 @@ def create_raw_frame(body):
         (b"GET / HTTP/1.1\r\n", "unknown frame kind"),
         (create_raw_frame(b"\xc1"), "malformed message"),
         (create_raw_frame(b"\x92\xa5Hello\xa1x"), "malformed message"),
-        (create_raw_frame(b"\x93\xa5Hello\x01" + b"\x91" * 60000 + b"\x00"), "nested too deeply"),
+        (create_raw_frame(b"\x93\xa5Hello\x01" + b"\x91" * 8000 + b"\x00"), "nested too deeply"),
         (create_raw_frame(b"\x92\xa7Tensors\xdd\xff\xff\xff\xff"), "malformed message"),
         (encode_frame(FrameKind.REQUEST, 1, Hello(1)) * 2, "request ID 1 is a duplicate"),
         (encode_frame(FrameKind.REPLY, 1, LinkSample(b"")) * 2, "reply ID 1 is a duplicate"),
         (encode_frame(FrameKind.REPLY, 1, Done()), "has type Done, expected LinkSample"),
         (encode_frame(FrameKind.REQUEST, 1, MeasureLink(1)), "Invalid value 'MeasureLink'"),
         (encode_frame(FrameKind.REPLY, 1, Tensors([b""] * 1025)), "length <= 1024"),
-        (KEEPALIVE * 100_001, "more than 100000 frames"),
+        (KEEPALIVE * 101, "unsolicited frames a second"),
+        (HEADER.pack(8193, FrameKind.NOTIFICATION, 0), "exceeds the limit of 8192"),
+        (HEADER.pack(8193, FrameKind.KEEPALIVE, 0), "exceeds the limit of 8192"),
+        (HEADER.pack(60_000, FrameKind.REPLY, 2), "matches no request"),
+        (encode_frame(FrameKind.REPLY, 1, Ready([""] * 65, None, 0)), "length <= 64"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )
@@ -173,6 +177,27 @@ async def test_pending_handlers_are_bounded(max_frame_bytes, limit):
 
 
 @in_virtual_time
+async def test_reply_above_the_requested_size_is_refused_at_its_header():
+    peer = ScriptedPeer()
+    peer.connection.call(MeasureLink(10), LinkSample, max_reply_bytes=100)
+    peer.connection.receive_bytes(HEADER.pack(101, FrameKind.REPLY, 1))
+    assert "exceeds the limit of 100" in peer.get_refusal()
+
+
+@in_virtual_time
+async def test_replies_to_unread_requests_do_not_grow_the_send_queue():
+    peer = ScriptedPeer()
+    peer.is_reading = False
+    for call_id in range(1, 100):
+        peer.connection.call(LinkSample(bytes(100_000)), Done)
+        peer.send(FrameKind.REPLY, call_id, Done())
+    assert "precedes the delivery" in peer.get_refusal()
+    assert len(peer.output) < 1_200_000
+    peer.connection.abort("replaced")
+    assert peer.is_aborted
+
+
+@in_virtual_time
 async def test_send_queue_is_bounded():
     peer = ScriptedPeer(max_frame_bytes=5000)
     peer.is_reading = False
@@ -199,7 +224,8 @@ async def test_only_a_peer_without_progress_times_out(max_frame_bytes, is_readin
     peer = ScriptedPeer(max_frame_bytes)
     peer.is_reading = is_reading
     if chunk != KEEPALIVE:
-        peer.connection.receive_bytes(HEADER.pack(2**20, FrameKind.REQUEST, 1))
+        peer.connection.call(MeasureLink(2**20), LinkSample)
+        peer.connection.receive_bytes(HEADER.pack(2**20, FrameKind.REPLY, 1))
     for _ in range(200):
         peer.connection.receive_bytes(chunk)
         await asyncio.sleep(1)

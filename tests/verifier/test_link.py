@@ -33,7 +33,7 @@ class RecordedLink(WorkerLink):
         )
         self.sent_messages, self._replies = [], []
 
-    def _call(self, message, reply_type):
+    def _call(self, message, reply_type, max_reply_bytes):
         self.sent_messages.append(message)
         self._replies.append(asyncio.get_running_loop().create_future())
         return self._replies[-1]

@@ -11,7 +11,7 @@ import mmap
 import operator
 import pkgutil
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import msgspec
 
@@ -107,11 +107,15 @@ class FrameParser:
     """Splits a byte stream into frames, and times their arrival.
 
     A header allocates at most `MAX_PREALLOCATED_BYTES`. A longer frame gets pages as it arrives.
-    `max_frame_bytes` may change between two frames of one chunk.
+    `max_frame_bytes` may change between two frames of one chunk. `check_header` gets the size, kind
+    and call ID of a frame before its body is stored, and can raise `FrameError`.
     """
 
-    def __init__(self, max_frame_bytes: int) -> None:
+    def __init__(
+        self, max_frame_bytes: int, check_header: Callable[[int, int, int], None] | None = None
+    ) -> None:
         self.max_frame_bytes = max_frame_bytes
+        self._check_header = check_header
         self._partial: bytearray | mmap.mmap = bytearray()
         self._unfilled = memoryview(b"")
         """The end of `_partial` that has not arrived."""
@@ -163,6 +167,10 @@ class FrameParser:
         """Return the sender's rate, or None before the first large frame."""
         return self._rate_estimator.bytes_per_second
 
+    def discard_rate_samples(self) -> None:
+        """Let the next large frame replace the estimate."""
+        self._rate_estimator.discard_samples()
+
     def _begin_frame(self, prefix: memoryview, size: int) -> None:
         """Keep the `prefix` of a frame, or of a header, of `size` bytes."""
         self._partial = _allocate_frame(size)
@@ -175,4 +183,6 @@ class FrameParser:
             raise FrameError(f"unknown frame kind {kind}")
         if size > self.max_frame_bytes:
             raise FrameError(f"frame of {size} bytes exceeds the limit of {self.max_frame_bytes}")
+        if self._check_header is not None:
+            self._check_header(size, kind, call_id)
         return size, kind, call_id

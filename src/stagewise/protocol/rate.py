@@ -13,6 +13,8 @@ _LONG_SAMPLE_COUNT = 5
 # If this many frames in a row are slower than the estimate by this ratio, the link has changed.
 _DECLINE_SAMPLE_COUNT, _DECLINE_RATIO = 3, 1.5
 _LONG_FRAME_BYTES = 96 * 1024
+# Long frames lose their precedence to `_RATE_SAMPLE_COUNT` later ones that are this much faster.
+_RECOVERY_RATIO = 1.05
 
 
 class RateEstimator:
@@ -38,6 +40,8 @@ class RateEstimator:
             self._record_samples.append(sample)
         if byte_count >= _LONG_FRAME_BYTES:
             self._long_samples.append(sample)
+        elif byte_count >= TLS_RECORD_BYTES and self._are_long_samples_outdated():
+            self._long_samples.clear()
         samples = self._long_samples or self._record_samples or self._rate_samples
         if samples[-1] is sample:
             self._trimmed_rate = _compute_trimmed_rate(samples)
@@ -45,6 +49,19 @@ class RateEstimator:
         if all(size * _DECLINE_RATIO < estimate * duration for size, duration in recent):
             estimate = max(size / duration for size, duration in recent)
         self.bytes_per_second = estimate
+
+    def discard_samples(self) -> None:
+        """Keep `bytes_per_second` only until the next sample."""
+        for samples in (self._rate_samples, self._record_samples, self._long_samples):
+            samples.clear()
+
+    def _are_long_samples_outdated(self) -> bool:
+        """Requests are sized from the estimate, so a low one prevents the next long frame."""
+        return (
+            bool(self._long_samples)
+            and all(size < _LONG_FRAME_BYTES for size, _ in self._record_samples)
+            and _compute_trimmed_rate(self._record_samples) > _RECOVERY_RATIO * self._trimmed_rate
+        )
 
 
 def _compute_trimmed_rate(samples: Iterable[tuple[int, float]]) -> float:

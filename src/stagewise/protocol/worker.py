@@ -20,11 +20,13 @@ MAX_RECEIPT_BYTES = 128
 MAX_DOWNLOAD_RATE = 2**31 - 1
 MAX_OWNER_WAIT_SECONDS = 1.0
 MAX_PAYLOAD_COUNT = 1024
+MAX_REPLICA_COUNT = 64
 MAX_TASK_SIZE = 32
 """The microbatches in one `Forward` or `Backward`."""
 MAX_SHARE_SIZE = 2**31 - 1
 ShareSize = Annotated[int, msgspec.Meta(gt=0, le=MAX_SHARE_SIZE)]
 PERTURBATION_SIGNS = (1, -1)
+DUPLICATE_KEY_REASON = "the same worker key connected again"
 
 
 def create_join_statement(verifier: str, nonce: bytes) -> bytes:
@@ -80,7 +82,7 @@ class Admission(Message, frozen=True):
 class Ready(Message, frozen=True):
     """The worker accepts requests. It declares the weights that it already has."""
 
-    replica_hashes: list[str]
+    replica_hashes: Annotated[list[str], msgspec.Meta(max_length=MAX_REPLICA_COUNT)]
     """The newest first."""
     download_hash: str | None
     """The replica of an interrupted download, of which the worker has `download_size` bytes."""
@@ -122,6 +124,8 @@ class MeasureLink(Message, frozen=True):
     """Request a `LinkSample` of `size` bytes, from which the verifier estimates the uplink."""
 
     size: int
+    padding: bytes = b""
+    """A sample of the downlink."""
 
 
 class LinkSample(Message, frozen=True):

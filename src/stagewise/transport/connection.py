@@ -26,6 +26,7 @@ from stagewise.protocol.framing import (
 )
 from stagewise.protocol.parts import Buffer
 from stagewise.transport.link import ClosedTransport
+from stagewise.transport.token_bucket import TokenBucket
 
 Reply = TypeVar("Reply", bound=Message)
 Handler = Callable[[Message], Message | Awaitable[Message | None] | None]
@@ -36,6 +37,11 @@ MAX_PENDING_CALLS = 65536
 # The send queue holds one step's hand-offs, at the peer's frame limit.
 MAX_QUEUED_FRAMES = 512
 MAX_QUEUED_BYTES = 2**32
+# The limits of the frames other than replies, for a peer without a certificate.
+MAX_UNSOLICITED_FRAME_BYTES = 8192
+MAX_UNSOLICITED_BURST_COUNT, MAX_UNSOLICITED_FRAMES_PER_SECOND = 100, 20
+# The stream counts its queue after encryption, and in whole writes.
+QUEUE_OVERHEAD_RATIO, QUEUE_OVERHEAD_BYTES = 2, 2**20
 
 # Timeouts count ticks, not seconds, so a pause of this process does not expire its connections.
 TICK_SECONDS = 5.0
@@ -48,16 +54,23 @@ class Limits(NamedTuple):
     """What one class of peers may consume."""
 
     pending_handler_count: int
-    frames_per_tick: float
     linger_seconds: float
     """How long a closed connection may take to deliver its queue and the reason."""
 
 
-ANONYMOUS_LIMITS = Limits(pending_handler_count=4, frames_per_tick=100, linger_seconds=1.0)
-WORKER_LIMITS = Limits(pending_handler_count=64, frames_per_tick=100_000, linger_seconds=10.0)
-TRUSTED_LIMITS = Limits(MAX_PENDING_CALLS, frames_per_tick=float("inf"), linger_seconds=10.0)
+ANONYMOUS_LIMITS = Limits(pending_handler_count=4, linger_seconds=1.0)
+WORKER_LIMITS = Limits(pending_handler_count=64, linger_seconds=10.0)
+TRUSTED_LIMITS = Limits(MAX_PENDING_CALLS, linger_seconds=10.0)
 
 _DONE = Done()
+
+
+class _PendingCall(NamedTuple):
+    future: asyncio.Future[Any]
+    reply_type: type[Message]
+    max_reply_bytes: int
+    end_offset: int
+    """The value of `sent_byte_count` after the request."""
 
 
 class Stream(Protocol):
@@ -94,15 +107,23 @@ class Connection:
         self.received_byte_count = 0
         self.receive_bytes_per_second: float | None = None
         """A recent estimate of the peer's uplink. None until it has sent a large frame."""
+        self.unsolicited_frame_bucket = TokenBucket(
+            MAX_UNSOLICITED_BURST_COUNT, MAX_UNSOLICITED_FRAMES_PER_SECOND
+        )
+        """A node shares it between the connections of one worker."""
+        self.max_pause_seconds = 0.0
+        """Extends the time for which the peer may be silent."""
         self._stream = stream
         self._clock = clock
         self._loop = asyncio.get_running_loop()
         self._closed: asyncio.Future[str] = self._loop.create_future()
-        self._parser = FrameParser(MAX_FRAME_BYTES)
+        self._parser = FrameParser(
+            MAX_FRAME_BYTES, self._check_untrusted_header if peer_name is None else None
+        )
         self._limits = TRUSTED_LIMITS
         if peer_name is None:
             self.max_frame_bytes = ANONYMOUS_MAX_FRAME_BYTES
-        self._pending_calls: dict[int, tuple[asyncio.Future[Any], type[Message]]] = {}
+        self._pending_calls: dict[int, _PendingCall] = {}
         self._pending_handlers: set[asyncio.Future[Message | None]] = set()
         self._last_call_id = 0
         self._last_peer_call_id = 0
@@ -146,8 +167,13 @@ class Connection:
         """The bytes that were sent but have not yet reached the operating system."""
         return 0 if self.is_closed else self._stream.get_write_buffer_size()
 
-    def call(self, request: Message, reply_type: type[Reply]) -> asyncio.Future[Reply]:
-        """Enqueue `request`. The future fails with `RequestError` or `ConnectionError`."""
+    def call(
+        self, request: Message, reply_type: type[Reply], max_reply_bytes: int = MAX_FRAME_BYTES
+    ) -> asyncio.Future[Reply]:
+        """Enqueue `request`. The future fails with `RequestError` or `ConnectionError`.
+
+        `max_reply_bytes` applies to a peer without a certificate.
+        """
         future: asyncio.Future[Reply] = self._loop.create_future()
         if len(self._pending_calls) >= MAX_PENDING_CALLS:
             self.close(f"more than {MAX_PENDING_CALLS} requests are unanswered")
@@ -157,7 +183,8 @@ class Connection:
         call_id = self._last_call_id % MAX_CALL_ID + 1
         parts = encode_frame_parts(FrameKind.REQUEST, call_id, request)
         self._last_call_id = call_id
-        self._pending_calls[call_id] = (future, reply_type)
+        end_offset = self.sent_byte_count + sum(map(len, parts))
+        self._pending_calls[call_id] = _PendingCall(future, reply_type, max_reply_bytes, end_offset)
         self._write_frame(parts)
         return future
 
@@ -175,6 +202,17 @@ class Connection:
         # The peer closes the socket. Closing it here with unread input would send a reset, which
         # can overtake the reason.
         self._timer = self._loop.call_later(self._limits.linger_seconds, self._stream.abort)
+
+    def abort(self, reason: str) -> None:
+        """Like `close`, but discard the send queue at once, and with it `reason` if it waits."""
+        has_queue = self._stream.get_write_buffer_size() > 0
+        self.close(reason)
+        if has_queue:
+            self._stream.abort()
+
+    def discard_rate_samples(self) -> None:
+        """Let the next large frame replace `receive_bytes_per_second`."""
+        self._parser.discard_rate_samples()
 
     def get_receive_buffer(self) -> memoryview:
         """Return memory, possibly none, in which the next chunk can be received without a copy."""
@@ -214,8 +252,8 @@ class Connection:
         self.handler = refuse_message
         if not self._closed.done():
             self._closed.set_result(reason)
-        for future, _ in self._pending_calls.values():
-            _fail_future(future, ConnectionError(reason))
+        for pending in self._pending_calls.values():
+            _fail_future(pending.future, ConnectionError(reason))
         self._pending_calls.clear()
 
     def _write_frame(self, parts: list[Buffer]) -> None:
@@ -229,11 +267,28 @@ class Connection:
             self.sent_byte_count += len(part)
             self._stream.write(part)
 
+    def _check_untrusted_header(self, size: int, kind: int, call_id: int) -> None:
+        limit = MAX_UNSOLICITED_FRAME_BYTES
+        if kind == FrameKind.REPLY:
+            pending = self._get_pending_call(call_id)
+            limit = pending.max_reply_bytes
+            # Callers bound their unanswered requests, and only this makes that bound the queue.
+            later_size = self.sent_byte_count - pending.end_offset
+            if self.queued_byte_count > QUEUE_OVERHEAD_RATIO * later_size + QUEUE_OVERHEAD_BYTES:
+                raise FrameError(f"reply ID {call_id} precedes the delivery of its request")
+        if size > limit:
+            raise FrameError(f"frame of {size} bytes exceeds the limit of {limit}")
+
+    def _get_pending_call(self, call_id: int) -> _PendingCall:
+        if (pending := self._pending_calls.get(call_id)) is None:
+            raise FrameError(f"reply ID {call_id} is a duplicate or matches no request")
+        return pending
+
     def _dispatch_frame(self, kind: int, call_id: int, body: memoryview) -> None:
         self._tick_frame_count += 1
-        if self._tick_frame_count > self._limits.frames_per_tick:
-            raise FrameError(f"more than {self._limits.frames_per_tick} frames in {TICK_SECONDS} s")
-        is_trusted = self.peer_name is not None
+        is_trusted, bucket = self.peer_name is not None, self.unsolicited_frame_bucket
+        if not (is_trusted or kind in (FrameKind.REPLY, FrameKind.CLOSE) or bucket.take_tokens()):
+            raise FrameError(f"more than {bucket.tokens_per_second} unsolicited frames a second")
         if kind == FrameKind.REPLY:
             self._dispatch_reply(call_id, decode_message(body, is_trusted))
         elif kind == FrameKind.REQUEST:
@@ -249,10 +304,7 @@ class Connection:
             self._stream.abort()
 
     def _dispatch_reply(self, call_id: int, reply: Message) -> None:
-        pending = self._pending_calls.get(call_id)
-        if pending is None:
-            raise FrameError(f"reply ID {call_id} is a duplicate or matches no request")
-        future, reply_type = pending
+        future, reply_type, _, _ = self._get_pending_call(call_id)
         if isinstance(reply, Failure):
             _fail_future(future, RequestError(reply.code, reply.detail))
         elif not isinstance(reply, reply_type):
@@ -314,10 +366,11 @@ class Connection:
         drained = self.sent_byte_count - queued
         self._bytes_at_tick = (self.sent_byte_count, drained, self.received_byte_count)
 
-        idle_seconds = MAX_IDLE_TICKS * TICK_SECONDS
-        if self._tick_count - self._last_receive_tick >= MAX_IDLE_TICKS:
+        idle_tick_count = MAX_IDLE_TICKS + self.max_pause_seconds // TICK_SECONDS
+        idle_seconds = idle_tick_count * TICK_SECONDS
+        if self._tick_count - self._last_receive_tick >= idle_tick_count:
             self.close(f"the peer was silent or trickled a frame for {idle_seconds:g} s")
-        elif self._tick_count - self._last_drain_tick >= 4 * MAX_IDLE_TICKS:
+        elif self._tick_count - self._last_drain_tick >= 4 * idle_tick_count:
             # Socket buffers free their space in large steps, so this timeout is longer.
             self.close(f"the peer did not read for {4 * idle_seconds:g} s")
         elif self.is_anonymous and self._tick_count >= MAX_ANONYMOUS_TICKS:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import defaultdict
 from collections.abc import Awaitable, Mapping
 
 from stagewise import __version__
@@ -10,6 +11,7 @@ from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import WorkerIdentity
 from stagewise.protocol.trusted import Application, LostOwner
 from stagewise.protocol.worker import (
+    DUPLICATE_KEY_REASON,
     MAX_NAME_LENGTH,
     PROTOCOL_VERSION,
     Admission,
@@ -28,6 +30,7 @@ from stagewise.transport.host import Host
 from stagewise.transport.identity import is_signature_valid
 from stagewise.transport.invitation import Ticket, open_ticket
 from stagewise.transport.peers import get_verifier_addresses, select_members
+from stagewise.transport.token_bucket import TokenBucket
 from stagewise.verifier.hosting import HostedStage
 
 NONCE_SIZE = 16
@@ -38,6 +41,11 @@ READY_TIMEOUT_SECONDS = 600.0
 LOST_OWNER_SECONDS = 90.0
 """Longer than a worker takes between two attempts to reach its owner."""
 RECEIPT_INTERVAL_SECONDS = 1.0
+# A worker that cannot reach its owner joins other verifiers up to twice a second.
+MAX_JOIN_BURST_COUNT, MAX_JOINS_PER_SECOND = 40, 4.0
+# A session costs the measurement of the link, a shadow share, and perhaps a download.
+MAX_SESSION_BURST_COUNT, MAX_SESSIONS_PER_SECOND = 20, 0.5
+REFUSAL_DELAY_SECONDS = 0.5
 
 
 class Admissions:
@@ -59,6 +67,12 @@ class Admissions:
         self._mirror = mirror
         self._stages = stages
         self._admitted: dict[int, Connection] = {}
+        self._join_buckets = defaultdict[int, TokenBucket](
+            lambda: TokenBucket(MAX_JOIN_BURST_COUNT, MAX_JOINS_PER_SECOND)
+        )
+        self._session_buckets = defaultdict[int, TokenBucket](
+            lambda: TokenBucket(MAX_SESSION_BURST_COUNT, MAX_SESSIONS_PER_SECOND)
+        )
         self._sent_receipts: dict[Connection, bytes] = {}
         """The last one that each served worker got."""
         self._lost_owners: dict[int, tuple[int, str, float]] = {}
@@ -86,6 +100,7 @@ class Admissions:
         async def join(request: Join) -> Admission:
             nonlocal expected, identity, settings_hash, timer
             identity = await self._authenticate_worker(request, nonce)
+            await _enforce_rate_limit(self._join_buckets[identity.worker_id], "joins")
             owner = self._mirror.state.placements[identity.stage_index].owner
             if (
                 request.lost_owner == owner
@@ -205,7 +220,8 @@ class Admissions:
     def _replace_admitted(self, worker_id: int, connection: Connection) -> None:
         """Keep one connection for each worker, so that an identity cannot hoard sockets."""
         if (previous := self._admitted.get(worker_id)) is not None:
-            previous.close("the same worker key connected again")
+            previous.abort(DUPLICATE_KEY_REASON)
+            connection.unsolicited_frame_bucket = previous.unsolicited_frame_bucket
         self._admitted[worker_id] = connection
         connection.max_frame_bytes = ADMITTED_MAX_FRAME_BYTES
 
@@ -222,9 +238,18 @@ class Admissions:
             raise RequestError("unavailable", f"{self._name} does not serve this worker now")
         if settings_hash != self._mirror.state.settings_hash:
             raise RequestError("unavailable", "the settings have changed since the admission")
+        await _enforce_rate_limit(self._session_buckets[identity.worker_id], "sessions")
         hosted.stage.workers.add_worker(identity.worker_id, connection, declared)
         self._sent_receipts[connection] = b""
         return Done()
+
+
+async def _enforce_rate_limit(bucket: TokenBucket, unit: str) -> None:
+    """Return without suspending, or refuse after a delay that slows a reconnection loop."""
+    if not bucket.take_tokens():
+        await asyncio.sleep(REFUSAL_DELAY_SECONDS)
+        detail = f"this worker exceeds the limit of {bucket.tokens_per_second:g} {unit} a second"
+        raise RequestError("unavailable", detail)
 
 
 def _is_pending(application: Application, ledger: LedgerState) -> bool:

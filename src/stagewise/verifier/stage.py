@@ -209,13 +209,21 @@ class Stage:
             cause = workers.deadlines.find_stall_cause() or next(filter(None, causes), None)
         else:
             enrolled_count = len(ledger.eligible_worker_ids[self._layout.stage_index])
-            # After an eviction, the stage may never reach `min_workers_per_stage` again.
-            is_first_attempt = ledger.attempt_count == 0 and not ledger.evictions
-            cause = workers.find_stall_cause(enrolled_count, is_first_attempt)
+            cause = workers.find_stall_cause(enrolled_count, self._compute_start_count(ledger))
         required_count = workers.pool.quorum.required_count
         return StageReport(
             cause, workers.report_workers(), is_loaded=True, required_worker_count=required_count
         )
+
+    def _compute_start_count(self, ledger: LedgerState) -> int:
+        """Only the first attempt waits for newcomers. An evicted worker counts as joined."""
+        if ledger.attempt_count:
+            return 0
+        stage_index = self._layout.stage_index
+        evicted_count = sum(
+            ledger.workers[key].stage_index == stage_index for key in ledger.evictions
+        )
+        return self._config.scheduling.min_workers_per_stage - evicted_count
 
     def _needs_source_audit(self) -> bool:
         """Below an `audit_fraction` of 1, a commit does not show that a path is confirmed."""

@@ -1,6 +1,7 @@
 """One connection of a worker to the verifier that owns its stage."""
 
 import asyncio
+import contextlib
 import logging
 import math
 from collections import deque
@@ -8,6 +9,7 @@ from collections.abc import Sequence
 
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.worker import (
+    DUPLICATE_KEY_REASON,
     Drain,
     LedgerReceipt,
     Progress,
@@ -33,6 +35,10 @@ SILENCE_CHECK_SECONDS = 0.5
 # In `Progress` messages without a leader: when to look for a new owner, and the wait to look again.
 MAX_LEADERLESS_COUNT = 2
 LEADERLESS_BACKOFF_COUNT = 4
+# A draining worker leaves after this long without a request: its attempts may never end.
+MAX_DRAIN_IDLE_SECONDS = 30.0
+DUPLICATE_KEY_DELAY_SECONDS = 30.0
+MAX_ERROR_LENGTH = 1000
 
 
 async def _yield_to_transport() -> None:
@@ -61,6 +67,8 @@ class Session:
         self._queue: deque[tuple[Message, asyncio.Future[Message]]] = deque()
         self._has_requests = asyncio.Event()
         self._leaderless_count = 0
+        self._idle_start_time = math.inf
+        self._has_joined_again = False
         self._declared_share_size = engine.max_share_size
         self._failure: WorkerError | None = None
         self._receipt = b""
@@ -85,7 +93,19 @@ class Session:
         joiner.receipt = self._receipt or joiner.receipt
         if self._failure is not None:
             raise self._failure
+        if self._connection.close_reason == DUPLICATE_KEY_REASON and not self._has_joined_again:
+            await self._yield_to_duplicate(drain)
         return next_owner
+
+    async def _yield_to_duplicate(self, drain: asyncio.Event) -> None:
+        """Without a delay, two processes with one key disconnect each other continually."""
+        self._progress.activity = "waiting, because another process uses this worker's key"
+        logger.warning(
+            "Another process has joined with this worker's key. Stop one of the two: each worker "
+            "needs its own invitation and state directory."
+        )
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(drain.wait(), DUPLICATE_KEY_DELAY_SECONDS)
 
     async def _send_ready(self, owner: str) -> None:
         try:
@@ -120,7 +140,9 @@ class Session:
         while not self._connection.is_closed:
             if not self._queue:
                 self._has_requests.clear()
+                self._idle_start_time = asyncio.get_running_loop().time()
                 await self._has_requests.wait()
+                self._idle_start_time = math.inf
                 self._device_free_time = asyncio.get_running_loop().time()
                 continue
             batch, futures = self._take_batch()
@@ -133,7 +155,7 @@ class Session:
                 # Running out of memory ends here too. A task error never gives a strike.
                 logger.warning("%s failed: %r", type(batch[0]).__name__, error)
                 if not isinstance(error, RequestError):
-                    error = RequestError("task_error", repr(error))
+                    error = RequestError("task_error", repr(error)[:MAX_ERROR_LENGTH])
                 for future in futures:
                     if not future.done():
                         future.set_exception(error)
@@ -182,9 +204,14 @@ class Session:
             if drain.is_set() and not is_draining:
                 is_draining = True
                 connection.notify(Drain())
-            if self._leaderless_count >= MAX_LEADERLESS_COUNT:
+            is_leaderless = self._leaderless_count >= MAX_LEADERLESS_COUNT
+            idle_seconds = asyncio.get_running_loop().time() - self._idle_start_time
+            if is_draining and idle_seconds > (0 if is_leaderless else MAX_DRAIN_IDLE_SECONDS):
+                return None
+            if is_leaderless:
                 # A verifier that is cut off, or has a full disk, never learns of its replacement.
                 self._leaderless_count = -LEADERLESS_BACKOFF_COUNT
+                self._has_joined_again = True
                 if new_owner := await joiner.find_owner(owner):
                     return new_owner
             if connection.received_byte_count != received_bytes:
@@ -199,6 +226,7 @@ class Session:
                 self._progress.activity = f"waiting for {owner}, which does not answer"
                 if is_draining:
                     return None
+                self._has_joined_again = True
                 if new_owner := await joiner.find_owner(owner):
                     return new_owner
         logger.info("the connection to %s closed: %s", owner, connection.close_reason)

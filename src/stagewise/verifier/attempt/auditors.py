@@ -133,7 +133,9 @@ class Auditors:
             return True
         if quorum.required_count == 1 and (case.reviews or not case.asked_ids):
             return True
-        if case.reviews or self._are_all_suspects(case.declined_ids):
+        if trusted_count == len(case.reviews) and not case.declined_ids:
+            self.problem = quorum.describe_shortage(1 + trusted_count, "answered")
+        elif case.reviews or self._are_all_suspects(case.declined_ids):
             self.problem = f"too few workers without a strike answered the audits. {REPAIR_ADVICE}"
         return False
 
@@ -154,7 +156,7 @@ class Auditors:
         row_count = 1 + is_dispute * len(PERTURBATION_SIGNS)
         for link, future in replies.items():
             if (reply := await future) is None:
-                self._pool.detector.add_failure(link.worker_id)
+                self._pool.record_missing_reply(link)
             elif self._tasks.check_sizes(
                 link, [reply.payload], [4 * row_count * case.measurement_count]
             ):

@@ -1,12 +1,17 @@
-"""Decides when a worker is late. Lateness costs the worker its share, and never gives a strike."""
+"""Decides when a worker is late. Lateness costs the worker its share, and never gives a strike.
+
+At a request's *deadline*, peers take over. At its *timeout*, which is `task_timeout_seconds` after
+its expected duration and never earlier than the deadline, the worker also gets a failure.
+"""
 
 import asyncio
 import logging
 import statistics
+from typing import NamedTuple
 
 from stagewise.config import RunConfig
 from stagewise.model.layout import StageLayout
-from stagewise.verifier.scheduling.delays import MIN_BUCKET_SECONDS, compute_max_delay
+from stagewise.verifier.scheduling.delays import MIN_BUCKET_SECONDS, PauseBudget, compute_max_delay
 from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
 from stagewise.verifier.scheduling.pool import WorkerPool
 
@@ -40,12 +45,23 @@ PARAMETER_WORK_TOKEN_COUNT = 4096
 MIN_PARAMETERS_PER_SECOND = 5e7
 
 
+class _Limits(NamedTuple):
+    """The seconds for which a request may be the oldest of its link."""
+
+    deadline: float
+    timeout: float
+    unresponsive: float
+    grace: float
+    """The part of `deadline` that the expected duration does not explain."""
+
+
 class Deadlines:
     """Time is counted in timer ticks, so a pause of the verifier makes no worker late."""
 
     def __init__(self, config: RunConfig, layout: StageLayout, pool: WorkerPool) -> None:
         self._pool = pool
         self._timeout_seconds = config.scheduling.task_timeout_seconds
+        self._pause_budget = PauseBudget(self._timeout_seconds, config.model.stage_count)
         pass_flops = 2 * layout.parameter_count * config.model.sequence_length
         self._max_pass_seconds = pass_flops / MIN_FLOPS_PER_SECOND
         self._max_parameter_work_seconds = layout.parameter_count / MIN_PARAMETERS_PER_SECOND
@@ -80,27 +96,29 @@ class Deadlines:
 
     def compute_deadline(self, link: WorkerLink) -> float:
         """Return the seconds that the oldest request may take, given its cost and the peers."""
-        # A replacement costs a peer one more upload, so it does not pay after a shorter wait.
-        upload_seconds = self._pool.capacity.upload_budget_seconds
-        return self._compute_timeout(link, self._max_parameter_work_seconds, upload_seconds)
+        return self._compute_limits(link).deadline
 
-    def _compute_timeout(
-        self, link: WorkerLink, max_parameter_work_seconds: float, upload_seconds: float
-    ) -> float:
-        cost = link.pending[0].cost
-        compute_seconds = self._estimate_compute_seconds(link, cost)
-        min_uplink = link.planned_uplink / MAX_SLOWNESS_RATIO
-        transfer_seconds = cost.request_size / link.downlink
-        transfer_seconds += cost.reply_size / max(link.uplink, min_uplink)
-        expected_seconds = compute_seconds + transfer_seconds
+    def _compute_limits(self, link: WorkerLink) -> _Limits:
+        cost, rates = link.pending[0].cost, link.pending[0].rates
+        if link.can_delay_step:
+            rates = rates.apply_minimum(link.min_rates)
+        expected_seconds = self._estimate_compute_seconds(link, cost)
+        expected_seconds += rates.compute_transfer_seconds(cost)
+        base_grace = min(self._timeout_seconds, max(MIN_GRACE_SECONDS, expected_seconds))
+        unresponsive = UNRESPONSIVE_DEADLINE_RATIO * (1.5 * expected_seconds + base_grace)
         if cost.kind in PARAMETER_WORK_KINDS:
             latencies = (peer.latency_seconds for peer in self._pool.links.values())
             seconds = self._parameter_work_ratio * max(latencies)
-            expected_seconds += min(seconds, max_parameter_work_seconds)
-        grace_seconds = max(
-            MIN_GRACE_SECONDS, expected_seconds, max_parameter_work_seconds, upload_seconds
+            expected_seconds += min(seconds, self._max_parameter_work_seconds)
+        # A replacement costs a peer one more upload, so it does not pay after a shorter wait.
+        upload_seconds = self._pool.capacity.upload_budget_seconds
+        grace = max(
+            MIN_GRACE_SECONDS, expected_seconds, self._max_parameter_work_seconds, upload_seconds
         )
-        return 1.5 * expected_seconds + min(self._timeout_seconds, grace_seconds)
+        grace = min(grace, self._timeout_seconds)
+        timeout = 1.5 * expected_seconds + self._timeout_seconds
+        unresponsive = max(unresponsive, MIN_UNRESPONSIVE_SECONDS)
+        return _Limits(1.5 * expected_seconds + grace, timeout, unresponsive, grace)
 
     def _estimate_compute_seconds(self, link: WorkerLink, cost: RequestCost) -> float:
         """Scale the peers' time to the size of the request, and allow for a slower device."""
@@ -123,26 +141,35 @@ class Deadlines:
             and pool.can_replace(link)
         ):
             logger.info("worker %d is late: its delays add up to %.2f s", link.worker_id, seconds)
-            pool.deactivate_link(link)
+            self._replace_worker(link, seconds, is_timeout=seconds > self._timeout_seconds)
 
     def _check_deadline(self, link: WorkerLink) -> None:
-        deadline, waited_seconds = self.compute_deadline(link), link.waited_seconds
-        min_limit = MIN_UNRESPONSIVE_SECONDS
+        limits, waited_seconds = self._compute_limits(link), link.waited_seconds
+        is_timeout = waited_seconds > limits.timeout
+        if is_timeout and link.is_overdue and link.is_pause_excused:
+            self._pool.deactivate_link(link)
+        limit = max(limits.unresponsive, limits.timeout)
         if not (link.is_measured and link.replica_hashes):
-            min_limit = MAX_MEASUREMENT_SECONDS
-        limit = max(UNRESPONSIVE_DEADLINE_RATIO * self._compute_timeout(link, 0, 0), min_limit)
+            limit = max(limit, MAX_MEASUREMENT_SECONDS)
         # The slowest device may run all its requests as one batch. That covers parameter work too.
         microbatch_count = sum(request.cost.microbatch_count for request in link.pending)
         if waited_seconds > limit + microbatch_count * self._max_pass_seconds:
             link.connection.close(f"no reply to a task for {waited_seconds:.0f} s")
         elif (
-            waited_seconds > deadline
+            waited_seconds > limits.deadline
             and link.is_awaited
-            and self._pool.can_replace(link, is_unresponsive=waited_seconds > limit)
+            and self._pool.can_replace(link, is_unresponsive=waited_seconds > limits.unresponsive)
         ):
             kind = link.pending[0].cost.kind.name
             logger.info("worker %d is late: %s after %.2f s", link.worker_id, kind, waited_seconds)
-            self._pool.deactivate_link(link)
+            seconds = waited_seconds - limits.deadline + limits.grace
+            self._replace_worker(link, seconds + link.delay_seconds, is_timeout)
+
+    def _replace_worker(self, link: WorkerLink, delay_seconds: float, is_timeout: bool) -> None:
+        is_excused = not is_timeout and self._pause_budget.charge_pause(
+            link.worker_id, delay_seconds, len(self._pool.links)
+        )
+        self._pool.deactivate_link(link, is_excused)
 
 
 def _predict_compute_seconds(link: WorkerLink, cost: RequestCost) -> float:

@@ -1,4 +1,4 @@
-"""Bounds the total delay that one worker can cause while it meets every single deadline. Pure.
+"""Bounds the total delay that one worker can cause while it meets every single deadline.
 
 Each worker has a token bucket. A reply fills it by the time that neither its size nor the peers'
 speed explains, and each attempt drains a little of it, plus whatever most workers were delayed.
@@ -6,7 +6,8 @@ speed explains, and each attempt drains a little of it, plus whatever most worke
 
 from collections.abc import Collection, Iterable
 
-from stagewise.verifier.scheduling.link import RequestKind, WorkerLink
+from stagewise.transport.token_bucket import TokenBucket
+from stagewise.verifier.scheduling.link import MIN_RATES, LinkRates, RequestKind, WorkerLink
 
 MAX_COMPUTE_RATIO = 4
 """A worker may take this multiple of its peers' round trip and computation."""
@@ -14,6 +15,44 @@ MIN_BUCKET_SECONDS = 0.75
 BUCKET_FLOW_FRACTION = 0.5
 DRAIN_STEP_FRACTION = 0.003
 """48 workers that take turns at this rate lengthen a step by a seventh."""
+MAX_RATE_RATIO = 8
+"""No step waits for a link that is this many times slower than most of its stage's links."""
+ACCEPTABLE_BYTES_PER_SECOND = 1e6 / 8
+"""`MAX_RATE_RATIO` excludes no link of this rate, however fast its peers are."""
+REASSIGNMENT_COST_RATIO = 2
+"""A reassigned task costs the run the wait for it, and about as much for the repetition."""
+MAX_PAUSE_TIME_FRACTION = 0.3
+"""Of the run's time, for all workers together. A hostile tenth of them gets a tenth of it."""
+
+
+class PauseBudget:
+    """Limits how often a worker's tasks are reassigned before their timeout without a failure."""
+
+    def __init__(self, timeout_seconds: float, stage_count: int) -> None:
+        self._timeout_seconds = timeout_seconds
+        self._stage_count = stage_count
+        self._buckets: dict[int, TokenBucket] = {}
+
+    def charge_pause(self, worker_id: int, delay_seconds: float, worker_count: int) -> bool:
+        """Return whether the budget of one of the stage's `worker_count` workers covers it."""
+        rate = MAX_PAUSE_TIME_FRACTION / (self._stage_count * worker_count)
+        bucket = self._buckets.setdefault(worker_id, TokenBucket(self._timeout_seconds, rate))
+        bucket.tokens_per_second = rate
+        return bucket.take_tokens(min(REASSIGNMENT_COST_RATIO * delay_seconds, bucket.capacity))
+
+
+def compute_min_rates(links: Collection[WorkerLink], required_count: int) -> LinkRates:
+    """Return a bound that only a majority can lower, or a worker without which no step commits."""
+    if not links:
+        return MIN_RATES
+    index = min(max(required_count - 1, len(links) // 2), len(links) - 1)
+    references = (
+        sorted((link.uplink for link in links), reverse=True)[index],
+        sorted((link.downlink for link in links), reverse=True)[index],
+    )
+    return LinkRates(
+        *(min(rate / MAX_RATE_RATIO, ACCEPTABLE_BYTES_PER_SECOND) for rate in references)
+    )
 
 
 def compute_max_delay(active: Collection[WorkerLink], flow_seconds: float) -> float:

@@ -19,6 +19,7 @@ logger = logging.getLogger(__name__)
 
 # Links above this rate count as equal: the estimate is noise there, and the link is no bottleneck.
 MAX_BYTES_PER_SECOND = 125e6
+MIN_BYTES_PER_SECOND = 100.0
 OVERHEAD_SMOOTHING = 0.1
 PEAK_DECAY = 0.8
 # Under overlapped steps, nearly every request waits behind another.
@@ -32,6 +33,9 @@ MIN_SLICE_SECONDS = 0.04
 MAX_TRANSFER_RATIO = 1.5
 # Shorter latencies count as equal: they are scheduling noise.
 MIN_LATENCY_SECONDS = 0.005
+# A reply may exceed the requested size by this much, so that a wrong size still gives a strike and
+# a task error fits.
+MAX_REPLY_SIZE_RATIO, REPLY_OVERHEAD_BYTES = 2, 16 * 1024
 
 
 class RequestKind(enum.IntEnum):
@@ -69,6 +73,22 @@ class ComputePeak(NamedTuple):
     microbatch_count: int
 
 
+class LinkRates(NamedTuple):
+    """In bytes per second."""
+
+    uplink: float = MIN_BYTES_PER_SECOND
+    downlink: float = MIN_BYTES_PER_SECOND
+
+    def apply_minimum(self, minimum: "LinkRates") -> "LinkRates":
+        return LinkRates(max(self.uplink, minimum.uplink), max(self.downlink, minimum.downlink))
+
+    def compute_transfer_seconds(self, cost: RequestCost) -> float:
+        return cost.request_size / self.downlink + cost.reply_size / self.uplink
+
+
+MIN_RATES = LinkRates()
+
+
 @dataclass
 class PendingRequest:
     """A request that the worker has not answered yet."""
@@ -76,6 +96,8 @@ class PendingRequest:
     cost: RequestCost
     result: asyncio.Future[Any]
     resource: Resource | None
+    rates: LinkRates = MIN_RATES
+    """The estimates when the request was made. Later ones cannot extend its deadline."""
     send_time: float = 0.0
     is_abandoned: bool = False
 
@@ -109,7 +131,11 @@ class WorkerLink:
         self.last_task_attempt = 0
         """The newest attempt that may have sent the worker a task or an audit."""
         self.planned_uplink = 0.0
-        """The uplink for which its last share was sized."""
+        """The uplink for which its last share was sized, or 0 if it has no admitted work."""
+        self.min_rates = MIN_RATES
+        """A step waits for no slower transfer, whatever the worker's own estimates are."""
+        self.is_pause_excused = False
+        """Its last unanswered tasks were reassigned before their timeout, which is no failure."""
         self.last_error_code: str | None = None
         self.pending: deque[PendingRequest] = deque()
         self.waited_seconds = 0.0
@@ -122,6 +148,8 @@ class WorkerLink:
         """The token bucket of `delays.py`."""
         self.downlink = MAX_BYTES_PER_SECOND
         """The rate at which the worker downloads and applies weights, in bytes per second."""
+        self.round_trip_seconds = 0.0
+        self._ignores_delays = False
         self._deferred: dict[Resource, deque[tuple[Message, type[Message], PendingRequest]]] = {
             resource: deque() for resource in Resource
         }
@@ -146,9 +174,17 @@ class WorkerLink:
 
     @property
     def is_awaited(self) -> bool:
-        """An attempt waits for a reply. A busy worker can still owe an earlier audit."""
-        tasks = (task for task in self._list_tasks() if not task.result.done())
-        return any(task.cost.kind is RequestKind.AUDIT or not self.is_busy for task in tasks)
+        """An attempt or a verdict waits for a reply."""
+        has_task = any(not task.result.done() for task in self._list_tasks())
+        return has_task and (not self.is_busy or self.can_delay_step)
+
+    @property
+    def can_delay_step(self) -> bool:
+        """The worker has admitted work or owes an audit, which wait behind its other requests."""
+        return self.planned_uplink > 0 or any(
+            task.cost.kind is RequestKind.AUDIT and not task.result.done()
+            for task in self._list_tasks()
+        )
 
     @property
     def is_silent(self) -> bool:
@@ -159,7 +195,11 @@ class WorkerLink:
     def uplink(self) -> float:
         """The estimated uplink in bytes per second."""
         estimate = self.connection.receive_bytes_per_second or MAX_BYTES_PER_SECOND
-        return min(estimate, MAX_BYTES_PER_SECOND)
+        return min(max(estimate, MIN_BYTES_PER_SECOND), MAX_BYTES_PER_SECOND)
+
+    @property
+    def rates(self) -> LinkRates:
+        return LinkRates(self.uplink, self.downlink)
 
     @property
     def latency_seconds(self) -> float:
@@ -201,7 +241,7 @@ class WorkerLink:
         return max(1, int(slice_seconds / max(seconds, slice_seconds / MAX_SHARE_SIZE)))
 
     def compute_transfer_seconds(self, cost: RequestCost) -> float:
-        return cost.request_size / self.downlink + cost.reply_size / self.uplink
+        return self.rates.compute_transfer_seconds(cost)
 
     def compute_backlog_seconds(self) -> float:
         """Return the transfer time of the pending requests and of their replies."""
@@ -209,20 +249,24 @@ class WorkerLink:
 
     @contextlib.contextmanager
     def ignore_delays(self, is_busy: bool) -> Iterator[None]:
-        """No step waits for the requests of this context, so they add to no delay."""
-        was_busy, self.is_busy, delay_seconds = self.is_busy, is_busy, self.delay_seconds
+        """No step waits for the requests of this context, unless `can_delay_step` holds."""
+        previous = self.is_busy, self._ignores_delays
+        self.is_busy, self._ignores_delays = is_busy, True
         try:
             yield
         finally:
-            self.is_busy, self.delay_seconds = was_busy, min(self.delay_seconds, delay_seconds)
+            self.is_busy, self._ignores_delays = previous
 
-    def record_download(self, size: int, start_time: float) -> None:
-        """Record weights that were sent without a pause. Other traffic can only slow them."""
+    def record_download(self, size: int, start_time: float, was_queued: bool = False) -> None:
+        """Record bytes that were sent without a pause, behind other requests if `was_queued`."""
         seconds = asyncio.get_running_loop().time() - start_time
         rate = size / max(seconds, size / MAX_BYTES_PER_SECOND)
-        # A short download is mostly latency, so it gives only a lower bound.
-        self._downlinks.append(rate if seconds > MIN_SLICE_SECONDS else max(rate, self.downlink))
-        self.downlink = max(self._downlinks)
+        # The time of a short or queued download is mostly latency, so it gives only a lower bound.
+        if seconds <= MIN_SLICE_SECONDS + self.round_trip_seconds:
+            self._downlinks.append(max(rate, self.downlink))
+        elif not was_queued or rate > max(self._downlinks, default=0.0):
+            self._downlinks.append(rate)
+        self.downlink = max(MIN_BYTES_PER_SECOND, *self._downlinks)
         self._peak_download_rate = max(self._peak_download_rate, rate)
 
     def send_request(
@@ -233,7 +277,8 @@ class WorkerLink:
         resource: Resource | None = None,
     ) -> asyncio.Future[Reply | None]:
         """A bulk request names its `resource`, and waits here so that hand-offs overtake it."""
-        pending = PendingRequest(cost, asyncio.get_running_loop().create_future(), resource)
+        result = asyncio.get_running_loop().create_future()
+        pending = PendingRequest(cost, result, resource, self.rates)
         deltas, part_count = self._deferred[Resource.DOWNLINK], 0
         if isinstance(message, Forward | TakeOver | Audit):
             self.last_task_attempt = max(self.last_task_attempt, message.attempt.number)
@@ -297,7 +342,8 @@ class WorkerLink:
             self._restart_timers()
         pending.send_time = asyncio.get_running_loop().time()
         self.pending.append(pending)
-        call = self.connection.call(message, reply_type)
+        max_reply_bytes = MAX_REPLY_SIZE_RATIO * pending.cost.reply_size + REPLY_OVERHEAD_BYTES
+        call = self.connection.call(message, reply_type, max_reply_bytes)
         call.add_done_callback(lambda call: self._finish_request(pending, call))
 
     def _estimate_unqueued_latency(self, kind: RequestKind) -> float:
@@ -313,6 +359,7 @@ class WorkerLink:
         if pending is not self.pending[0]:
             # Each reply restarts the deadline, which would then never expire for the oldest.
             self.connection.close("a reply is out of order")
+        is_delay = self.can_delay_step or (pending.is_task and not self._ignores_delays)
         self.pending.remove(pending)
         seconds = asyncio.get_running_loop().time() - self._head_start_time
         self._restart_timers()
@@ -324,6 +371,10 @@ class WorkerLink:
             logger.info("worker %d failed a task: %.200r", self.worker_id, error.detail)
             if error.code in ("old_weights", "hash_mismatch"):
                 self.replica_hashes = []
+        if not pending.is_abandoned:
+            self.is_pause_excused &= error is None
+            if is_delay:
+                self.delay_seconds += self._compute_delay(pending, seconds)
         if not pending.result.done():
             pending.result.set_result(call.result() if error is None else None)
         if pending.resource is not None:
@@ -333,7 +384,9 @@ class WorkerLink:
         cost = pending.cost
         # Only hand-offs are compressed, and other replies need not report their size.
         reply_size = payload_size if cost.kind is RequestKind.HAND_OFF else cost.reply_size
-        latency = self._head_start_time - pending.send_time - reply_size / self.uplink
+        total_seconds = self._head_start_time - pending.send_time
+        self.round_trip_seconds = min(self.round_trip_seconds, total_seconds)
+        latency = total_seconds - reply_size / self.uplink
         if cost.kind is RequestKind.GRADIENT:
             # With these fixed costs included, a small share would make the device look slow.
             latency -= min(latency / 2, self.latency_seconds + cost.request_size / self.downlink)
@@ -343,19 +396,16 @@ class WorkerLink:
         peak = ComputePeak(overhead, cost.microbatch_count)
         self.compute_peaks[cost.kind] = max(self.compute_peaks.get(cost.kind, peak), peak)
         self._sampled_kinds.add(cost.kind)
-        # An abandoned task already counts as a failure, and may have waited for any time.
+        # An abandoned task may have waited for any time.
         if not pending.is_abandoned:
             sample = overhead / cost.microbatch_count
             average = self.overheads.get(cost.kind, sample)
             self.overheads[cost.kind] = average + OVERHEAD_SMOOTHING * (sample - average)
             if cost.kind is RequestKind.HAND_OFF:
                 # The round trip of a request that found no queue delays no other request.
-                max_seconds = self._head_start_time - pending.send_time - self.latency_seconds
+                max_seconds = total_seconds - self.latency_seconds
                 self._hand_off_seconds_sum += max(0.0, min(seconds, max_seconds))
                 self._hand_off_count += cost.microbatch_count
-            # No step waits for the download of a newcomer, whose downlink is still unknown.
-            if pending.is_task or self.planned_uplink:
-                self.delay_seconds += self.compute_delay(cost, seconds)
 
     def predict_delay(self) -> float:
         """Return `delay_seconds` after the queued parts of uploads, at the measured uplink."""
@@ -365,10 +415,12 @@ class WorkerLink:
         allowed_seconds = MAX_TRANSFER_RATIO * size / max(self.uplink, self.planned_uplink)
         return self.delay_seconds + max(0.0, size / self.uplink - allowed_seconds)
 
-    def compute_delay(self, cost: RequestCost, seconds: float) -> float:
+    def _compute_delay(self, pending: PendingRequest, seconds: float) -> float:
         """Return the part of `seconds` that neither the transfer nor the peers' speed explains."""
-        upload_seconds = cost.reply_size / max(self.uplink, self.planned_uplink)
-        downlink = min(self.downlink, self._peak_download_rate or math.inf)
-        transfer_seconds = cost.request_size / downlink + upload_seconds
+        cost, rates = pending.cost, pending.rates.apply_minimum(self.min_rates)
+        uplink = max(self.uplink, self.planned_uplink or rates.uplink)
+        # An estimate that no download has confirmed can be far too high.
+        downlink = min(rates.downlink, self._peak_download_rate or math.inf)
+        transfer_seconds = LinkRates(uplink, downlink).compute_transfer_seconds(cost)
         overhead = self.allowed_overheads.get(cost.kind, math.inf) * cost.microbatch_count
         return max(0.0, seconds - MAX_TRANSFER_RATIO * transfer_seconds - overhead)

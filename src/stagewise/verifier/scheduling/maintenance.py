@@ -8,13 +8,19 @@ from typing import NamedTuple
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import LinkSample, MeasureLink
-from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
+from stagewise.verifier.scheduling.link import (
+    MAX_TRANSFER_RATIO,
+    RequestCost,
+    RequestKind,
+    WorkerLink,
+)
 from stagewise.verifier.scheduling.pool import ActiveWorkers, WorkerPool
-from stagewise.verifier.scheduling.replica_feed import ReplicaFeed
+from stagewise.verifier.scheduling.replica_feed import CHUNK_SIZE, ReplicaFeed
 
 MIN_LINK_SAMPLE_SIZE = 32 * 1024
 MAX_LINK_SAMPLE_SIZE = 1024 * 1024
 MAX_LINK_SAMPLE_SECONDS = 0.5
+MAX_ROUND_TRIP_SECONDS = 0.5
 RETRY_SECONDS = 1.0
 # A worker without admitted work gets a shadow share this often, which also measures its uplink.
 SHADOW_INTERVAL_ATTEMPTS = 10
@@ -72,6 +78,10 @@ class WorkerMaintenance:
         next_hashes = (attempt.replica_hash for attempt in self._list_needed_attempts())
         return {*self._running_shares.values(), *next_hashes}
 
+    def is_verdict_pending(self, link: WorkerLink) -> bool:
+        """Return whether the worker has delivered a shadow share that it may have to defend."""
+        return link in self._running_shares and not link.is_busy
+
     def start_due_shares(self) -> None:
         _notify_waiters(self._shadow_shares_changed)
 
@@ -82,6 +92,8 @@ class WorkerMaintenance:
     async def maintain_worker(self, link: WorkerLink) -> None:
         """Run until the connection closes."""
         await self._measure_uplink(link)
+        # Without weights, the download is the sample.
+        await self._measure_downlink(link, needs_sample=bool(link.replica_hashes))
         link.is_measured = True
         async with asyncio.TaskGroup() as group:
             # A disconnection must not cancel the evaluation of what the worker has sent.
@@ -98,13 +110,28 @@ class WorkerMaintenance:
 
         if self._is_sample_long and (is_slow() or not link.is_measured):
             # The whole sample would delay a slow worker's next shadow share by many steps.
-            start_time = asyncio.get_running_loop().time()
-            await _request_link_sample(link, MIN_TIMED_FRAME_BYTES)
-            seconds = asyncio.get_running_loop().time() - start_time
+            seconds = await _request_link_sample(link, MIN_TIMED_FRAME_BYTES)
             # A short sample gives a first estimate, but cannot raise that of a whole one.
             if is_slow() and (seconds > MAX_LINK_SAMPLE_SECONDS or not link.is_measured):
                 return
-        await _request_link_sample(link, self._sample_size)
+        seconds = await _request_link_sample(link, self._sample_size)
+        if self._sample_size > MAX_TRANSFER_RATIO * link.uplink * seconds:
+            # The whole round trip was faster than the estimate, so the older samples are wrong.
+            link.connection.discard_rate_samples()
+            await _request_link_sample(link, self._sample_size)
+
+    async def _measure_downlink(self, link: WorkerLink, needs_sample: bool = True) -> None:
+        start_time, is_queued = asyncio.get_running_loop().time(), bool(link.pending)
+        empty = link.send_request(MeasureLink(0), LinkSample, RequestCost(RequestKind.WEIGHTS))
+        size, sample = min(self._sample_size, CHUNK_SIZE), None
+        if needs_sample:
+            cost = RequestCost(RequestKind.WEIGHTS, size)
+            sample = link.send_request(MeasureLink(0, bytes(size)), LinkSample, cost)
+        await empty
+        seconds = asyncio.get_running_loop().time() - start_time
+        link.round_trip_seconds = min(seconds, link.round_trip_seconds or MAX_ROUND_TRIP_SECONDS)
+        if sample is not None and await sample:
+            link.record_download(size, start_time, is_queued)
 
     async def _synchronize_replicas(self, link: WorkerLink) -> None:
         def is_paused() -> bool:
@@ -130,13 +157,22 @@ class WorkerMaintenance:
             if attempt is self._attempts[0]:
                 link.last_share_attempt = self._pool.detector.attempt_number
             self._running_shares[link] = attempt.replica_hash
-            with link.ignore_delays(is_busy=False):
-                await attempt.run_share(link)
+            try:
+                with link.ignore_delays(is_busy=False):
+                    await attempt.run_share(link)
+            except Exception as error:  # One worker's results must not end the whole stage.
+                context = {"message": "A shadow share failed", "exception": error}
+                asyncio.get_running_loop().call_exception_handler(context)
             del self._running_shares[link]
             _notify_waiters(self._shadow_share_ended)
             if not self._pool.detector.is_suspect(link.worker_id):
+                # Small deltas can lower the estimate, but cannot raise it again.
+                prompt = self._pool.select_prompt_links(list(self._pool.links.values()))
+                is_downlink_slow = link not in prompt
                 with link.ignore_delays(is_busy=True):
                     await self._measure_uplink(link)
+                    if is_downlink_slow:
+                        await self._measure_downlink(link)
 
     def _is_unconfirmed_suspect(self, link: WorkerLink) -> bool:
         """Return whether the worker has a recent strike, and must still pass a shadow share."""
@@ -193,9 +229,12 @@ class WorkerMaintenance:
         return is_due and not self._pool.is_active(link)
 
 
-async def _request_link_sample(link: WorkerLink, size: int) -> None:
+async def _request_link_sample(link: WorkerLink, size: int) -> float:
+    """Return the seconds from the request to the reply."""
+    start_time = asyncio.get_running_loop().time()
     cost = RequestCost(RequestKind.WEIGHTS, reply_size=size)
     await link.send_request(MeasureLink(size), LinkSample, cost)
+    return asyncio.get_running_loop().time() - start_time
 
 
 def _notify_waiters(event: asyncio.Event) -> None:

@@ -2,6 +2,7 @@
 
 import logging
 import math
+import statistics
 from collections import deque
 from collections.abc import Callable, Mapping, Set
 from dataclasses import dataclass
@@ -16,11 +17,17 @@ from stagewise.detection.membership import compute_quorum
 from stagewise.detection.uploads.checksum import list_checkable_codecs
 from stagewise.protocol.base import Done
 from stagewise.protocol.records import AttemptId
-from stagewise.protocol.worker import SelfTest
+from stagewise.protocol.worker import DUPLICATE_KEY_REASON, SelfTest
 from stagewise.storage.footprint import MAX_AUTO_UPLOAD_BYTES
 from stagewise.verifier.scheduling.capacity import CapacityModel
-from stagewise.verifier.scheduling.delays import drain_delays
-from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
+from stagewise.verifier.scheduling.delays import MAX_RATE_RATIO, compute_min_rates, drain_delays
+from stagewise.verifier.scheduling.link import (
+    MIN_RATES,
+    LinkRates,
+    RequestCost,
+    RequestKind,
+    WorkerLink,
+)
 from stagewise.verifier.scheduling.routing import compute_transfer_budget, select_rotating
 from stagewise.verifier.scheduling.upload_budget import UploadBudget
 
@@ -36,6 +43,11 @@ MAX_DELTA_RATIO = 8
 # In each step, a worker downloads a delta and about this many operands to audit.
 AUDIT_OPERAND_COUNT = 16
 FLOW_SAMPLE_COUNT = 64
+# A worker's estimates can fall after its selection, but its deadlines follow only by this ratio.
+MAX_RATE_DECLINE_RATIO = 2
+# The last attempts of each period also select the slow workers and those in backoff. All stages use
+# the same attempts, so that the delays of these workers coincide.
+FAIRNESS_PERIOD_ATTEMPTS, FAIRNESS_ATTEMPT_COUNT = 256, 4
 # The self-test repeats a microbatch on the worker's CPU.
 SELF_TEST_COST = RequestCost(RequestKind.WEIGHTS, microbatch_count=8)
 
@@ -74,6 +86,9 @@ class WorkerPool:
         self.quorum = compute_quorum(0, 0, config.verification)
         """Of the next attempt."""
         self.flow_seconds = 0.0
+        self._min_rates = MIN_RATES
+        self._departed_delays: dict[int, float] = {}
+        """By worker ID, the `delay_seconds` of the last connection."""
         self._attempts: list[ActiveWorkers] = []
         self.on_strike: Callable[[], None] = lambda: None
         self.pending_strike_ids: set[int] = set()
@@ -84,13 +99,17 @@ class WorkerPool:
 
     def add_link(self, link: WorkerLink) -> None:
         if (previous := self.links.get(link.worker_id)) is not None:
-            previous.connection.close("the same worker key connected again")
+            previous.connection.close(DUPLICATE_KEY_REASON)
+            self.remove_link(previous)
         self.links[link.worker_id] = link
+        link.min_rates = self._min_rates
+        link.delay_seconds = self._departed_delays.pop(link.worker_id, 0.0)
         link.last_task_attempt = self.detector.attempt_number
 
     def remove_link(self, link: WorkerLink) -> None:
-        if self.is_active(link):
+        if self.is_active(link) or (link.is_pause_excused and link.is_overdue):
             self.deactivate_link(link)
+        self._departed_delays[link.worker_id] = link.delay_seconds
         for links in (self.links, self.selected):
             if links.get(link.worker_id) is link:
                 del links[link.worker_id]
@@ -164,6 +183,28 @@ class WorkerPool:
         self.selected = {link.worker_id: link for link in selected}
         self._cover_microbatches(candidates, prompt)
         self.capacity.set_upload_budget(self.selected.values(), free_seconds)
+        self._select_starved_workers(live)
+
+    def _select_starved_workers(self, live: list[WorkerLink]) -> None:
+        """Give admitted work once in each period, unless a strike or an unusable link forbids."""
+        number = self.detector.attempt_number
+        offset = number % FAIRNESS_PERIOD_ATTEMPTS
+        if offset < FAIRNESS_PERIOD_ATTEMPTS - FAIRNESS_ATTEMPT_COUNT:
+            return
+        upload_size = min(self.upload_sizes.values())
+        cost = RequestCost(RequestKind.TRANSFER, self._download_size, upload_size)
+        seconds = {link: link.compute_transfer_seconds(cost) for link in live}
+        max_seconds = MAX_RATE_RATIO * statistics.median(seconds.values())
+        max_seconds += self._config.scheduling.task_timeout_seconds
+        for link in live:
+            record = self.detector.get_record(link.worker_id)
+            if (
+                link.last_admitted_attempt < number - FAIRNESS_ATTEMPT_COUNT
+                and seconds[link] <= max_seconds
+                and not (link.is_overdue or record.needs_shadow_share or record.needs_retest)
+                and (record.evidence is None or record.backoff_end <= number)
+            ):
+                self.selected[link.worker_id] = link
 
     def _cover_microbatches(self, reliable: list[WorkerLink], prompt: list[WorkerLink]) -> None:
         """Select slower and then less reliable workers too, until their limits fit a step."""
@@ -178,13 +219,17 @@ class WorkerPool:
         self._attempts.append(ActiveWorkers(dict(self.selected), list(self.selected.values())))
         step_seconds = self.flow_seconds / len(self._attempts)
         drain_delays(self.links.values(), self.selected.values(), step_seconds)
+        measured = [link for link in self.links.values() if link.is_measured]
+        self._min_rates = compute_min_rates(measured, self.quorum.required_count)
         for link in self.links.values():
             link.decay_peaks()
             if link.worker_id in self.selected:
-                link.planned_uplink = link.uplink
+                declined = LinkRates(*(rate / MAX_RATE_DECLINE_RATIO for rate in link.rates))
+                link.min_rates = declined.apply_minimum(self._min_rates)
+                link.planned_uplink = max(link.uplink, self._min_rates.uplink)
                 link.last_admitted_attempt = self.detector.attempt_number
             elif not self.is_active(link):
-                link.planned_uplink = 0.0
+                link.planned_uplink, link.min_rates = 0.0, self._min_rates
         return self._attempts[-1]
 
     def end_attempt(self, active: ActiveWorkers) -> None:
@@ -207,14 +252,19 @@ class WorkerPool:
             2 * (len(active.links) - 1) >= len(active.initial_links) for active in attempts
         )
 
-    def deactivate_link(self, link: WorkerLink) -> None:
+    def deactivate_link(self, link: WorkerLink, is_pause_excused: bool = False) -> None:
         """Give up on the worker in every open attempt, so that others take over its tasks."""
         for active in self._attempts:
             if link in active:
                 del active.links[link.worker_id]
-        self.detector.add_failure(link.worker_id)
+        link.is_pause_excused = is_pause_excused
+        self.record_missing_reply(link)
         link.abandon_requests()
         link.delay_seconds = 0.0
+
+    def record_missing_reply(self, link: WorkerLink) -> None:
+        if not link.is_pause_excused:
+            self.detector.add_failure(link.worker_id)
 
     def add_strike(self, worker_id: int, attempt: AttemptId, check: str, detail: str) -> None:
         """Record a wrong result. `adopt_records` tells the worker once the strike is durable."""

@@ -142,10 +142,12 @@ class ReplicaFeed:
             )
         last = msgspec.structs.replace(delta, delta=delta.delta[last_offset:], offset=last_offset)
         cost = RequestCost(RequestKind.WEIGHTS, len(last.delta))
-        start_time = asyncio.get_running_loop().time()
+        start_time, is_queued = asyncio.get_running_loop().time(), bool(link.pending)
         reply = link.send_request(last, Done, cost, Resource.DOWNLINK)
         if not offsets:
-            reply.add_done_callback(lambda _: link.record_download(len(last.delta), start_time))
+            reply.add_done_callback(
+                lambda _: link.record_download(len(last.delta), start_time, is_queued)
+            )
         return reply
 
     def _create_download(self) -> ReplicaDownload:

@@ -94,6 +94,7 @@ class StageWorkers:
 
         connection.handler = handle_message
         connection.max_frame_bytes = self._max_frame_bytes
+        connection.max_pause_seconds = self._config.scheduling.task_timeout_seconds
         connection.closed.add_done_callback(lambda _: self.pool.remove_link(link))
         self.feed.adopt_declared_replicas(link)
         self.pool.add_link(link)
@@ -121,18 +122,17 @@ class StageWorkers:
         """Give the workers a moment to reconnect, or to finish the tasks of a refused attempt."""
         self._settle_time = asyncio.get_running_loop().time() + SETTLE_SECONDS
 
-    def find_stall_cause(self, enrolled_count: int, is_first_attempt: bool) -> str | None:
-        """Return why no attempt can open. Only the first one waits for a newcomer."""
+    def find_stall_cause(self, enrolled_count: int, start_count: int) -> str | None:
+        """Return why no attempt can open. It waits until `start_count` workers have joined."""
         live = self.pool.list_live_links(self.feed.replica_hash)
         ready_count = _count_ready_links(live)
         joined_count = sum(link.is_measured for link in self.pool.links.values())
-        start_count = self._config.scheduling.min_workers_per_stage
         shortage = self._select_workers(self.feed.replica_hash)
         min_count = self.pool.quorum.required_count
-        if is_first_attempt and joined_count < start_count:
+        if joined_count < start_count:
             required_count = max(start_count, min_count)
             return f"waiting for workers: {joined_count} of {required_count} have joined"
-        quorum = max(min_count, SETTLED_FRACTION * start_count if is_first_attempt else 0)
+        quorum = max(min_count, SETTLED_FRACTION * start_count)
         if len(live) < min(quorum, joined_count) and not all(
             link.replica_hashes for link in self.pool.links.values()
         ):
@@ -193,8 +193,12 @@ class StageWorkers:
                 link.connection.notify(
                     Progress(self._version, accepted_count, activity, has_leader(), audited_count)
                 )
-                if link.is_draining and not self.pool.is_active(link):
+                if link.is_draining and not self._has_open_work(link):
                     link.connection.close("drained")
+
+    def _has_open_work(self, link: WorkerLink) -> bool:
+        is_verdict_pending = self.maintenance.is_verdict_pending(link)
+        return self.pool.is_active(link) or link.is_awaited or is_verdict_pending
 
 
 def _count_ready_links(links: list[WorkerLink]) -> int:
