@@ -9,7 +9,7 @@ Found by independent model testers of the ledger, of operations and of recovery,
 | `export --step 20` returned weights that a rollback had deleted. | `--step` skipped the quorum check, as if a step number always had the same weights. | It needs a certain ledger, or `--allow-outdated`. |
 | Copies of `nodes/` gave step 20 of 60 as the last. | Files in the run directory counted as the nodes' disks. | `status` says "at least", and other commands warn. A command that sees a later state records it beside the copies, which are then refused. |
 | With etcd down, `backup` had one step more than a later `status`. | A quorum of mirrors passed for a confirmation. | The reader asks the leader whether it still waits for that entry. |
-| After a restore that missed one verifier, `status` blamed two other nodes. A missed standby went unreported, or filled etcd with the lost history. | The coordinator copied the longest log, and named only itself and the first other node. Nothing checked standbys. | A conflict lists both sides. The leader checks the standbys' heads, and a candidate writes to etcd only after it has checked the mirrors'. |
+| After a restore that missed one verifier, `status` blamed two other nodes. A missed standby went unreported, or filled etcd with the lost history. | The coordinator copied the longest log, and named only itself and the first other node. Nothing checked standbys. | A conflict lists both sides, and a coordinator in one reports no step count. The leader checks the standbys' heads, and a candidate writes to etcd only after it has checked the mirrors'. |
 
 Refusing copied directories altogether was rejected, because they are the documented way to read a stopped run. If the run
 continues and no command in that directory sees it, only the warning remains.

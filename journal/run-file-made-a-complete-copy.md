@@ -23,6 +23,10 @@ verifier never rejoined a bare majority.
 - If all coordinators have kept running since they were current, their memory is complete, and an empty mirror may
   rejoin too.
 
+A coordinator that leads without the recorded etcd, or unknown to the other coordinators, makes that witness incomplete. A
+lagging mirror and an old disk could not know that. So such a change needs more than a bare majority, unless a sole
+coordinator on another machine remembers it.
+
 Recording only the coordinators' addresses in the `Epoch` was rejected: a new, empty disk at the same address would
 count. Trusting etcd beside an empty mirror was rejected too, because the random fault test rolls etcd back while
 it erases a mirror, and that must stay safe.
@@ -32,12 +36,10 @@ it erases a mirror, and that must stay safe.
 The stall is right while a coordinator is silent and there is no independent etcd: that coordinator may have led an
 epoch on the missing verifier and on the restarted one.
 
-The witnesses assume that the coordinators' run files agree on etcd and on the coordinators. A coordinator that leads
-without the etcd of the others makes that etcd an old copy, which then counts as the one tolerated fault.
-
 ## Cost
 
 Coordinators connect to each other. etcd on the verifiers' machines does not end the stall after a power loss.
+Removing etcd while only a bare majority is up can stall until one more verifier starts.
 
 ## Tests
 

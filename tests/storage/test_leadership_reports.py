@@ -33,6 +33,7 @@ async def test_leader_names_a_standby_with_another_history():
     cluster.start()
     leader = cluster.nodes["coordinator-0"]
     await cluster.wait_until(lambda: "conflict with coordinator-1" in str(leader.list_conflicts()))
+    assert cluster.nodes["coordinator-1"].has_conflict() and not leader.has_conflict()
     cluster.erase("coordinator-1")
     cluster.start()
     await cluster.wait_until(lambda: not leader.list_conflicts())

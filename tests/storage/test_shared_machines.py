@@ -195,3 +195,40 @@ async def test_epoch_that_never_reached_etcd_outranks_no_confirmed_record():
     await cluster.check_convergence()
     heal_cluster(cluster)
     await cluster.check_convergence()
+
+
+@pytest.mark.parametrize("change", ["no etcd", "new coordinator"])
+@use_virtual_time
+async def test_bare_majority_does_not_bypass_a_copy_that_older_ledgers_rely_on(change):
+    cluster = VirtualCluster(3, 2, has_etcd=change == "no etcd")
+    if change == "no etcd":
+        assign_machines(cluster, "abc", "ef", etcd_hosts="g")
+    else:
+        assign_machines(cluster, "abc", "e")
+    cluster.start("coordinator-0", *cluster.verifiers)
+    await cluster.check_convergence()
+    cluster.crash_node("coordinator-0", "verifier-1")
+    cluster.etcd = None
+    assign_machines(cluster, "abc", "ef")
+    cluster.start("coordinator-1")
+    await cluster.assert_stalled()
+    assert "start verifier-1" in get_stall_cause(cluster, "coordinator-1")
+    cluster.start("verifier-1")
+    await cluster.check_convergence()
+
+
+@pytest.mark.parametrize(("etcd_hosts", "coordinator_hosts"), [("g", "e"), ("", "ef")])
+@use_virtual_time
+async def test_sole_coordinator_drops_etcd_or_gains_a_standby_in_a_bare_majority(
+    etcd_hosts, coordinator_hosts
+):
+    cluster = VirtualCluster(3, len(coordinator_hosts), bool(etcd_hosts))
+    assign_machines(cluster, "abc", "e", etcd_hosts)
+    cluster.start("coordinator-0", *cluster.verifiers)
+    await cluster.check_convergence()
+    cluster.crash_node("coordinator-0", "verifier-1")
+    cluster.etcd = None
+    assign_machines(cluster, "abc", coordinator_hosts)
+    cluster.cut_links = {(name, "verifier-0") for name in cluster.coordinators[:-1]}
+    cluster.start(*cluster.coordinators)
+    await cluster.wait_for_appends()

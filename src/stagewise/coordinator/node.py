@@ -198,6 +198,8 @@ class Coordinator:
             async with asyncio.timeout(LEASE_TIMEOUT_SECONDS):
                 while self._leader is not None and not self._ledger.has_lease():
                     await asyncio.sleep(EPOCH_POLL_SECONDS)
+        if self._ledger.has_conflict():  # The command then reads the verifiers' history instead.
+            raise RequestError("not_leader", str(self._ledger.stall_cause))
         if (status := self.get_status()) is None:
             raise RequestError("not_leader", f"{self._name} does not lead the run")
         return status

@@ -77,6 +77,8 @@ class CoordinatorStatus(Message, frozen=True):
     confirmed_epoch: int
     confirmed_length: int
     confirmed_hash: str
+    coordinator_count: int = 0
+    """In its run file."""
 
 
 class AppendEntries(Message, frozen=True):

@@ -49,6 +49,10 @@ class ElectionBlockedError(StorageError):
     """This round cannot elect the coordinator. The message is the stall cause."""
 
 
+class HistoryConflictError(ElectionBlockedError):
+    """The coordinator's confirmed records contradict another log's, and may be the wrong ones."""
+
+
 class RecordsLostError(ElectionBlockedError):
     """A worker has proved that more records were confirmed than any reachable log has."""
 
@@ -118,6 +122,7 @@ class Election:
         await self._check_other_coordinators(available)
         await self._refill_shared_log(shared_length, may_truncate=False)
         etcd_addresses = await self._witnesses.resolve_etcd_addresses()
+        await self._check_witnesses(available, etcd_addresses)
         promised_epoch = max(status.promised_epoch for status in statuses.values())
         epoch = max(promised_epoch + 1, self._chain.last_epoch + 1, min_epoch)
         if self._chain.state.needs_unused_epoch:
@@ -222,6 +227,17 @@ class Election:
             others = await self._witnesses.poll_coordinators()
             if names := self._witnesses.find_newer_coordinators(others):
                 raise self._create_missing_records_error(names)
+
+    async def _check_witnesses(
+        self, statuses: dict[str, MirrorStatus], etcd_addresses: tuple[str, ...]
+    ) -> None:
+        quorum = self._get_quorums()[-1]
+        missing = [name for name in quorum.names if name not in statuses]
+        if cause := await self._witnesses.find_bypassed_witness(quorum, {*missing}, etcd_addresses):
+            raise ElectionBlockedError(
+                f"{cause}, and that change of [cluster] needs more than a bare majority of the "
+                f"verifiers: start {' or '.join(missing)}"
+            )
 
     async def _check_quorum(self, statuses: dict[str, MirrorStatus], errors: dict[str, str]) -> int:
         """Return the lowest epoch that cannot equal one whose promise a mirror has lost."""
@@ -331,7 +347,7 @@ class Election:
                     raise ElectionBlockedError(f"the ledger of {name} changed during the copy")
                 await self._chain.extend(entries)
             except LedgerConflictError as error:
-                raise ElectionBlockedError(f"{name} and {self._name}: {error}") from None
+                raise HistoryConflictError(f"{name} and {self._name}: {error}") from None
             await self._chain.save_confirmation()
             start += len(entries)
 
@@ -341,7 +357,7 @@ class Election:
             return await self._chain.has_prefix(status.confirmed_length, status.confirmed_hash)
         except LedgerConflictError as error:
             histories = await self._describe_histories(statuses, status.confirmed_length)
-            raise ElectionBlockedError(f"{name} and {self._name}: {error} ({histories})") from None
+            raise HistoryConflictError(f"{name} and {self._name}: {error} ({histories})") from None
 
     async def _describe_histories(self, statuses: dict[str, MirrorStatus], min_length: int) -> str:
         """Name the nodes on each side of a conflict within the first `min_length` records.

@@ -25,6 +25,7 @@ from stagewise.storage.election import (
     Election,
     ElectionBlockedError,
     ElectionResult,
+    HistoryConflictError,
     RecordsLostError,
 )
 from stagewise.storage.entry import create_entry
@@ -77,7 +78,7 @@ class Ledger:
         self._replicator: Replicator | None = None
         self._election: Election | None = None
         self._election_stall_cause: str | None = None
-        self._loss: RecordsLostError | None = None
+        self._election_error: ElectionBlockedError | None = None
         self._next_members: tuple[str, ...] = ()
         self._next_locations: dict[str, NodeLocation] = {}
         self._genesis: Genesis | None = None
@@ -97,6 +98,10 @@ class Ledger:
         if self._replicator is not None and not self._replicator.stopped.done():
             return self._replicator.get_stall_cause()
         return (self._election and self._election.activity) or self._election_stall_cause
+
+    def has_conflict(self) -> bool:
+        """Return whether another node's log contradicts `state`, which blocks the election."""
+        return isinstance(self._election_error, HistoryConflictError)
 
     def has_lease(self) -> bool:
         """Return whether this coordinator leads, and cannot have been replaced unknowingly."""
@@ -141,8 +146,8 @@ class Ledger:
         A concurrent `acquire_leadership` writes it, because writes to the log must be serial.
         Raises `RecordsLostError` if the workers have shown that the run had a later ledger.
         """
-        if self._loss is not None:
-            raise self._loss
+        if isinstance(self._election_error, RecordsLostError):
+            raise self._election_error
         self._genesis = genesis
         while not self.state.length:
             await self._sleep_between_rounds()
@@ -236,7 +241,7 @@ class Ledger:
                 self._next_members = ()
             except ElectionBlockedError as error:
                 self._set_stall_cause(str(error))
-                self._loss = error if isinstance(error, RecordsLostError) else None
+                self._election_error = error
             except LogDamagedError as error:
                 self._damage = error
             except OSError as error:
@@ -263,6 +268,6 @@ class Ledger:
     def _set_stall_cause(self, cause: str | None) -> None:
         if cause is not None and cause != self._election_stall_cause:
             logger.warning("%s cannot lead: %s", self._name, cause)
-        self._election_stall_cause, self._loss = cause, None
+        self._election_stall_cause, self._election_error = cause, None
         if self._election is not None:
             self._election.activity = None

@@ -86,6 +86,7 @@ class Witnesses:
             confirmed_epoch=self._chain.state.epoch,
             confirmed_length=self._chain.state.length,
             confirmed_hash=self._chain.state.head_hash,
+            coordinator_count=len(self._cluster.coordinators),
         )
 
     async def poll_coordinators(self) -> dict[str, CoordinatorStatus]:
@@ -139,6 +140,38 @@ class Witnesses:
             if not quorum.is_certain(members := quorum.select_replies(replies))
             for critical_set in quorum.list_critical_sets(members)
         )
+
+    async def find_bypassed_witness(
+        self, quorum: Quorum, missing_names: set[str], etcd_addresses: Sequence[str]
+    ) -> str | None:
+        """Describe a recorded witness that would not get the records of this coordinator's epoch.
+
+        That matters only if the mirrors in `missing_names` and one old disk are a quorum, which
+        would not know of the epoch, and would still rely on the witness.
+        """
+        domains = [
+            domain
+            for domain in quorum.list_failure_domains()
+            if missing_names and quorum.can_confirm(missing_names | domain)
+        ]
+        if not domains:
+            return None
+        topology = self._chain.list_memberships()[0].topology
+        names = list(get_coordinator_addresses(self._cluster))
+        if self._name not in (recorded_names := names[: topology.coordinator_count or None]):
+            others = await self.poll_coordinators()
+            for name in recorded_names:
+                if name not in others or self._name not in names[: others[name].coordinator_count]:
+                    return f"{name} may not know of {self._name}"
+        is_etcd_replaced = not self._cluster.etcd_endpoints or (
+            bool(etcd_addresses) and set(etcd_addresses).isdisjoint(topology.etcd_addresses)
+        )
+        # A sole coordinator on another machine remembers the epoch itself.
+        colocated = quorum.select_colocated(self.location.shares_machine)
+        is_remembered = len(names) == 1 and all(map(colocated.isdisjoint, domains))
+        if topology.etcd_addresses and is_etcd_replaced and not is_remembered:
+            return f"the run file of {self._name} lacks the run's etcd"
+        return None
 
     def find_newer_coordinators(self, others: Mapping[str, CoordinatorStatus]) -> list[str]:
         """Return those of `others` that have confirmed records after the end of the local log."""
