@@ -95,7 +95,7 @@ The [threat model](../docs/threat-model.md#attacks-on-goodput) has the table, fo
   processor time was idle, and the clean goodput was 93.8. Three of the five attacks ran on a second machine, and
   there is no absent control. With 16 stages the cores were saturated.
 
-## Open: the downlink estimate
+## The downlink estimate
 
 Rare rejected uploads leave only 87 to 95% of the absent control at 3 stages, mostly with four steps in flight. The attackers
 remain suspects, so their shadow shares add audits. The reply to a small delta then waits behind other replies, and the
@@ -108,7 +108,7 @@ An experiment took a download as only a lower bound if it is short at the link's
 | As built | 541, 516 | 430, 432 | 353, 388 | 376, 380 |
 | Experiment | 548, 536 | 445, 451 | 387, 411 | 424, 453 |
 
-It is not kept yet. It costs up to 6% with one step in flight, and would never notice that a fast downlink has slowed down.
+A [later fix](link-estimates-did-not-recover.md) differs. This one costs up to 6% with one step in flight, and would never notice that a fast downlink has slowed down.
 
 ## An audit behind a shadow upload
 

@@ -23,7 +23,7 @@ workers' arithmetic is 16% and the checkers are 9%.
 | A worker that learned of its eviction while probing for a new owner raised an `ExceptionGroup` | 2 of 200 seeds | The probe ends the session |
 | When all workers of a stage lost power in mid-attempt, the status showed `training` for over 20 s | 1 of 400 | An open attempt reports overdue workers |
 | A verifier with a full disk never learned that its stage had moved, and kept the workers for good | 2 of 300 | `Progress.has_leader` makes workers ask another verifier |
-| An eviction before the first attempt left its stage below `min_workers_per_stage` for good | 1 of 300 | The minimum ends with the first eviction |
+| An eviction before the first attempt left its stage below `min_workers_per_stage` for good | 1 of 300 | An evicted worker [counts toward the minimum](eviction-lifted-the-start-threshold.md) |
 | A damaged ledger entry before the saved checkpoint was never noticed | 9 of 600 | A background scrub of the log |
 | An old disk in a bare majority forked the ledger, with standbys and without etcd | 7 of 100 directed seeds | That configuration waits for one more mirror |
 | Honest first-stage uploads had their embedding gradient clipped to 0.5 to 0.8 | 9 in 2,063 commits | The embedding has a wider limit, and seeds 0 to 249 clip nothing |

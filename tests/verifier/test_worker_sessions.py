@@ -7,10 +7,12 @@ import pytest
 
 from stagewise.protocol.status import EvictWorker, SetPaused
 from stagewise.protocol.worker import LinkSample, MeasureLink, ShareLimit
+from stagewise.storage.blobs import BlobStore
 from stagewise.transport.link import LinkProfile
 from stagewise.verifier.admission import MAX_SESSION_BURST_COUNT, MAX_SESSIONS_PER_SECOND
 from stagewise.verifier.attempt.shadow_shares import ShadowShares
 from stagewise.verifier.scheduling.link import RequestCost, RequestKind
+from stagewise.verifier.scheduling.replica_feed import ReplicaFeed
 from stagewise.verifier.scheduling.workers import StageWorkers
 from stagewise.verifier.stage import Stage
 from stagewise.worker.node import run_worker
@@ -143,3 +145,31 @@ def test_exception_in_a_shadow_share_ends_only_that_share(sessions, monkeypatch)
         harness.run_steps(12, max_refusal_count=1)
     assert isinstance(reports[0]["exception"], KeyError)
     assert harness.totals.step_count >= 12
+
+
+def test_exception_in_a_periodic_task_does_not_end_the_verifier(monkeypatch):
+    reports = []
+    with create_harness(2) as harness:
+        harness.run_steps(1)
+        harness.call_coordinator(SetPaused(is_paused=True))
+        monkeypatch.setattr(harness.cluster.world.loop, "call_exception_handler", reports.append)
+        monkeypatch.setattr(BlobStore, "collect_garbage", mock.AsyncMock(side_effect=MemoryError))
+        harness.run_until(lambda: len(reports) > 10)
+        harness.call_coordinator(SetPaused(is_paused=False))
+        assert harness.run_attempt()
+
+
+def test_stage_that_is_loaded_again_causes_no_download(sessions, monkeypatch):
+    follow_ledger = Stage.follow_ledger
+
+    def reload_after_commit(stage, ledger):
+        previous_version = stage.state.version
+        return follow_ledger(stage, ledger) and not previous_version < stage.state.version == 3
+
+    monkeypatch.setattr(Stage, "follow_ledger", reload_after_commit)
+    with create_harness(2) as harness:
+        harness.run_steps(1)
+        monkeypatch.setattr(ReplicaFeed, "_send_replica", mock.Mock(side_effect=AssertionError))
+        monkeypatch.setattr(ReplicaFeed, "push_last_delta", lambda feed, links: None)
+        harness.run_steps(5)
+    assert len(sessions) == 8 and harness.totals.step_count == 5

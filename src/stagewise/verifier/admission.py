@@ -110,7 +110,8 @@ class Admissions:
             await self._wait_for_new_owner(identity.stage_index, request)
             admission = self._describe_admission(identity)
             settings_hash = self._mirror.state.settings_hash
-            if admission.eviction is None and admission.owner == self._name:
+            is_served = admission.eviction is None and admission.owner == self._name
+            if is_served and not connection.is_closed:
                 self._replace_admitted(identity.worker_id, connection)
                 if request.download_rate is not None:
                     connection.set_pacing_rate(request.download_rate)

@@ -29,6 +29,7 @@ from stagewise.verifier.attempt.flow import Inbox, Sender
 from stagewise.verifier.attempt.tasks import MULTIPLICATIONS_PER_VALUE
 from stagewise.verifier.durability import STORAGE_ERRORS, StageStorage
 from stagewise.verifier.failures import REMOTE_ERRORS, describe_error, get_first_error
+from stagewise.verifier.scheduling.replica_feed import DeltaHistory
 from stagewise.verifier.stage import Stage, is_attempt_open
 
 logger = logging.getLogger(__name__)
@@ -69,6 +70,7 @@ class HostedStage:
         self._operations: dict[AttemptId, asyncio.Task[Message]] = {}
         self._inboxes: defaultdict[AttemptId, Inbox] = defaultdict(Inbox)
         self._serving: asyncio.Task[None] | None = None
+        self._delta_history: DeltaHistory | None = None
         self.stage: Stage | None = None
         self.has_finished_loading = asyncio.Event()
         """Set while `stage` is loaded, and for good once the stage has moved away."""
@@ -106,6 +108,7 @@ class HostedStage:
                 del self._inboxes[attempt]
         if self.stage is not None and not self._update_stage(self.stage):
             logger.info("stage %d is behind the ledger", self._layout.stage_index)
+            self._delta_history = self.stage.workers.feed.get_history()
             self._unload_stage()
         self._has_changed.set()
         self._has_changed.clear()
@@ -189,6 +192,9 @@ class HostedStage:
         storage = self._storage = StageStorage(self._host, self._config, self._layout, self._blobs)
         stage = await self._load_stage(storage)
         stage.workers.pool.on_strike = self._on_strike
+        if self._delta_history is not None:
+            stage.workers.feed.adopt_history(self._delta_history)
+            self._delta_history = None
         if self._update_stage(stage):
             async with asyncio.TaskGroup() as group:
                 self.stage = stage

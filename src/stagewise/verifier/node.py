@@ -46,6 +46,7 @@ from stagewise.verifier.failures import FailureTracker
 from stagewise.verifier.hosting import REPAIR_SECONDS, HostedStage
 from stagewise.verifier.reachability import LinkProber
 from stagewise.verifier.resources import NO_LIMITS, ResourceLimits, measure_capacity, probe_disk
+from stagewise.verifier.supervision import run_with_restarts
 from stagewise.verifier.surplus import delete_surplus_copies
 
 logger = logging.getLogger(__name__)
@@ -126,9 +127,9 @@ class Verifier:
         listener = await self._host.network.listen(address, self._accept_connection)
         try:
             async with self._group:
-                self._group.create_task(self._scrub_disk())
+                self._group.create_task(run_with_restarts(self._scrub_disk))
                 self._group.create_task(self._prober.run())
-                self._group.create_task(self._admissions.send_receipts())
+                self._group.create_task(run_with_restarts(self._admissions.send_receipts))
                 await self._check_resources()  # An export needs the capacity, and no leader.
                 # An old ledger could assign stages that have moved, and admit evicted workers.
                 await self._mirror.wait_until_current()
@@ -136,10 +137,10 @@ class Verifier:
                 self._mirror.on_change = self._follow_ledger
                 self._follow_ledger()
                 self._group.create_task(
-                    delete_surplus_copies(self._name, self._mirror, self._blobs)
+                    run_with_restarts(delete_surplus_copies, self._name, self._mirror, self._blobs)
                 )
-                self._group.create_task(self._fetch_missing_blobs())
-                await self._monitor_resources()
+                self._group.create_task(run_with_restarts(self._fetch_missing_blobs))
+                await run_with_restarts(self._monitor_resources)
         finally:
             self._mirror.on_change = lambda: None
             listener.close()

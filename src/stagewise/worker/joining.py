@@ -56,6 +56,8 @@ class Joiner:
         self._lost_owner: str | None = None
         self._owner_address: str | None = None
         self.last_error: str | None = None
+        self.replaced_session_count = 0
+        """The consecutive sessions that another connection with this key has ended."""
         self.receipt = b""
         """The content of the latest `LedgerReceipt`."""
 

@@ -37,6 +37,8 @@ MAX_LEADERLESS_COUNT = 2
 LEADERLESS_BACKOFF_COUNT = 4
 # A draining worker leaves after this long without a request: its attempts may never end.
 MAX_DRAIN_IDLE_SECONDS = 30.0
+# An earlier join of this process can arrive late, and replace its session too.
+MAX_REPLACED_SESSION_COUNT = 2
 DUPLICATE_KEY_DELAY_SECONDS = 30.0
 MAX_ERROR_LENGTH = 1000
 
@@ -93,7 +95,12 @@ class Session:
         joiner.receipt = self._receipt or joiner.receipt
         if self._failure is not None:
             raise self._failure
-        if self._connection.close_reason == DUPLICATE_KEY_REASON and not self._has_joined_again:
+        is_replaced = self._connection.close_reason == DUPLICATE_KEY_REASON
+        if is_replaced and not self._has_joined_again:
+            joiner.replaced_session_count += 1
+        else:
+            joiner.replaced_session_count = 0
+        if joiner.replaced_session_count > MAX_REPLACED_SESSION_COUNT:
             await self._yield_to_duplicate(drain)
         return next_owner
 

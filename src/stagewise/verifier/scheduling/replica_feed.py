@@ -5,6 +5,7 @@ import statistics
 from collections import deque
 from collections.abc import Callable, Collection, Container
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 from torch import Tensor
@@ -32,6 +33,14 @@ class Replica:
     version: int
     replica_hash: str
     values: Tensor
+
+
+class DeltaHistory(NamedTuple):
+    """What a stage keeps of its feed while it is loaded again."""
+
+    codec_name: str
+    replica_hash: str
+    deltas: dict[str, WeightsDelta]
 
 
 class ReplicaFeed:
@@ -96,6 +105,14 @@ class ReplicaFeed:
             del self._deltas[next(iter(self._deltas))]
         if self._download is not None and not self._can_reach_newest(self._download.replica_hash):
             self._download = None
+
+    def get_history(self) -> DeltaHistory:
+        return DeltaHistory(self._codec.name, self.replica_hash, self._deltas)
+
+    def adopt_history(self, history: DeltaHistory) -> None:
+        """Spare the workers that lacked the previous feed's last deltas a download."""
+        if (history.codec_name, history.replica_hash) == (self._codec.name, self.replica_hash):
+            self._deltas = history.deltas
 
     def adopt_declared_replicas(self, link: WorkerLink) -> None:
         if (hashes := link.declared.replica_hashes) and self._can_reach_newest(hashes[0]):

@@ -1,0 +1,17 @@
+# Slow workers could stay without credit for good
+
+Long runs without attackers showed it: up to 965 steps without credit, and two workers with none in 7,000.
+
+**Cause.** Admitted work goes to the fastest uplinks, and audits avoid slow links, so a worker that is slow in both directions got neither.
+A worker with one failure in 100 attempts was in backoff for 80% of the time, 512 attempts at once.
+
+**Fix.** In the last 4 of every 256 attempts, each live worker is selected once, also in a backoff for failures. All stages use the same attempts,
+so that the delays coincide. Selecting each worker after its own waiting time would instead slow nearly every step of 480 workers.
+
+The exceptions are a worker in backoff that has ever had a strike, one that has not passed a share since its last failure, and a link whose transfers
+take over 8 times the median plus the task timeout. Without the last, one worker could choose the length of those steps.
+
+**Not changed.** The backoffs stay as long, because an attacker can imitate any honest pattern of failures. Short pauses
+[are no failures](short-pause-caused-backoff.md), and nor is a [clean exit](clean-exit-was-a-failure.md).
+
+**Test.** `test_slow_worker_and_worker_in_backoff_get_admitted_work_in_each_period` in `tests/verifier/test_deadlines.py`.
