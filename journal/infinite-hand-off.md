@@ -5,4 +5,7 @@ An independent model tester of verification found that a `bfloat16` hand-off of 
 `measure_cells` clipped the infinite centers and the infinite radii to the same value, so each cell contained every positive
 number, and negative ones were within the tolerance. A non-finite value is an exact claim of the largest float32, with no radius.
 
-`test_huge_or_non_finite_constant_exceeds_the_tolerance` shows it for each codec.
+My first fix removed only the radii of those values. An `int8` payload with infinite outliers and two huge scales still passed most audits, because
+the smallest outlier limits the other radii. Such a microbatch has no radii at all.
+
+`test_huge_or_non_finite_constant_exceeds_the_tolerance` and `test_infinite_outliers_do_not_widen_the_other_cells` show it.

@@ -27,7 +27,7 @@ attempts have opened.
 
 ## Cost
 
-A worker that is lost between its upload and its answer delays its stage by two repetitions of its share, each on one peer. The
+A worker that is lost between its upload and its answer delays its stage by two repetitions of its share, one after the other. The
 operands of a share travel in one frame, as in a takeover, and a frame holds 2 GiB.
 
 ## Tests

@@ -94,6 +94,18 @@ def test_every_value_of_a_wide_hand_off_is_compared(codec_name, error):
     assert (errors > 2.1 * TOLERANCE).tolist() == [False, error != 0]
 
 
+def test_infinite_outliers_do_not_widen_the_other_cells():
+    codec, values = HandOffCodec("int8", 64, 64), create_values(1, 64, 64)
+    record = np.zeros((), codec.record_type)
+    record["outlier_indices"], record["outlier_values"] = np.arange(16), np.inf
+    record["scales"][:2], record["levels"][:2, -1] = np.float32(3.3e38).view(np.uint32) >> 16, 127
+    for seed in range(20):
+        columns = measure_cells(*codec.decode_cells([record.tobytes()]), seed).reshape(3, -1)
+        claim = Claim(CLAIMANT_ID, "activation", np.arange(columns.shape[1]), *columns, False)
+        measurements = HandOffProbe(seed, values.shape).measure_values(values).ravel()
+        assert claim.compute_deviation(measurements) > 0.1
+
+
 def decide_dispute(claimed, reviewed, quorum, rounding_error=1e-6, is_violation=False):
     """Reviewer `i + 1` measures `reviewed[i]`."""
     columns = np.array([[claimed], [0.0], [1.0]])

@@ -74,7 +74,9 @@ def measure_cells(
     # A non-finite value becomes an exact claim of the largest float32, which nothing confirms.
     is_finite = np.isfinite(centers) & np.isfinite(radii)
     centers = np.where(is_finite, centers, np.finfo(np.float32).max)
-    return _compute_columns(probe, centers, np.where(is_finite, radii, 0))
+    # An infinite outlier removes the limit on the radii of its whole microbatch.
+    radii = np.where(is_finite.all((1, 2), keepdims=True), radii, 0)
+    return _compute_columns(probe, centers, radii)
 
 
 def append_largest_error(columns: np.ndarray) -> np.ndarray:

@@ -183,7 +183,8 @@ class ShareAudit:
                 upload.create_payload_claim, self.link.worker_id, measurements
             )
             added = add_payload_claim(case, sample, replace(claim, is_violation=self.is_violation))
-            if await self._auditors.find_unconfirmed(case, 1) or not case.reviews:
+            unconfirmed = await self._auditors.find_unconfirmed(case, self._auditors.routine_count)
+            if unconfirmed or not case.reviews:
                 return False
             reviews = (review.measurements for review in case.reviews.values())
             measurements = min(reviews, key=added.compute_deviation)[added.indices]
