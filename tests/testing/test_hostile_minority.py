@@ -72,3 +72,35 @@ def test_refused_attempt_waits_for_the_disputes_that_explain_it(monkeypatch):
         harness.add_attacks(["zeros,stage=1,target=input_gradient,reviewer=honest"])
         harness.run_steps(1, max_refusal_count=5)
     assert (harness.totals.attempt_count, harness.totals.step_count) == (2, 1)
+
+
+def count_corrupted_microbatches(harness):
+    return sum(record.corrupted_microbatch_count for record in harness.get_worker_records())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two auditors are no quorum")
+def test_forgery_is_not_committed_if_the_draw_selects_two_colluders(monkeypatch):
+    with create_harness(*TWO_STAGES, "local.workers_per_stage=9") as harness:
+        harness.run_steps(3)
+        harness.add_attacks(["drift,size=0.005,reviewer=confirm,stage=0,count=3"])
+        worker_ids = harness.totals.state.get_invitation_workers()
+        colluder_ids = {
+            worker_ids[item.name] for item in harness.get_worker_records() if item.attack
+        }
+
+        def prefer_colluders(auditors, links, cost):
+            return {link: 1.0 if link.worker_id in colluder_ids else 1e-9 for link in links}
+
+        monkeypatch.setattr(Auditors, "_weigh_auditors", prefer_colluders)
+        harness.run_steps(6)
+    assert count_corrupted_microbatches(harness) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only statistics check these losses")
+def test_p6_stage_of_only_attackers_commits_no_wrong_loss():
+    overrides = ("local.workers_per_stage=3", "verification.audit_fraction=0")
+    with create_harness(*TWO_STAGES, *overrides) as harness:
+        harness.run_steps(3)
+        harness.add_attacks(["scale,factor=0.9,target=loss,stage=1,count=3,reviewer=confirm"])
+        harness.run_steps(6, max_refusal_count=3)
+    assert count_corrupted_microbatches(harness) == 0
