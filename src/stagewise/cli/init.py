@@ -20,6 +20,7 @@ from stagewise.deployment.checkpoint_metadata import (
     store_checkpoint_metadata,
 )
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.expected_data import store_expected_data
 from stagewise.deployment.launch_settings import restore_quorum
 from stagewise.deployment.provisioning import provision_bundles
 from stagewise.deployment.quorum_read import read_current_state
@@ -133,6 +134,7 @@ def command(
         check_checkpoint_weights(config.model)
     sampler = check_data(replace_checkpoint(config, metadata_location))
     run_id = provision_bundles(run_directory, config).run_id
+    store_expected_data(run_directory, config, sampler.version)
     store_checkpoint_metadata(run_directory, metadata_location)
     click.echo(f"Wrote {run_directory.run_file} and the bundles of run {run_id}.\n")
     if metadata_location and has_tied_embeddings(metadata_location):

@@ -16,6 +16,7 @@ from stagewise.data.sampler import Sampler
 from stagewise.deployment.checkpoint_metadata import resolve_checkpoint
 from stagewise.deployment.constraints import check_continuation, check_relations
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.expected_data import check_expected_data
 from stagewise.deployment.location import SystemLocator, locate_node
 from stagewise.deployment.node_lock import lock_node_directory
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
@@ -79,6 +80,7 @@ async def serve_coordinator(
     config, credentials = _load_node(run_directory, name)
     directory = run_directory.get_node_directory(name)
     sampler = Sampler(resolve_checkpoint(run_directory, config))
+    check_expected_data(run_directory, name, config, sampler.version)
     _check_origin(run_directory, name, credentials.run_id, config)
     host = create_host(directory, credentials, link)
     async with contextlib.AsyncExitStack() as stack:

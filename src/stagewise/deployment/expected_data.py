@@ -1,0 +1,50 @@
+"""Compares a coordinator's data with what `init` checked, until the ledger has its fingerprint."""
+
+import contextlib
+from typing import Literal
+
+import msgspec
+
+from stagewise.config import DataConfig, RunConfig
+from stagewise.data.errors import DataError
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.files import write_json
+from stagewise.protocol.records import DataVersion
+from stagewise.storage.errors import LogDamagedError
+from stagewise.storage.files import read_state
+from stagewise.transport.peers import get_coordinator_addresses
+
+FILE_NAME = "expected-data.json"
+
+
+class _ExpectedData(msgspec.Struct, frozen=True):
+    data: DataConfig
+    token_count: int
+    format_version: Literal[1] = 1
+
+
+def store_expected_data(
+    run_directory: RunDirectory, config: RunConfig, version: DataVersion
+) -> None:
+    """Write the file of each coordinator's bundle."""
+    for name in get_coordinator_addresses(config.cluster):
+        path = run_directory.get_bundle(name).path / FILE_NAME
+        write_json(path, _ExpectedData(config.data, version.token_count))
+
+
+def check_expected_data(
+    bundle: RunDirectory, name: str, config: RunConfig, version: DataVersion
+) -> None:
+    """Refuse an incomplete copy. The file applies only to the `[data]` that it was written for."""
+    if not (config.data.sources and (path := bundle.path / FILE_NAME).exists()):
+        return
+    expected = msgspec.json.decode(path.read_bytes(), type=_ExpectedData)
+    if expected.data == config.data and expected.token_count != version.token_count:
+        with contextlib.suppress(LogDamagedError):
+            recorded = read_state(bundle.get_node_directory(name)).data
+            if recorded and recorded.revision >= version.revision:
+                return
+        raise DataError(
+            f"the data has {version.token_count:,} tokens here, and `stagewise init` found "
+            f"{expected.token_count:,}. Complete the copy or, if this data is right, delete {path}."
+        )
