@@ -133,8 +133,8 @@ def test_verifier_without_the_checkpoint_stalls_with_the_cause(tmp_path):
         setting = f"[model]\ncheckpoint = '{tmp_path / 'absent'}'"
         bundle.run_file.write_text(bundle.run_file.read_text().replace("[model]", setting))
         start_command(stack, "coordinator", tmp_path / "bundles" / "coordinator-0")
-        invoke_command("start", tmp_path)
         process = start_command(stack, "verifier", bundle.path)
+        invoke_command("start", tmp_path)
         wait_until(
             lambda: "absent is not a directory" in invoke_command("status", tmp_path, "--json")
         )
