@@ -18,7 +18,7 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.testing.history.checker import count_attacked_attempts
+from stagewise.testing.history.checker import count_attempts_to_evict
 from tests.promises.faults import Scenario, list_scenarios, run_scenario
 from tests.promises.recorded_cluster import read_history
 
@@ -28,13 +28,13 @@ def report_scenario(scenario: Scenario) -> bool:
     directory = Path(tempfile.mkdtemp(prefix=f"{scenario}-"))
     try:
         intervals = run_scenario(directory, scenario)
-        counts = count_attacked_attempts(read_history(RunDirectory(directory / "run")))
+        counts = count_attempts_to_evict(read_history(RunDirectory(directory / "run")))
     except Exception:
         print(f"{scenario} FAILED in {directory}\n{traceback.format_exc()}", flush=True)
         return False
     shutil.rmtree(directory)
     columns = "  ".join(f"{phase} {seconds:4.1f}" for phase, seconds in intervals.items())
-    columns += f"  most attacked attempts {max(counts.values(), default=0):2}"
+    columns += f"  most attempts to evict {max(counts.values(), default=0):2}"
     print(f"{scenario!s:32} passed  {columns}  load {os.getloadavg()[0]:.0f}", flush=True)
     return True
 

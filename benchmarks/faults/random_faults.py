@@ -25,7 +25,7 @@ from pathlib import Path
 from benchmarks.faults.operator_commands import OPERATOR_OVERRIDES, RandomOperator, check_backups
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.storage.blob_id import get_blob_path
-from stagewise.testing.history.checker import count_attacked_attempts
+from stagewise.testing.history.checker import count_attempts_to_evict
 from tests.cluster import run_command
 from tests.etcd import EtcdCluster
 from tests.promises.recorded_cluster import DEFAULT_COMPRESSION, RecordedCluster, check_history
@@ -163,11 +163,11 @@ def main() -> None:
         history = check_history(cluster)
         run_command("audit", cluster.run_directory.path)
     assert not (violations := list(check_backups(cluster.run_directory, history))), violations
-    attempt_counts = count_attacked_attempts(history)
+    attempt_counts = count_attempts_to_evict(history)
     print(
         f"no violation in {len(history.events)} events: {dict(fault_counts)}, "
         f"{status.committed_step_count} steps, {status.refused_attempt_count} refusals, "
-        f"{len(history.timeline.evictions)} evictions; {len(attempt_counts)} attackers attacked in "
+        f"{len(history.timeline.evictions)} evictions; {len(attempt_counts)} attackers remained "
         f"at most {max(attempt_counts.values(), default=0)} attempts; load {os.getloadavg()[0]:.0f}"
     )
     shutil.rmtree(directory)

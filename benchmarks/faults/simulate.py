@@ -15,12 +15,14 @@ from collections import Counter
 
 import torch
 
+from stagewise.testing.simulator.collusion import CollusionSimulation
 from stagewise.testing.simulator.ledger_scenarios import HungLedgerSimulation, SharedHostSimulation
 from stagewise.testing.simulator.loop import get_current_process
 from stagewise.testing.simulator.simulation import Simulation
 
 SCENARIOS = {
     "mixed": Simulation,
+    "collusion": CollusionSimulation,
     "shared-hosts": SharedHostSimulation,
     "hung-ledger": HungLedgerSimulation,
 }

@@ -23,7 +23,7 @@ from stagewise.protocol.records import (
 from stagewise.testing.attack import AttackSpec
 from stagewise.testing.history.checker import (
     check_ownership,
-    count_attacked_attempts,
+    count_attempts_to_evict,
     find_violations,
 )
 from stagewise.testing.history.events import (
@@ -38,6 +38,7 @@ from stagewise.testing.history.events import (
     StatusReceived,
     StepPrepared,
     TaskReceived,
+    WorkersImpaired,
     compute_digest,
 )
 from stagewise.testing.history.history import History
@@ -340,13 +341,23 @@ def test_repeated_upload_is_honest_for_a_share_that_was_taken_over_or_on_a_new_e
     assert [result.attempt for result in altered.corrupt_microbatches] == [attempts[2]]
 
 
-@pytest.mark.parametrize(("peer_count", "expected_count"), [(1, 0), (2, 1)])
-def test_uncommitted_attempt_counts_if_two_honest_peers_answer(history, peer_count, expected_count):
-    (attacker,), attempt = history.attacks, replace(get_commit(history).attempt, epoch=1000)
-    peers = sorted({f"worker-1-{slot}" for slot in range(4)} - {attacker})[:peer_count]
-    events = [ResultSent("forward", attempt, (0,), ("a",), node=key) for key in (attacker, *peers)]
-    altered = dataclasses.replace(history, events=events)
-    assert count_attacked_attempts(altered)[attacker] == expected_count
+@pytest.mark.parametrize(
+    ("impaired_slice", "is_exempt"),
+    [(slice(0, 1), True), (slice(1, 2), False), (slice(1, 3), True)],
+)
+def test_only_injected_faults_exempt_an_attempt_from_the_deadline(
+    history, impaired_slice, is_exempt
+):
+    """No peer has a result in this history."""
+    (attacker,), attempt = history.attacks, get_commit(history).attempt
+    names = [attacker, *sorted({f"worker-1-{slot}" for slot in range(4)} - {attacker})]
+    events = [
+        ResultSent("forward", attempt, (0,), ("a",), node=attacker),
+        WorkersImpaired(attempt.number + 1, frozenset(names[impaired_slice]), node=""),
+    ]
+    altered = dataclasses.replace(remove_records(history, Eviction), events=events)
+    expected_count = history.timeline.attempt_count - attempt.number + 1 - is_exempt
+    assert count_attempts_to_evict(altered) == {attacker: expected_count}
 
 
 @pytest.mark.parametrize("is_score_reset", [False, True])

@@ -14,7 +14,7 @@ from stagewise.detection.eviction_policy import DecayingScore, WorkerRecord
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import Commit, Evidence
 from stagewise.protocol.storage import AppendEntries, AppendResult
-from stagewise.protocol.trusted import Prepare
+from stagewise.protocol.trusted import Direction, Prepare
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import STALE_EPOCH_CODE, LedgerMirror
@@ -25,12 +25,15 @@ from stagewise.testing.simulator.scenario import create_scenario
 from stagewise.testing.simulator.simulation import Simulation, run_seed
 from stagewise.testing.simulator.world import ViolationError
 from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.attempt.open_attempt import OpenAttempt
 from stagewise.verifier.attempt.reduction import Reduction
 from stagewise.verifier.attempt.shadow_shares import ShadowShares
 from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict
 from stagewise.verifier.attempt.tasks import StageTasks
+from stagewise.verifier.attempt.work_items import list_observations
 from stagewise.verifier.durability import StageStorage
 from stagewise.verifier.node import Verifier
+from stagewise.verifier.scheduling.pool import WorkerPool
 from tests.simulator.attacks import force_attack
 
 pytestmark = pytest.mark.usefixtures("single_thread")
@@ -167,9 +170,37 @@ def evict_on_timeouts(monkeypatch):
 
 
 def skip_shadow_shares(monkeypatch):
-    """An attacker in backoff then sends nothing, so the history checker counts no attempt."""
+    """An attacker in backoff then sends nothing, and its attempts count all the same."""
     force_attack(monkeypatch, "zeros,target=weight_gradient")
     monkeypatch.setattr(ShadowShares, "run_share", return_nothing)
+
+
+def announce_pending_strikes(monkeypatch):
+    force_attack(monkeypatch, "zeros,target=weight_gradient")
+    add_strike = WorkerPool.add_strike
+
+    def add_and_announce(pool, worker_id, *arguments):
+        """A later strike can have the text of the first, which is in the ledger."""
+        has_strike = pool.detector.is_suspect(worker_id)
+        add_strike(pool, worker_id, *arguments)
+        if has_strike and (link := pool.links.get(worker_id)):
+            pending_ids, pool.pending_strike_ids = pool.pending_strike_ids, set()
+            pool.request_self_test(link)
+            pool.pending_strike_ids = pending_ids
+
+    monkeypatch.setattr(WorkerPool, "add_strike", add_and_announce)
+
+
+def learn_from_violations(monkeypatch):
+    force_attack(monkeypatch, "zeros,target=input_gradient")
+
+    def learn_from_all(attempt, clean):
+        work_items = [work for work in attempt.shares.work_items.values() if len(work.results) == 2]
+        observations = [list_observations(work_items, direction) for direction in Direction]
+        if work_items:
+            attempt.tasks.pool.detector.end_attempt(attempt.tasks.inspector, *observations, [])
+
+    monkeypatch.setattr(OpenAttempt, "update_baselines", learn_from_all)
 
 
 def disable_failover(monkeypatch):
@@ -199,7 +230,9 @@ def ignore_failed_links(monkeypatch):
         (ignore_lost_disputes, "P1: .* has no honest forward pass"),
         (restart_without_baselines, "P8: .* without state"),
         (evict_on_timeouts, "P[59]: .* only honest results"),
-        (skip_shadow_shares, "progress: expected that .* (are evicted|have sent a result)"),
+        (skip_shadow_shares, "P4: .* remained for"),
+        (announce_pending_strikes, "P8: .* not durable"),
+        (learn_from_violations, "P8: a violation enters"),
         (disable_failover, "progress: expected that .* steps are committed"),
         (ignore_failed_links, "progress: expected that .* steps are committed"),
     ],

@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+from stagewise.testing.simulator.collusion import CollusionSimulation
 from stagewise.testing.simulator.simulation import Simulation, run_seed
 from tests.simulator.attacks import force_attack
 
@@ -25,6 +26,11 @@ def test_guarantees_hold_under_faults(seed):
 def test_last_stage_attacker_neither_commits_nor_blocks_its_few_peers(monkeypatch, attack, seed):
     force_attack(monkeypatch, attack)
     assert run_seed(seed).counts["Commit"] >= 2
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_guarantees_hold_with_colluders_that_suspend_themselves(seed):
+    assert CollusionSimulation(seed).run().counts["Commit"] >= 2
 
 
 class OverlappingOutageSimulation(Simulation):

@@ -52,6 +52,7 @@ def assert_no_damage(harness):
     for record in harness.get_worker_records():
         assert record.corrupted_microbatch_count + record.corrupted_upload_count == 0, record
         assert not record.is_false_eviction or record.evidence.check == "operator", record
+        assert not record.false_strike, record
 
 
 @pytest.mark.parametrize("step_count", [0, 3])

@@ -1,6 +1,7 @@
 """`stagewise worker`."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import math
@@ -90,7 +91,7 @@ def command(
 
     Ctrl-C finishes the current work and exits. The same command rejoins as the same worker.
     """
-    invitation = read_invitation(invitation_argument or click.prompt("Paste your invitation"))
+    invitation = read_invitation(invitation_argument or _prompt_for_invitation())
     state_directory = state_directory or get_default_state_directory(
         Path(click.get_app_dir("stagewise")), invitation
     )
@@ -186,3 +187,10 @@ async def _run_with_display(
     await asyncio.wait([display])
     node.result()
     return progress
+
+
+def _prompt_for_invitation() -> str:
+    """Without `readline`, a terminal truncates a line at 1,024 or 4,096 characters."""
+    with contextlib.suppress(ImportError):
+        import readline  # noqa: F401
+    return click.prompt("Paste your invitation")

@@ -14,7 +14,7 @@ import msgspec
 
 from stagewise.protocol.records import EvictionDecision, Evidence
 
-MIN_COVERED_ATTEMPT_COUNTS = (4, 3)
+MIN_COVERED_ATTEMPT_COUNTS = (4, 2)
 """Of a first strike, and of a consecutive one. The attempt of the wrong result is included."""
 PROBATION_ATTEMPT_COUNT = 50
 MAX_CONSECUTIVE_STRIKE_COUNT = 4

@@ -1,8 +1,8 @@
 """Checks a history against the guarantees. Each check yields one text for each violation."""
 
-import math
+import itertools
 from bisect import bisect_left
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
@@ -20,11 +20,13 @@ from stagewise.testing.history.events import (
     EvictionRequested,
     Joined,
     OutageEnded,
+    OutlierLearned,
     ProgressReceived,
     ResultSent,
     StatusReceived,
     StepPrepared,
     TaskReceived,
+    WorkersImpaired,
 )
 from stagewise.testing.history.history import History, is_delivery_attack
 from stagewise.testing.history.strikes import check_strike_durability, check_strikes
@@ -255,46 +257,69 @@ def check_detector_state(history: History) -> Iterator[str]:
             )
 
 
-def count_attacked_attempts(history: History) -> Counter[str]:
-    """Count each gross attacker's attempts with a corrupt result.
+def check_baselines(history: History) -> Iterator[str]:
+    """An outlier in a baseline is no gross corruption, and a peer has repeated it before."""
+    results: defaultdict[int, list[ResultSent]] = defaultdict(list)
+    for event in history.events:
+        if isinstance(event, ResultSent):
+            results[event.attempt.number].append(event)
+        elif isinstance(event, OutlierLearned):
+            name, items = history.names[event.worker_id], results[event.attempt_number]
+            audited = {key for item in items if item.kind == "audit" for key in item.inputs}
+            if not any(
+                item.inputs[item.microbatches.index(event.microbatch)] in audited
+                and event.microbatch not in history.corrupt_microbatches.get(item, ())
+                for item in items
+                if item.node == name and item.inputs and event.microbatch in item.microbatches
+            ):
+                yield f"an unconfirmed outlier of {name} entered a baseline: {event}"
 
-    One honest peer alone cannot outvote an attacker. An attempt without the results of two is
-    therefore exempt, unless it commits.
+
+def count_attempts_to_evict(history: History) -> dict[str, int]:
+    """Count each gross attacker's attempts from its first corrupt result to its eviction.
+
+    Without an eviction, count to the end of the ledger. An attempt is exempt only if an injected
+    fault had stopped the attacker, or so many honest peers that the others cannot outvote it.
     """
-    find_stage = history.timeline.find_stage
-    committed = {step.commit.attempt for step in history.timeline.all_steps}
-    senders = {(result.node, result.attempt) for result in history.select_events(ResultSent)}
-    honest_counts = Counter(
-        (find_stage(name, attempt), attempt)
-        for name, attempt in senders
-        if name not in history.attacks
-    )
-    attacked = {
-        (result.node, result.attempt.number)
-        for result in history.corrupt_microbatches
-        if history.get_recorded_id(result.attempt) in committed
-        or honest_counts[find_stage(result.node, result.attempt), result.attempt] > 1
+    timeline, impaired = history.timeline, _collect_impaired_names(history)
+    last_numbers = {
+        history.names[key]: max(count, evidence.attempt_number)
+        for key, (count, evidence) in timeline.evictions.items()
     }
-    return Counter(name for name, _ in sorted(attacked))
+    results = sorted(history.corrupt_microbatches, key=lambda result: -result.attempt.number)
+    counts = {}
+    for name, first in {result.node: result.attempt for result in results}.items():
+        names = {
+            peer
+            for peer in history.names.values()
+            if timeline.find_stage(peer, first) == timeline.find_stage(name, first)
+        }
+        honest_names, quorum = names - history.attacks.keys(), max(2, len(names) // 3 + 1)
+        counts[name] = sum(
+            name not in impaired[number]
+            and len(honest_names - impaired[number]) >= min(quorum, len(honest_names))
+            for number in range(first.number, last_numbers.get(name, timeline.attempt_count) + 1)
+        )
+    return counts
 
 
-def count_attempts_to_evict(history: History) -> dict[str, float]:
-    """Count all attempts from each first corrupt result, including those of the attacker's outages.
-
-    The count is infinite for an attacker that is not evicted.
-    """
-    ends = {history.names[key]: count for key, (count, _) in history.timeline.evictions.items()}
-    return {
-        result.node: ends.get(result.node, math.inf) - result.attempt.number + 1
-        for result in reversed(history.corrupt_microbatches)
-    }
+def _collect_impaired_names(history: History) -> defaultdict[int, set[str]]:
+    """Return, by attempt number, the nodes that the fault injector reports as stopped."""
+    impaired = defaultdict[int, set[str]](set)
+    for event in history.select_events(WorkersImpaired):
+        impaired[event.attempt_number] |= event.names
+    tasks = history.select_events(TaskReceived)
+    for outage, task in itertools.product(history.select_events(OutageEnded), tasks):
+        if outage.start_time <= task.monotonic_time <= outage.monotonic_time:
+            impaired[task.attempt.number].add(outage.node)
+    return impaired
 
 
 def check_eviction_deadline(history: History) -> Iterator[str]:
-    """Attempts without a result of the attacker do not count, since faults stop attackers too."""
-    for name, count in count_attacked_attempts(history).items():
+    """Refused attempts count, and so do those in which the attacker or its peers got no task."""
+    for name, count in count_attempts_to_evict(history).items():
         if count > MAX_ATTEMPTS_TO_EVICT:
-            yield f"{name} sent corrupt results in {count} attempts"
+            yield f"{name} sent corrupt results, and remained for {count} attempts"
 
 
 CHECKS: dict[str, tuple[Callable[[History], Iterator[str]], ...]] = {
@@ -305,7 +330,7 @@ CHECKS: dict[str, tuple[Callable[[History], Iterator[str]], ...]] = {
     "P5": (check_honest_workers,),
     "P6": (check_record_order, check_ownership, check_outages, check_honest_participation),
     "P7": (check_strikes,),
-    "P8": (check_detector_state, check_strike_durability),
+    "P8": (check_detector_state, check_strike_durability, check_baselines),
     "P9": (check_slow_workers,),
 }
 

@@ -13,6 +13,8 @@ from stagewise.testing.history.events import Digest, ResultSent, compute_digest
 from stagewise.testing.history.history import History
 from stagewise.testing.history.timeline import CommittedStep
 
+MAX_HARMLESS_COLLUDER_COUNT = 2
+"""One more can be the worker and both auditors of a microbatch."""
 _EMPTY_DIGEST = compute_digest(b"")
 
 
@@ -94,15 +96,22 @@ def check_honest_participation(history: History) -> Iterator[str]:
             eligible = _list_eligible_names(history, step, stage_index)
             attackers = history.attacks.keys() & eligible
             contributors = set(map(history.names.get, stage.contributors))
-            if (
-                3 * len(attackers) <= len(eligible)
-                and contributors <= attackers
-                and all(
-                    names <= attackers
-                    for names in find_auditors(history, step, stage_index).values()
-                )
-            ):
-                yield f"only attackers worked on stage {stage_index} of {step.commit.attempt}"
+            if 3 * len(attackers) > len(eligible):
+                continue
+            attempt, auditors = step.commit.attempt, find_auditors(history, step, stage_index)
+            if contributors.union(*auditors.values()) <= attackers:
+                yield f"only attackers worked on stage {stage_index} of {attempt}"
+            if verification.audit_fraction < 1 or len(attackers) > MAX_HARMLESS_COLLUDER_COUNT:
+                continue
+            honest_indices = {
+                index
+                for name in filter(None, contributors - attackers)
+                for result in history.results.get((attempt, name), [])
+                for index in result.microbatches
+            }
+            for index, names in auditors.items():
+                if names <= attackers and index not in honest_indices:
+                    yield f"only attackers worked on microbatch {index} of {attempt}"
 
 
 def _list_eligible_names(history: History, step: CommittedStep, stage_index: int) -> list[str]:

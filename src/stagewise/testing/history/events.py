@@ -134,6 +134,21 @@ class OutageEnded(Event, frozen=True):
     start_time: float
 
 
+class WorkersImpaired(Event, frozen=True):
+    """An injected fault had stopped or cut off these workers when the attempt ended."""
+
+    attempt_number: int
+    names: frozenset[str]
+
+
+class OutlierLearned(Event, frozen=True):
+    """An outlier entered a baseline. Only the simulator can observe this."""
+
+    attempt_number: int
+    worker_id: int
+    microbatch: int
+
+
 AnyEvent = (
     ProcessStarted
     | Joined
@@ -149,6 +164,8 @@ AnyEvent = (
     | EvictionRecorded
     | ChangeConfirmed
     | OutageEnded
+    | WorkersImpaired
+    | OutlierLearned
 )
 
 

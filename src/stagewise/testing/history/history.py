@@ -44,7 +44,9 @@ def is_delivery_attack(attack: AttackSpec) -> bool:
 
 def is_gross_attack(attack: AttackSpec) -> bool:
     """Return whether the worker must be evicted in time, and none of its corruption committed."""
-    options = {key: value for key, value in attack.options.items() if key != "reviewer"}
+    options = {
+        key: value for key, value in attack.options.items() if key not in ("reviewer", "suspends")
+    }
     return attack.name in GROSS_ATTACKS and options in ({}, {"factor": MIN_GROSS_FACTOR})
 
 

@@ -36,7 +36,8 @@ def check_strike_durability(history: History) -> Iterator[str]:
     }
     # A strike can reach an attempt's stored detector state before it gets a record of its own.
     for load in history.select_events(DetectorLoaded):
-        durable.update((history.names[worker_id], detail) for worker_id, detail in load.strikes)
+        if any(load.state_hash in hashes.values() for hashes in history.timeline.detector_hashes):
+            durable.update((history.names[key], detail) for key, detail in load.strikes)
     for event in history.select_events(StrikeReceived):
         if (event.node, event.detail) not in durable:
             yield f"{event.node} was told of a strike that the ledger lacks: {event.detail}"

@@ -9,6 +9,7 @@ from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import Commit, Eviction, Record, Settings
 from stagewise.protocol.trusted import VerifierReport
+from stagewise.protocol.worker import SelfTest
 from stagewise.storage.entry import create_entry
 from stagewise.testing.history.checker import find_violations
 from stagewise.testing.history.events import EvictionRecorded
@@ -50,9 +51,11 @@ class RunChecker:
             cluster.config, cluster.events, records, cluster.attacks, self._sampler.get_samples
         )
 
-    def add_message(self, source: str, message: Message) -> None:
+    def add_message(self, source: str, destination: str, message: Message) -> None:
         if isinstance(message, VerifierReport):
             check_memory(self._cluster, source, message)
+        elif isinstance(message, SelfTest):
+            self._detectors.check_announced_strike(destination, message.reason)
         self._detectors.add_message(message)
 
     def add_record(self, index: int, record: Record) -> None:
@@ -68,6 +71,7 @@ class RunChecker:
                 self._cluster.events.append(EvictionRecorded(item.worker_id, node="ledger"))
         timeline.add_record(record)
         self.durability.add_record(record)
+        self._detectors.add_record(record, self.durability.read_blob)
         replay.apply_entry(create_entry(index, timeline.epoch, replay.state.head_hash, record))
         if isinstance(record, Commit):
             routes = self.durability.read_blob(record.routes)

@@ -15,6 +15,7 @@ from stagewise.protocol.status import Applied, EvictWorker, RunStatus
 from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import create_entry, decode_checked, parse_entries
 from stagewise.storage.errors import LogDamagedError
+from stagewise.testing.adversaries.exchange import Exchange
 from stagewise.testing.attack import AttackSpec
 from stagewise.testing.attack_executor import AttackingExecutor
 from stagewise.testing.history.events import Event, EvictionRequested
@@ -47,6 +48,7 @@ class Cluster:
         self.attacks: dict[str, AttackSpec] = {}
         self.events: list[Event] = []
         self._sampler = sampler
+        self._exchange = Exchange({})
         self._credentials = Credentials("operator", network.world.random.randbytes(SECRET_BYTES))
         self._stored_entries: set[bytes] = set()
         self._nodes: dict[str, Coordinator] = {}
@@ -166,7 +168,7 @@ class Cluster:
 
         async def run_node(host: FakeHost) -> None:
             self._record_messages(host.process)
-            await _run_worker(attack, invitation, key, host)
+            await _run_worker(attack, self._exchange, invitation, key, host)
 
         return Machine(self.network, name, False, run_node)
 
@@ -176,7 +178,11 @@ def _format_worker_name(stage_index: int, slot: int) -> str:
 
 
 async def _run_worker(
-    attack: AttackSpec | None, invitation: Invitation, key: WorkerKey, host: FakeHost
+    attack: AttackSpec | None,
+    exchange: Exchange,
+    invitation: Invitation,
+    key: WorkerKey,
+    host: FakeHost,
 ) -> None:
     """Work, and after an eviction keep trying to return with the old key and with new ones."""
 
@@ -184,7 +190,7 @@ async def _run_worker(
         if attack is None:
             return StageExecutor(layout)
         seed = host.random.getrandbits(31)
-        return AttackingExecutor(layout, "cpu", attack, seed, lambda: None)
+        return AttackingExecutor(layout, "cpu", attack, seed, lambda: None, exchange=exchange)
 
     while True:
         with contextlib.suppress(EvictedError):

@@ -5,23 +5,37 @@ calls to each detector.
 """
 
 from collections import defaultdict
+from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from unittest import mock
 
+import msgspec
 from blake3 import blake3
 from torch import Tensor
 
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
+from stagewise.detection.eviction_policy import WorkerRecord
 from stagewise.detection.hand_offs.inspector import Inspector
+from stagewise.detection.hand_offs.observation import Flag, Observation
+from stagewise.detection.state import decode_state
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import Message
-from stagewise.protocol.records import AttemptId, Commit, Refusal
+from stagewise.protocol.records import (
+    AttemptId,
+    BlobId,
+    Commit,
+    Evidence,
+    Rebalance,
+    Record,
+    Refusal,
+    Strikes,
+)
 from stagewise.protocol.trusted import Abort, Plan, Reduce, Seal
-from stagewise.testing.history.events import Event
+from stagewise.testing.history.events import Event, OutlierLearned
 from stagewise.testing.history.recorder import describe_detector_load
 from stagewise.testing.history.timeline import Timeline
-from stagewise.testing.simulator.loop import VirtualTimeLoop
+from stagewise.testing.simulator.loop import Process, VirtualTimeLoop, get_current_process
 from stagewise.testing.simulator.world import ViolationError
 from stagewise.verifier import hosting
 
@@ -36,6 +50,40 @@ class DetectorChecker:
         self._min_attempt_counts: dict[int, int] = {}
         """By attempt number, the attempts that had ended when it first opened."""
         self._seals: defaultdict[AttemptId, list[set[int]]] = defaultdict(list)
+        self._detectors: defaultdict[Process | None, dict[int, StageDetector]] = defaultdict(dict)
+        self._durable_strikes: set[tuple[int, Evidence | None]] = set()
+
+    def add_record(self, record: Record, read_blob: Callable[[BlobId], bytes]) -> None:
+        """Note the strikes in a confirmed record, and in the detector states that it names."""
+        encoded: dict[int, bytes] = {}
+        blob_ids: list[BlobId | None] = []
+        match record:
+            case Strikes():
+                encoded = record.records
+            case Rebalance():
+                encoded = {move.worker_id: move.record for move in record.moves if move.record}
+            case Commit():
+                blob_ids = [stage.detector for stage in record.stages]
+            case Refusal():
+                blob_ids = list(record.detectors)
+        tables = [decode_state(read_blob(blob_id)).records for blob_id in filter(None, blob_ids)]
+        tables.append(
+            {key: msgspec.msgpack.decode(data, type=WorkerRecord) for key, data in encoded.items()}
+        )
+        for table in tables:
+            self._durable_strikes.update((key, item.evidence) for key, item in table.items())
+
+    def check_announced_strike(self, name: str, detail: str) -> None:
+        """The current process tells `name` of a strike. Its evidence identifies the attempt."""
+        [worker_id] = [item.worker_id for item in self._timeline.identities if item.name == name]
+        detectors = self._detectors[get_current_process()].values()
+        if not any(
+            evidence
+            and evidence.detail == detail
+            and (worker_id, evidence) in self._durable_strikes
+            for evidence in (detector.get_record(worker_id).evidence for detector in detectors)
+        ):
+            raise ViolationError("P8", f"{name} is told of a strike that is not durable: {detail}")
 
     def add_message(self, message: Message) -> None:
         """Check that a tainted microbatch stays tainted."""
@@ -59,6 +107,7 @@ class DetectorChecker:
     def observe_detectors(self) -> AbstractContextManager[object]:
         """Return a context in which verifiers create detectors that report to this checker."""
         check_lineage, events = self._check_lineage, self._events
+        detectors, loop = self._detectors, self._loop
 
         class ObservedDetector(StageDetector):
             def __init__(
@@ -66,6 +115,9 @@ class DetectorChecker:
             ) -> None:
                 super().__init__(layout, config, secret, state)
                 self.stage_index = layout.stage_index
+                detectors[get_current_process()][layout.stage_index] = self
+                self.flags: dict[int, tuple[Observation, Flag | None, int]] = {}
+                """By the `id` of each observation: itself, its flag and its attempt."""
                 events.append(describe_detector_load("a verifier", layout.stage_index, state))
                 self.state_hashes = {blake3(state).hexdigest()} if state else set()
 
@@ -78,7 +130,35 @@ class DetectorChecker:
                 self, attempt_number: int, version: int, replica: Tensor
             ) -> Inspector:
                 check_lineage(attempt_number, self.stage_index, self.state_hashes)
-                return super().begin_attempt(attempt_number, version, replica)
+                inspector = super().begin_attempt(attempt_number, version, replica)
+                find_flags = inspector.find_flags
+
+                def record_flags(cohort: list[Observation], is_forward: bool) -> dict[int, Flag]:
+                    flags = find_flags(cohort, is_forward)
+                    for item in cohort:
+                        # In a later cohort, it is only the reference of a shadow share.
+                        verdict = item, flags.get(item.microbatch), attempt_number
+                        self.flags.setdefault(id(item), verdict)
+                    return flags
+
+                inspector.find_flags = record_flags  # type: ignore[method-assign]
+                return inspector
+
+            def end_attempt(
+                self,
+                inspector: Inspector,
+                forward: list[Observation],
+                backward: list[Observation],
+                claim_log_norms: Sequence[float],
+            ) -> None:
+                for item in (*forward, *backward):
+                    _, flag, number = self.flags.get(id(item), (item, None, 0))
+                    if flag and flag.is_violation:
+                        loop.fail(ViolationError("P8", f"a violation enters a baseline: {flag}"))
+                    elif flag:
+                        fields = number, item.worker_id, item.microbatch
+                        events.append(OutlierLearned(*fields, node="a verifier"))
+                super().end_attempt(inspector, forward, backward, claim_log_norms)
 
         return mock.patch.object(hosting, "StageDetector", ObservedDetector)
 

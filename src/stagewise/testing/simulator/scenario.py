@@ -104,7 +104,7 @@ def create_scenario(generator: random.Random) -> Scenario:
         attack
         for stage_index in range(stage_count)
         if generator.random() < 0.35
-        for attack in _draw_attacks(generator, stage_index, stage_count, workers_per_stage // 3)
+        for attack in draw_attacks(generator, stage_index, stage_count, workers_per_stage // 3)
     ]
     attacks = place_attacks(specs, stage_count, workers_per_stage, generator.getrandbits(32))
     honest_stages = sorted(set(range(stage_count)).difference(index for index, _ in attacks))
@@ -117,10 +117,10 @@ def create_scenario(generator: random.Random) -> Scenario:
     return Scenario(config, workers_per_stage, attacks, operator_eviction_slot, constants)
 
 
-def _draw_attacks(
+def draw_attacks(
     generator: random.Random, stage_index: int, stage_count: int, count: int
 ) -> list[AttackSpec]:
-    """The attacks differ, because a forgery is committed if its only auditor repeats it."""
+    """The attacks differ. `CollusionSimulation` has equal ones."""
     targets = ["weight_gradient", "loss" if stage_index == stage_count - 1 else "activation"]
     if stage_index > 0:
         targets.append("input_gradient")

@@ -14,10 +14,11 @@ from blake3 import blake3
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.base import Message
 from stagewise.protocol.framing import FrameKind, encode_frame
-from stagewise.protocol.records import Commit, Record
+from stagewise.protocol.records import Commit, Record, Refusal
 from stagewise.protocol.storage import AppendResult
 from stagewise.protocol.worker import Tensors
 from stagewise.testing.history.checker import MAX_ATTEMPTS_TO_EVICT
+from stagewise.testing.history.events import WorkersImpaired
 from stagewise.testing.history.history import is_gross_attack
 from stagewise.testing.simulator.checker import RunChecker
 from stagewise.testing.simulator.cluster import Cluster
@@ -152,6 +153,7 @@ class Simulation:
         await self._wait_for_progress(
             lambda: attacks.keys() <= self._get_evicted_names() | self._get_working_names(),
             f"{sorted(attacks)} have sent a result since the last fault",
+            MAX_ATTEMPTS_TO_EVICT,
         )
         await self._wait_for_progress(
             lambda: attacks.keys() <= self._get_evicted_names(),
@@ -357,6 +359,16 @@ class Simulation:
                 "progress", f"expected that {description}; {self._describe_stalls()}"
             )
 
+    def _list_impaired_workers(self) -> frozenset[str]:
+        """Return the workers that a fault stops, cuts off, or makes violate the protocol."""
+        network = self.cluster.network
+        names = set(+network.hostile_machines).union(*+network.blocked_routes)
+        return frozenset(
+            item.name
+            for item in self.cluster.workers
+            if item.process is None or item.process.is_paused or item.name in names
+        )
+
     def _describe_stalls(self) -> str:
         return str([(status.state, status.stalls) for status in self.cluster.get_statuses()])
 
@@ -370,7 +382,7 @@ class Simulation:
             self._result_senders.add(get_current_process())
         logger.debug("to %s: %.200s", destination, message)
         try:
-            self.checker.add_message(source, message)
+            self.checker.add_message(source, destination, message)
         except Exception as error:  # The node that sends the message must not catch it.
             self.world.loop.fail(error)
 
@@ -380,6 +392,8 @@ class Simulation:
             self._counts[type(record).__name__] += 1
             if isinstance(record, Commit):
                 self._counts[f"staleness_{record.staleness}"] += 1
+            if isinstance(record, Commit | Refusal) and (names := self._list_impaired_workers()):
+                self.cluster.events.append(WorkersImpaired(record.attempt.number, names, node=""))
         try:
             self.checker.add_record(index, record)
         except Exception as error:
