@@ -7,7 +7,8 @@ and nothing timed the local log.
 
 `TimedLog` wraps the log of every coordinator and mirror. An operation that takes longer than `failover_seconds` is the
 ledger's stall cause. After 15 times that, a leader with a standby steps down, and a mirror reports an error, so that its
-stages move. The 5 s that apply to etcd were rejected: a sync on a machine that also writes snapshots can take longer, and
+stages move. The leader also warns of such a standby.
+The 5 s that apply to etcd were rejected: a sync on a machine that also writes snapshots can take longer, and
 each failover ends the open attempts.
 
 Test: the simulator's `hung-ledger` scenario, in `test_node_with_a_hung_ledger_is_replaced_or_named`.

@@ -11,6 +11,8 @@ Found by independent model testers of the ledger, of operations and of recovery,
 | With etcd down, `backup` had one step more than a later `status`. | A quorum of mirrors passed for a confirmation. | The reader asks the leader whether it still waits for that entry. |
 | After a restore that missed one verifier, `status` blamed two other nodes. A missed standby went unreported, or filled etcd with the lost history. | The coordinator copied the longest log, and named only itself and the first other node. Nothing checked standbys. | A conflict lists both sides, and a coordinator in one reports no step count. The leader checks the standbys' heads, and a candidate writes to etcd only after it has checked the mirrors'. |
 
+A sole coordinator was first exempt from that lease. A new tester added a standby while it was cut off, and it stayed current.
+
 Refusing copied directories altogether was rejected, because they are the documented way to read a stopped run. If the run
 continues and no command in that directory sees it, only the warning remains.
 

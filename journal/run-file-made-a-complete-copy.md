@@ -25,7 +25,10 @@ verifier never rejoined a bare majority.
 
 A coordinator that leads without the recorded etcd, or unknown to the other coordinators, makes that witness incomplete. A
 lagging mirror and an old disk could not know that. So such a change needs more than a bare majority, unless a sole
-coordinator on another machine remembers it.
+coordinator on another machine remembers it, or a recorded coordinator has the new run file too. The first version of the fix
+lacked this rule. A new independent model tester lost steps with it after removing etcd (32 to 15), and after replacing a
+coordinator that was only cut off (39 to 12). Letting a coordinator's evidence expire without a quorum was rejected, because
+every restart in a bare majority is a time without one.
 
 Recording only the coordinators' addresses in the `Epoch` was rejected: a new, empty disk at the same address would
 count. Trusting etcd beside an empty mirror was rejected too, because the random fault test rolls etcd back while
@@ -39,7 +42,7 @@ epoch on the missing verifier and on the restarted one.
 ## Cost
 
 Coordinators connect to each other. etcd on the verifiers' machines does not end the stall after a power loss.
-Removing etcd while only a bare majority is up can stall until one more verifier starts.
+Removing etcd or moving the only coordinator while only a bare majority is up can stall until one more verifier starts.
 
 ## Tests
 

@@ -28,6 +28,10 @@ Likewise, new bundles and an archive from before the first `start` are exactly a
 Such an election waits twice `failover_seconds` for this evidence. The repair that `status` names states the risk.
 To accept the loss, the operator restores a backup, which `backup --allow-outdated` can make from what remains.
 
+The first version compared only lengths, and only in an election. A new independent model tester reconnected the workers 15 s
+late, and the run silently went from 35 steps to 9. A receipt therefore has the head's hash, mirrors look each one up in their
+log, and a leader steps down for one that it lacks. A worker can thus stop the run long after a real loss, until a restore.
+
 Electing a leader and pausing the run was rejected: it would fork the ledger, although the right disk may only be
 unmounted.
 

@@ -84,3 +84,17 @@ def test_node_accepts_a_run_file_without_a_verifier_that_never_joined(tmp_path):
         process = machines.processes["coordinator-0"]
         machines.wait_for_status(lambda status: process.poll() or status["epoch"] > epoch)
         assert process.poll() is None, machines.read_output("coordinator-0")
+
+
+def test_verifier_that_prevents_the_first_epoch_can_be_withdrawn(tmp_path, monkeypatch):
+    monkeypatch.setattr("stagewise.deployment.control.FIRST_EPOCH_TIMEOUT_SECONDS", 0)
+    with Machines(tmp_path, 2) as machines:
+        machines.start_nodes("coordinator-0", "verifier-0")
+        invoke_command("start", machines.operator)
+        machines.wait_for_status(lambda status: "1 of 2 replied" in str(status["stalls"]))
+        invoke_command("init", machines.operator, "--verifier", machines.verifier_addresses[0])
+        machines.kill_nodes("coordinator-0")
+        run_file = machines.operator / "bundles" / "coordinator-0" / "run.toml"
+        (tmp_path / "coordinator-0" / "run.toml").write_bytes(run_file.read_bytes())
+        machines.start_nodes("coordinator-0")
+        assert machines.wait_for_status(lambda status: status["leader_unix_time"])["epoch"] == 1

@@ -1,5 +1,7 @@
 """What a coordinator claims about its leadership and about conflicts. All times are virtual."""
 
+import asyncio
+
 from stagewise.protocol.records import Epoch, Pause
 from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import encode_checked
@@ -50,3 +52,18 @@ async def test_conflict_names_the_mirror_whose_history_the_coordinator_has():
     cluster.start()
     await cluster.assert_stalled()
     assert "on coordinator-0, verifier-2, and another on verifier-0" in get_stall_cause(cluster)
+
+
+@use_virtual_time
+async def test_sole_coordinator_loses_its_lease_because_another_can_be_added():
+    cluster = await start_cluster(2)
+    cluster.isolate_node("coordinator-0")
+    await cluster.wait_until(lambda: not cluster.nodes["coordinator-0"].has_lease())
+
+
+@use_virtual_time
+async def test_leader_names_a_standby_whose_disk_hangs():
+    cluster = await start_cluster(3, 2)
+    cluster.logs["coordinator-1"].append = lambda *_: asyncio.Event().wait()
+    leader = cluster.nodes["coordinator-0"]
+    await cluster.wait_until(lambda: "coordinator-1 cannot take" in str(leader.list_conflicts()))

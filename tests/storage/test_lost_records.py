@@ -92,3 +92,43 @@ async def test_old_and_empty_disk_are_noticed_without_a_worker():
     cluster, _, _ = await lose_both_holders()
     cluster.start()
     await cluster.assert_stalled()
+
+
+@pytest.mark.parametrize("append_count", [0, 20])
+@use_virtual_time
+async def test_receipt_that_arrives_after_the_election_stops_the_run(append_count):
+    cluster, position, _ = await lose_both_holders()
+    cluster.reported_worker_ids.clear()
+    cluster.hashes.clear()
+    cluster.leader = None
+    cluster.start()
+    await cluster.wait_until(lambda: cluster.leader)
+    await cluster.wait_for_appends(append_count)
+    mirror = cluster.nodes["verifier-1"]
+    mirror.add_receipt(position)
+    mirror.add_receipt(get_position(cluster.nodes["coordinator-0"].state))
+    await cluster.wait_until(lambda: "a worker has proof" in str(get_stall_cause(cluster)))
+    await cluster.assert_stalled()
+
+
+@use_virtual_time
+async def test_receipts_of_the_true_history_do_not_end_an_epoch():
+    cluster = await start_on_machines("abc", "a")
+    state, positions = cluster.nodes["coordinator-0"].state, []
+    for _ in range(30):
+        positions.append(get_position(state))
+        cluster.nodes["verifier-0"].add_receipt(positions[-1])
+        cluster.nodes["verifier-1"].add_receipt(cluster.random.choice(positions))
+        await cluster.wait_for_appends(1)
+    assert state.epoch == 1
+
+
+@use_virtual_time
+async def test_standby_with_later_records_is_asked_even_if_no_mirror_is_empty():
+    cluster = await start_on_machines("abc", "eb")
+    await restore_old_disks(cluster, "ac", "b")
+    cluster.cut_links = {("coordinator-0", name) for name in cluster.verifiers}
+    cluster.start()
+    await cluster.assert_stalled()
+    cluster.cut_links.clear()
+    await cluster.check_convergence()

@@ -232,3 +232,16 @@ async def test_sole_coordinator_drops_etcd_or_gains_a_standby_in_a_bare_majority
     cluster.cut_links = {(name, "verifier-0") for name in cluster.coordinators[:-1]}
     cluster.start(*cluster.coordinators)
     await cluster.wait_for_appends()
+
+
+@use_virtual_time
+async def test_bare_majority_elects_no_moved_coordinator_whose_predecessor_may_run():
+    cluster = await start_on_machines("abc", "b")
+    cluster.crash_node("verifier-1")
+    cluster.erase("coordinator-0")
+    assign_machines(cluster, "abc", "c")
+    cluster.start("coordinator-0")
+    await cluster.assert_stalled()
+    cluster.erase("verifier-1")
+    cluster.start()
+    await cluster.check_convergence()

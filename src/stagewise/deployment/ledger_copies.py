@@ -162,7 +162,7 @@ async def _download_summary(peers: Peers, name: str) -> LedgerCopy:
         is_running=True,
         is_current=status.is_current,
         location=status.location,
-        receipts=status.receipts,
+        receipts=() if status.is_current else status.receipts,  # A leader checks the others.
     )
 
 

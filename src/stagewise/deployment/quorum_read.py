@@ -222,9 +222,8 @@ class LedgerView:
             )
 
         names = {copy.name for copy in copies if copy.state.length and is_independent(copy)}
-        return (
-            self._coordinator_names <= names
-            and len(self._coordinator_names) >= self.state.topology.coordinator_count
+        return self._coordinator_names <= names and len(self._coordinator_names) >= len(
+            self.state.topology.coordinator_hosts
         )
 
 

@@ -10,6 +10,7 @@ from stagewise.data.version import check_data_version
 from stagewise.deployment.checkpoint_metadata import resolve_checkpoint
 from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import (
+    PENDING_START,
     STATUS_TIMEOUT_SECONDS,
     NoLeaderError,
     call_leader,
@@ -27,7 +28,7 @@ from stagewise.protocol.settings import (
 from stagewise.protocol.status import GetStatus, RunStatus
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.settings import assign_revision, identify_settings, is_based_on
-from stagewise.transport.peers import select_members
+from stagewise.transport.peers import get_verifier_addresses, select_members
 
 
 def prepare_update(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
@@ -40,6 +41,8 @@ def prepare_update(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
         run_directory
     ):
         previous = _remove_pending_verifiers(bundle, previous)
+        if _awaits_first_epoch(run_directory, config):
+            previous = replace(previous, cluster=config.cluster)
     try:
         check_continuation(previous, config)
         _check_data_change(
@@ -95,6 +98,16 @@ def check_verifier_addition(state: LedgerState, previous_count: int) -> None:
             f"an earlier release stored this run. Start it once with its {previous_count} "
             "verifiers, and add the others afterwards."
         )
+
+
+def _awaits_first_epoch(run_directory: RunDirectory, config: RunConfig) -> bool:
+    """Return whether the start is pending, and all verifiers of `config` run without an epoch."""
+    marker = run_directory.new_run_marker
+    if not marker.exists() or marker.read_bytes() != PENDING_START:
+        return False
+    with open_ledger(run_directory.get_bundle(FIRST_COORDINATOR_NAME)) as ledger:
+        names = get_verifier_addresses(config.cluster).keys()
+        return not ledger.state.epoch and names <= set(ledger.running_names)
 
 
 def _remove_pending_verifiers(bundle: RunDirectory, config: RunConfig) -> RunConfig:

@@ -14,6 +14,7 @@ class LedgerPosition(msgspec.Struct, frozen=True, order=True, array_like=True):
     epoch: int
     length: int
     committed_step_count: int
+    head_hash: str = ""
 
 
 class GetMirrorStatus(Message, frozen=True):
@@ -49,7 +50,7 @@ class MirrorStatus(Message, frozen=True):
     leader_location_hash: str = ""
     """Of `live_leader`. Empty until this incarnation has heard it."""
     receipts: tuple[LedgerPosition, ...] = ()
-    """Until `is_current`, the latest position of each history that a worker has proved."""
+    """The positions that workers have proved, and that the mirror has not found in its log."""
     is_restored: bool = False
 
     def follows_other(self, coordinator: str, location_hash: str) -> bool:
@@ -77,8 +78,9 @@ class CoordinatorStatus(Message, frozen=True):
     confirmed_epoch: int
     confirmed_length: int
     confirmed_hash: str
-    coordinator_count: int = 0
-    """In its run file."""
+    coordinator_hosts: tuple[str, ...] = ()
+    """As in its run file."""
+    disk_error: str | None = None
 
 
 class AppendEntries(Message, frozen=True):
@@ -107,6 +109,8 @@ class AppendResult(Message, frozen=True):
     is_current: bool
     location: NodeLocation | None = None
     """Omitted once the leader has accepted this incarnation."""
+    unmatched_receipt: LedgerPosition | None = None
+    """A position that a worker has proved, and that the leader's entries so far do not include."""
 
 
 class ReadEntries(Message, frozen=True):

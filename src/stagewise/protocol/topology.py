@@ -28,6 +28,7 @@ class Topology(msgspec.Struct, frozen=True):
 
     locations: tuple[NodeLocation, ...] = ()
     """By verifier index. A mirror at another location confirms no record of the epoch."""
-    coordinator_count: int = 0
+    coordinator_hosts: tuple[str, ...] = ()
+    """By coordinator index, as in the leader's run file."""
     etcd_addresses: tuple[str, ...] = ()
     """The IP addresses of all members of the etcd that stores each record. Empty if unknown."""

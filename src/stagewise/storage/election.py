@@ -31,7 +31,7 @@ from stagewise.storage.log import MAX_BATCH_COUNT, Log
 from stagewise.storage.machines import Membership, update_locations
 from stagewise.storage.mirror import STALE_EPOCH_CODE
 from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum, create_quorums, has_moved
-from stagewise.storage.receipts import find_later_position
+from stagewise.storage.receipts import lacks_position
 from stagewise.storage.unused_epoch import draw_unused_epoch
 from stagewise.storage.witnesses import GRACE_FACTOR, Witnesses
 from stagewise.transport.host import Host
@@ -104,6 +104,8 @@ class Election:
     async def run_round(self) -> ElectionResult | None:
         """Return the result if elected, or None if another coordinator leads."""
         statuses, errors = await self._poll_mirrors(GetMirrorStatus())
+        if errors:
+            self._evidence_deadline = None
         await self._copy_best_mirror(statuses)
         available = {
             name: status
@@ -117,7 +119,7 @@ class Election:
             errors |= dict.fromkeys(statuses.keys() - available, "follows another coordinator")
         min_epoch = await self._check_quorum(available, errors)
         shared_length = await self._adopt_shared_log()
-        self._check_receipts(statuses)
+        await self._check_receipts(statuses)
         await self._check_confirmed_heads(statuses)
         await self._check_other_coordinators(available)
         await self._refill_shared_log(shared_length, may_truncate=False)
@@ -198,17 +200,18 @@ class Election:
             item.is_sufficient(item.select_replies(statuses)) for item in self._get_quorums()
         )
 
-    def _check_receipts(self, statuses: dict[str, MirrorStatus]) -> None:
-        positions = (position for status in statuses.values() for position in status.receipts)
-        state = self._chain.state
-        if (position := find_later_position(positions, state, *self._get_own_position())) is None:
+    async def _check_receipts(self, statuses: dict[str, MirrorStatus]) -> None:
+        positions = sorted({position for item in statuses.values() for position in item.receipts})
+        missing = [item for item in positions if await lacks_position(self._chain, item)]
+        if not missing:
             return
+        position = missing[-1]
         finding, source = "no reachable node has a ledger", "a backup"
         if self._chain.last_epoch:
-            finding = f"the best reachable ledger has {self._chain.length:,} records"
+            finding = "the best reachable ledger lacks confirmed records"
             source += ", which `stagewise backup --allow-outdated` can make from what remains"
         raise RecordsLostError(
-            f"{finding}, but a worker has proof that the ledger had {position.length:,} records "
+            f"{finding}, and a worker has proof that the ledger had {position.length:,} records "
             f"and {position.committed_step_count:,} committed steps. Start the nodes with their "
             f"latest disks. If those are lost, use `stagewise restore` with {source}"
         )
@@ -217,11 +220,15 @@ class Election:
         """If the mirrors may have lost two disks, only other nodes can show a missing record."""
         quorum, now = self._get_quorums()[-1], asyncio.get_running_loop().time()
         replies = quorum.select_replies(statuses)
-        if len(replies) < len(quorum.names) or not quorum.list_critical_sets(replies):
+        if len(replies) < len(quorum.names):
+            return
+        restarted_names = [name for name, item in replies.items() if not item.is_current]
+        critical_sets = quorum.list_critical_sets(replies)
+        if not critical_sets and not quorum.can_confirm(restarted_names):
             return
         if self._evidence_deadline is None:
             self._evidence_deadline = now + GRACE_FACTOR * self._failover_seconds
-        if quorum.spans_machines and now < self._evidence_deadline:
+        if critical_sets and quorum.spans_machines and now < self._evidence_deadline:
             raise ElectionBlockedError("waiting briefly for evidence of a later ledger")
         if not self._chain.state.needs_unused_epoch:  # A restore discards records on purpose.
             others = await self._witnesses.poll_coordinators()

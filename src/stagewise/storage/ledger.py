@@ -13,6 +13,8 @@ import asyncio
 import logging
 from collections.abc import Callable, Sequence
 
+from msgspec.structs import replace
+
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
 from stagewise.data.version import check_data_version
@@ -37,7 +39,7 @@ from stagewise.storage.membership import find_new_members
 from stagewise.storage.quorum import create_quorums
 from stagewise.storage.replication import Replicator
 from stagewise.storage.settings import check_file_settings
-from stagewise.storage.timed_log import TimedLog
+from stagewise.storage.timed_log import HUNG_DISK_FACTOR, TimedLog
 from stagewise.storage.witnesses import Witnesses
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers, select_members
@@ -108,13 +110,16 @@ class Ledger:
         return self._replicator is not None and self._replicator.has_lease()
 
     def list_conflicts(self) -> tuple[str, ...]:
-        """Describe each node whose confirmed records contradict those of this leader."""
+        """Describe each node that contradicts this leader, and each standby whose disk hangs."""
         return self._replicator.list_conflicts() if self._replicator else ()
 
     async def handle_request(self, message: Message) -> Message:
         """Return the reply to another coordinator's `message`, or raise `RequestError`."""
         if isinstance(message, GetCoordinatorStatus):
-            return self._witnesses.get_status()
+            delay = self._log.describe_delay(
+                HUNG_DISK_FACTOR * self._config.cluster.failover_seconds
+            )
+            return replace(self._witnesses.get_status(), disk_error=delay)
         raise RequestError("unexpected_message", f"a ledger cannot handle {type(message).__name__}")
 
     async def acquire_leadership(self) -> None:
@@ -191,7 +196,7 @@ class Ledger:
             cluster, max(memberships[-1].verifiers, self._next_members, key=len)
         )
         locations = update_locations(memberships[-1], members, election.locations)
-        topology = Topology(locations, len(cluster.coordinators), election.etcd_addresses)
+        topology = Topology(locations, self._witnesses.coordinator_hosts, election.etcd_addresses)
         quorums = create_quorums(cluster, [*memberships, Membership(members.verifiers, topology)])
         self._next_members = ()
         self._peers.add_verifiers(members.verifiers)

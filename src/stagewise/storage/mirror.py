@@ -31,6 +31,7 @@ from stagewise.storage.entry import decode_checked, encode_checked, parse_entrie
 from stagewise.storage.errors import LedgerConflictError, LogDamagedError
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import LocalLog
+from stagewise.storage.receipts import lacks_position
 from stagewise.storage.timed_log import HUNG_DISK_FACTOR, TimedLog
 from stagewise.transport.host import Host
 
@@ -77,8 +78,9 @@ class LedgerMirror:
         self._lock = asyncio.Lock()
         self._changed = asyncio.Event()
         self._reported = (0, False)
-        self._receipts: dict[int, LedgerPosition] = {}
-        """By history, the latest position that a worker has proved."""
+        self._receipts: dict[tuple[int, int], LedgerPosition] = {}
+        """By history and epoch, the latest position that a worker has proved, until it is found."""
+        self.has_unmatched_receipt = False
         self._error: str | None = None
         """Why a request failed, until the mirror has stored all of the leader's entries again."""
 
@@ -123,9 +125,9 @@ class LedgerMirror:
             await self._changed.wait()
 
     def add_receipt(self, position: LedgerPosition) -> None:
-        """Report `position`, from a worker's receipt, to candidates and commands."""
-        previous = self._receipts.get(position.history_id, position)
-        self._receipts[position.history_id] = max(previous, position)
+        """Report `position`, from a worker's receipt, to coordinators and commands."""
+        key = position.history_id, position.epoch
+        self._receipts[key] = max(self._receipts.get(key, position), position)
 
     async def handle_request(self, message: Message) -> Message:
         """Return the reply to `message`, or raise `RequestError`."""
@@ -199,7 +201,7 @@ class LedgerMirror:
             confirmed_hash=self.state.head_hash,
             location=self._location,
             leader_location_hash=self._leader_location_hash,
-            receipts=() if self._is_current else tuple(self._receipts.values()),
+            receipts=tuple(self._receipts.values()),
             is_restored=self.state.is_restored,
         )
 
@@ -222,7 +224,7 @@ class LedgerMirror:
         promise = Promise(request.epoch, request.coordinator, self._promise.is_voter)
         if promise != self._promise:
             await self._save_promise(promise)
-        matched_length = self._chain.confirmed_length
+        matched_length, unmatched_receipt = self._chain.confirmed_length, None
         if await self._chain.has_prefix(request.start, request.previous_hash):
             await self._chain.extend(parse_entries(request.start, request.entries))
             matched_length = request.start + len(request.entries)
@@ -230,6 +232,8 @@ class LedgerMirror:
             self._report_change()
             await self._chain.save_confirmation()
             has_caught_up = matched_length >= max(request.leader_length, self.state.length)
+            if has_caught_up:
+                unmatched_receipt = await self._check_next_receipt()
             if has_caught_up and request.accepted_incarnation == self._incarnation:
                 await self._become_current()
                 self._error = None
@@ -239,8 +243,25 @@ class LedgerMirror:
         self._leader_contact_time = asyncio.get_running_loop().time()
         location = None if request.accepted_incarnation == self._incarnation else self._location
         return AppendResult(
-            matched_length, self._incarnation, self._promise.is_voter, self._is_current, location
+            matched_length,
+            self._incarnation,
+            self._promise.is_voter,
+            self._is_current,
+            location,
+            unmatched_receipt,
         )
+
+    async def _check_next_receipt(self) -> LedgerPosition | None:
+        """Return the oldest receipt if the log lacks it. Checking one bounds an append's delay."""
+        if not self._receipts:
+            self.has_unmatched_receipt = False
+            return None
+        position = self._receipts.pop(next(iter(self._receipts)))
+        if not await lacks_position(self._chain, position):
+            return None
+        self.add_receipt(position)
+        self.has_unmatched_receipt = True
+        return position
 
     async def _become_current(self) -> None:
         if not self._is_current:

@@ -31,6 +31,7 @@ from stagewise.storage.errors import LeadershipLostError, RecordError, StorageEr
 from stagewise.storage.log import MAX_BATCH_BYTES, Log
 from stagewise.storage.mirror import STALE_EPOCH_CODE
 from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum, create_quorums, has_moved
+from stagewise.storage.receipts import lacks_position
 from stagewise.storage.record_rules import validate_record
 from stagewise.storage.timed_log import HUNG_DISK_FACTOR, TimedLog
 from stagewise.storage.witnesses import GRACE_FACTOR, Witnesses
@@ -115,7 +116,7 @@ class Replicator:
         """Increases when a restart is seen, which orders messages relative to that restart."""
         self._shared_log_error: str | None = None
         self._shared_append_time: float | None = None
-        self._conflicting_standbys: list[str] = []
+        self._standby_faults: list[str] = []
         self._append_lock = asyncio.Lock()
         self._work_available = asyncio.Event()
         self._reply_received = asyncio.Event()
@@ -200,15 +201,17 @@ class Replicator:
     def has_lease(self) -> bool:
         """Return whether no other coordinator can have been elected yet."""
         min_time = self._loop.time() - LEASE_FACTOR * self._failover_seconds
-        return not self._has_standby or self._has_majority(
+        return self._has_majority(
             lambda follower: follower.is_current and follower.request_time >= min_time
         )
 
     def list_conflicts(self) -> tuple[str, ...]:
-        causes = {item.name: item.error for item in self._followers if item.has_conflict}
-        standby_cause = "it has another history. Stop it, delete its ledger.sqlite*, and start it"
-        causes |= dict.fromkeys(self._conflicting_standbys, standby_cause)
-        return tuple(f"ledger conflict with {name}: {cause}" for name, cause in causes.items())
+        conflicts = (
+            f"ledger conflict with {item.name}: {item.error}"
+            for item in self._followers
+            if item.has_conflict
+        )
+        return (*conflicts, *self._standby_faults)
 
     def _describe_problem(self, follower: _Follower) -> str | None:
         return self._describe_failure(follower) or (None if follower.is_current else "catching up")
@@ -304,7 +307,7 @@ class Replicator:
     async def _check_standbys(self) -> None:
         while True:
             await asyncio.sleep(self._failover_seconds)
-            self._conflicting_standbys = await self._witnesses.find_conflicting_coordinators()
+            self._standby_faults = await self._witnesses.find_standby_faults()
 
     async def _consult_witnesses(self) -> None:
         """Accept each restarted mirror for which the other mirrors' replies remain too few."""
@@ -359,6 +362,9 @@ class Replicator:
                 )
                 await asyncio.sleep(RETRY_FACTOR * self._failover_seconds)
                 continue
+            receipt = result.unmatched_receipt
+            if receipt is not None and await lacks_position(self._chain, receipt):
+                raise LeadershipLostError("a worker has a receipt for a record that its log lacks")
             follower.sent_confirmed_length = request.confirmed_length
             follower.request_time = request_time
             self._process_result(follower, result, round_number)

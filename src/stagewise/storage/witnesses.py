@@ -45,6 +45,7 @@ class Witnesses:
         locator: Locator,
     ) -> None:
         self.location = locator.location
+        self.coordinator_hosts = tuple(item.rsplit(":", 1)[0] for item in cluster.coordinators)
         self.is_leading = False
         self._cluster = cluster
         self._name = name
@@ -86,7 +87,7 @@ class Witnesses:
             confirmed_epoch=self._chain.state.epoch,
             confirmed_length=self._chain.state.length,
             confirmed_hash=self._chain.state.head_hash,
-            coordinator_count=len(self._cluster.coordinators),
+            coordinator_hosts=self.coordinator_hosts,
         )
 
     async def poll_coordinators(self) -> dict[str, CoordinatorStatus]:
@@ -158,11 +159,16 @@ class Witnesses:
             return None
         topology = self._chain.list_memberships()[0].topology
         names = list(get_coordinator_addresses(self._cluster))
-        if self._name not in (recorded_names := names[: topology.coordinator_count or None]):
+        hosts = zip(names, self.coordinator_hosts, topology.coordinator_hosts, strict=False)
+        recorded_names = [name for name, host, recorded_host in hosts if host == recorded_host]
+        if topology.coordinator_hosts and self._name not in recorded_names:
+            # One recorded coordinator that knows of this one keeps the others from being a witness.
             others = await self.poll_coordinators()
-            for name in recorded_names:
-                if name not in others or self._name not in names[: others[name].coordinator_count]:
-                    return f"{name} may not know of {self._name}"
+            if not any(
+                name in recorded_names and status.coordinator_hosts == self.coordinator_hosts
+                for name, status in others.items()
+            ):
+                return f"{self._name} is new or has moved"
         is_etcd_replaced = not self._cluster.etcd_endpoints or (
             bool(etcd_addresses) and set(etcd_addresses).isdisjoint(topology.etcd_addresses)
         )
@@ -182,17 +188,22 @@ class Witnesses:
             if (status.confirmed_epoch, status.confirmed_length) > position
         ]
 
-    async def find_conflicting_coordinators(self) -> list[str]:
-        """Return the standbys whose confirmed records contradict those of this leader."""
-        names = []
+    async def find_standby_faults(self) -> list[str]:
+        """Describe each standby whose disk hangs, or whose records contradict this leader's."""
+        faults = []
         for name, status in sorted((await self.poll_coordinators()).items()):
+            if status.disk_error is not None:
+                faults.append(f"{name} cannot take over: {status.disk_error}")
             with contextlib.suppress(LedgerConflictError):
                 if status.confirmed_epoch > self._chain.last_epoch or await self._chain.has_prefix(
                     status.confirmed_length, status.confirmed_hash
                 ):
                     continue
-            names.append(name)
-        return names
+            faults.append(
+                f"ledger conflict with {name}: it has another history. Stop it, delete its "
+                "ledger.sqlite*, and start it"
+            )
+        return faults
 
     async def has_etcd_confirmed_head(self) -> bool | None:
         """Return whether etcd has the last confirmed entry, or None if that cannot be checked."""
@@ -205,13 +216,15 @@ class Witnesses:
 
     def _include_every_leader(self, others: Mapping[str, CoordinatorStatus]) -> bool:
         """Return whether no coordinator can have confirmed a record that the local log lacks."""
-        counts = [item.topology.coordinator_count for item in self._chain.list_memberships()]
+        counts = [len(item.topology.coordinator_hosts) for item in self._chain.list_memberships()]
         return (
             len(others) + 1 >= max(len(self._cluster.coordinators), *counts)
             and self._colocated is not None
             and not self.find_newer_coordinators(others)
             and all(
-                status.colocated_verifiers is not None and not status.is_leading
+                status.colocated_verifiers is not None
+                and not status.is_leading
+                and status.coordinator_hosts == self.coordinator_hosts
                 for status in others.values()
             )
         )

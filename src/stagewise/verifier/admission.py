@@ -147,7 +147,7 @@ class Admissions:
             for connection, sent_receipt in list(self._sent_receipts.items()):
                 if connection.is_closed:
                     del self._sent_receipts[connection]
-                elif receipt != sent_receipt:
+                elif receipt != sent_receipt and not self._mirror.has_unmatched_receipt:
                     connection.notify(LedgerReceipt(receipt))
                     self._sent_receipts[connection] = receipt
 
