@@ -25,7 +25,8 @@ at most 2 strikes each. Once a stage's workers were all suspects, every attempt 
 - A wrong hand-off is evaluated again on its confirmed rows alone, so one tainted microbatch does not shield a group.
   A weight gradient is a sum, and needs the whole share.
 - A worker whose strike is deferred must pass a shadow share before it gets more admitted work. That is no failure and
-  starts no backoff. Without it, attackers early on a path would keep all later ones in admitted work.
+  starts no backoff. Without it, attackers early on a path would keep all later ones in admitted work. It is still
+  drawn as an auditor, or a neighbour could leave the audits to its allies.
 - A failed upload is redone by peers only on confirmed operands. Otherwise the same worker uploads again without
   the unconfirmed microbatches.
 - Shadow sources, and the baseline updates of a refused attempt, need a confirmed path. If no path completes, a
@@ -57,6 +58,8 @@ of up to 64 microbatches are audited every 20 attempts, and in every attempt whi
 
 An ally that corrupts a microbatch of a forged share takes the strike in place of the forger, whose upload is then
 discarded whatever its audit says. A hand-off whose auditors all collude counts as confirmed, unless another result of its worker is refuted in that attempt.
+
+If more than a third of a stage is hostile, their strikes do not keep them from confirming each other.
 
 ## Tests
 

@@ -18,6 +18,12 @@ The calculated probability that a forgery passes, among 30 workers:
 | 3 | 3% to 12% | 0.25% | 0.5% |
 | 8 | 10% to 41% | 5% | 10% |
 
+## Cost
+
+The volunteers' computation is at least tripled, and was doubled. In the harness, which counts only links, a clean run of
+3 × 30 workers and 256 microbatches fell from a goodput of 468 and 476 to 395 and 377, over 20 steps on two seeds. That
+includes the limit on an auditor's weight.
+
 ## What remains
 
 Only a quorum for every claim makes the probability zero. That is 10 auditors in a stage of 30, or 11 times the computation.

@@ -88,3 +88,11 @@ def test_false_review_of_a_committed_case_costs_the_claimant_nothing():
     asyncio.run(create_auditors(pool).test_reviewer(AuditCase(REQUEST, [claim]), reviewer))
     reviewer.send_request.assert_awaited_once()
     assert 0 not in pool.detector.state.records
+
+
+def test_worker_that_only_needs_a_retest_is_still_drawn():
+    pool = OpenPool(worker_count=30)
+    for worker_id in range(12, 30):
+        pool.detector.require_retest(worker_id)
+    case = AuditCase(REQUEST, [mock.Mock(worker_id=0, indices=[0])])
+    assert len(create_auditors(pool)._draw_auditors(case, 29)) == 29

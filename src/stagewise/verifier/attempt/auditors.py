@@ -313,7 +313,7 @@ class Auditors:
         pool, excluded = self._pool, case.asked_ids | case.claimant_ids | excluded_ids
         live = pool.list_live_links(case.request.replica_hash)
         prompt = pool.select_prompt_links(live)
-        tiers = [pool.select_reliable_links(prompt), prompt, live]
+        tiers = [self._select_reliable_links(prompt), prompt, live]
         if self._are_all_suspects(case.reviews):
             # A tier that is no quorum with the claimant can consist of its allies.
             tiers = [tier for tier in tiers if tier is live or self._is_quorum(case, tier)]
@@ -328,6 +328,16 @@ class Auditors:
         weights = self._weigh_auditors(candidates, _compute_cost(case, 1))
         generator = self._tasks.host.random
         return sorted(candidates, key=lambda link: generator.expovariate(weights[link]))[:count]
+
+    def _select_reliable_links(self, links: list[WorkerLink]) -> list[WorkerLink]:
+        """A neighbour can make honest workers need a retest, so that alone excludes no auditor."""
+        reliable = set(self._pool.select_reliable_links(links))
+        records = {link: self._pool.detector.get_record(link.worker_id) for link in links}
+        return [
+            link
+            for link, record in records.items()
+            if link in reliable or (record.needs_retest and not record.needs_shadow_share)
+        ]
 
     def _is_quorum(self, case: AuditCase, links: list[WorkerLink]) -> bool:
         worker_ids = case.claimant_ids.union(link.worker_id for link in links)
