@@ -9,7 +9,8 @@ A worker with one failure in 100 attempts was in backoff for 80% of the time, 51
 so that the delays coincide. Selecting each worker after its own waiting time would instead slow nearly every step of 480 workers.
 
 The exceptions are a worker in backoff that has ever had a strike, one that has not passed a share since its last failure, and a link whose transfers
-take over 8 times the median plus the task timeout. Without the last, one worker could choose the length of those steps.
+take over 8 times the median plus the task timeout, or 32 times in every fourth period. Without the last, one worker could choose
+the length of those steps. Of the emulated home uplinks, one in 100 is over 8 times slower than the median, and one in 17,000 over 32 times.
 
 **Not changed.** The backoffs stay as long, because an attacker can imitate any honest pattern of failures. Short pauses
 [are no failures](short-pause-caused-backoff.md), and nor is a [clean exit](clean-exit-was-a-failure.md).

@@ -117,16 +117,18 @@ def test_small_delta_that_waits_behind_other_replies_keeps_the_downlink_estimate
 
 
 def test_slow_worker_and_worker_in_backoff_get_admitted_work_in_each_period():
-    pool, admitted_counts = create_pool(), [0, 0]
+    pool, admitted_counts = create_pool(), [0, 0, 0, 0]
     pool.end_attempt(pool._attempts[0])
     for link in pool.links.values():
-        link.connection.receive_bytes_per_second = 1e4 if link.worker_id else 2e3
+        link.connection.receive_bytes_per_second = {0: 2e3, 2: 500, 3: 100}.get(link.worker_id, 1e4)
     for _ in range(3):
         pool.detector.add_failure(1)
         pool.detector.pass_shadow_share(1)
-    for pool.detector.attempt_number in range(512):
+    for pool.detector.attempt_number in range(1024):
         pool.select_workers("replica")
-        for worker_id in {0, 1} & pool.selected.keys():
+        for worker_id in {0, 1, 2, 3} & pool.selected.keys():
             admitted_counts[worker_id] += 1
+        pool.detector.add_failure(1)
+        pool.detector.pass_shadow_share(1)
         pool.end_attempt(pool.begin_attempt())
-    assert admitted_counts == [2, 2]
+    assert admitted_counts == [4, 4, 1, 0]

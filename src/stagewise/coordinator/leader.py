@@ -50,6 +50,7 @@ MAX_REFUSAL_DELAY_SECONDS = 2.0
 MIN_SPACING_FRACTION = 0.8
 # An attempt that is overdue by this much is a stall, even if no rule knows the cause.
 UNEXPLAINED_STALL_SECONDS = 10.0
+MAX_FIRST_STEP_SECONDS = 120.0
 
 
 class Leader:
@@ -112,7 +113,8 @@ class Leader:
             # It comes first, because no stage can move or be served without the ledger.
             stalls.insert(0, Stall(None, self._ledger.stall_cause))
         stall = (oldest.find_stall() if oldest else None) or self._refusal
-        if oldest and now > oldest.start_time + allowed_seconds + UNEXPLAINED_STALL_SECONDS:
+        max_seconds = (allowed_seconds or MAX_FIRST_STEP_SECONDS) + UNEXPLAINED_STALL_SECONDS
+        if oldest and now > oldest.start_time + max_seconds:
             stall = stall or oldest.describe_wait()
         elif not oldest and now > self._attempt_end_time + UNEXPLAINED_STALL_SECONDS:
             stall = stall or self._find_lagging_owner(self._required_ledger_length)

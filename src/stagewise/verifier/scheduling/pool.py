@@ -20,7 +20,7 @@ from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import DUPLICATE_KEY_REASON, SelfTest
 from stagewise.storage.footprint import MAX_AUTO_UPLOAD_BYTES
 from stagewise.verifier.scheduling.capacity import CapacityModel
-from stagewise.verifier.scheduling.delays import MAX_RATE_RATIO, compute_min_rates, drain_delays
+from stagewise.verifier.scheduling.delays import compute_min_rates, drain_delays
 from stagewise.verifier.scheduling.link import (
     MIN_RATES,
     LinkRates,
@@ -48,6 +48,8 @@ MAX_RATE_DECLINE_RATIO = 2
 # The last attempts of each period also select the slow workers and those in backoff. All stages use
 # the same attempts, so that the delays of these workers coincide.
 FAIRNESS_PERIOD_ATTEMPTS, FAIRNESS_ATTEMPT_COUNT = 256, 4
+# For consecutive periods, the longest transfers of those workers, relative to the stage's median.
+FAIRNESS_TRANSFER_RATIOS = (8, 8, 8, 32)
 # The self-test repeats a microbatch on the worker's CPU.
 SELF_TEST_COST = RequestCost(RequestKind.WEIGHTS, microbatch_count=8)
 
@@ -188,13 +190,14 @@ class WorkerPool:
     def _select_starved_workers(self, live: list[WorkerLink]) -> None:
         """Give admitted work once in each period, unless a strike or an unusable link forbids."""
         number = self.detector.attempt_number
-        offset = number % FAIRNESS_PERIOD_ATTEMPTS
+        period_index, offset = divmod(number, FAIRNESS_PERIOD_ATTEMPTS)
         if offset < FAIRNESS_PERIOD_ATTEMPTS - FAIRNESS_ATTEMPT_COUNT:
             return
         upload_size = min(self.upload_sizes.values())
         cost = RequestCost(RequestKind.TRANSFER, self._download_size, upload_size)
         seconds = {link: link.compute_transfer_seconds(cost) for link in live}
-        max_seconds = MAX_RATE_RATIO * statistics.median(seconds.values())
+        max_ratio = FAIRNESS_TRANSFER_RATIOS[period_index % len(FAIRNESS_TRANSFER_RATIOS)]
+        max_seconds = max_ratio * statistics.median(seconds.values())
         max_seconds += self._config.scheduling.task_timeout_seconds
         for link in live:
             record = self.detector.get_record(link.worker_id)
