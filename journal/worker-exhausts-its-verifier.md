@@ -13,6 +13,10 @@ An independent model tester of the volunteer's client found three ways.
 window of requests also bounds the queue. A replaced connection drops its queue at once. Token buckets for other frames, joins and
 sessions belong to the worker ID. A refused join waits half a second, which slows a reconnection loop.
 
+Reading the code showed a fourth way. Where memory limits the shares, one worker could declare room for the whole step, and lower its
+limit after the selection, which refused the attempt without a penalty. The selection disregards the largest tenth of the limits
+(`tests/verifier/test_goodput.py`).
+
 **Rejected.** An exact limit for replies would turn a payload of the wrong size, which gives a strike, into a mere
 disconnection. A limit on joins by public key, before the signature is checked, would let anyone use up another worker's.
 

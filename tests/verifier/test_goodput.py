@@ -43,3 +43,14 @@ def test_idle_reserve_workers_get_a_bounded_share_of_the_audits():
         link.pending.append(PendingRequest(cost, mock.Mock(), None))
     weights = Auditors(mock.Mock(pool=pool))._weigh_auditors(links, cost)
     assert 7 / 30 < sum(weights[link] for link in links[:7]) / sum(weights.values()) < 1 / 3
+
+
+def test_selection_does_not_rely_on_the_share_limit_of_one_worker_in_ten():
+    pool = OpenPool(worker_count=10)
+    microbatch_count = pool._config.training.microbatch_count
+    for worker_id, link in pool.links.items():
+        link.connection.receive_bytes_per_second = 1e4 * 0.8**worker_id
+        link.max_share_size = microbatch_count // 8 if worker_id else microbatch_count
+    pool.select_workers("replica")
+    pool.links[0].max_share_size = 1
+    assert sum(link.max_share_size for link in pool.selected.values()) >= microbatch_count

@@ -211,12 +211,16 @@ class WorkerPool:
 
     def _cover_microbatches(self, reliable: list[WorkerLink], prompt: list[WorkerLink]) -> None:
         """Select slower and then less reliable workers too, until their limits fit a step."""
-        missing_count = self._config.training.microbatch_count
-        missing_count -= sum(link.max_share_size for link in self.selected.values())
+        # A hostile tenth can declare any limit, and lower it after the selection.
+        hostile_count = len(self.links) // 10
         for link in sorted(prompt, key=lambda link: (link not in reliable, -link.uplink)):
-            if missing_count > 0 and link.worker_id not in self.selected:
+            if link.worker_id not in self.selected:
+                limits = sorted(
+                    (item.max_share_size for item in self.selected.values()), reverse=True
+                )
+                if sum(limits[hostile_count:]) >= self._config.training.microbatch_count:
+                    return
                 self.selected[link.worker_id] = link
-                missing_count -= link.max_share_size
 
     def begin_attempt(self) -> ActiveWorkers:
         self._attempts.append(ActiveWorkers(dict(self.selected), list(self.selected.values())))
