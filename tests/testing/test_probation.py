@@ -91,3 +91,10 @@ def test_p4_gross_attackers_are_evicted_with_or_without_a_suspension(override, s
 def test_p4_intermittent_attackers_are_evicted():
     result = run_attacks(["noise,period=8,count=3"], attempt_limit=30)
     assert_evicted_without_damage(result)
+
+
+@pytest.mark.xfail(strict=True, reason="without a violation, no third worker decides the dispute")
+def test_p4_attacker_with_one_peer_is_evicted():
+    overrides = ("local.workers_per_stage=2", "training.microbatch_count=8")
+    result = run_attacks(["stale,target=weight_gradient,stage=1"], *overrides, start_step=0)
+    assert_evicted_without_damage(result)

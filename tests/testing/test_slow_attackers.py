@@ -29,13 +29,24 @@ def create_slow_worker(harness, uplink_mbit, downlink_mbit):
         pytest.param("weight_gradient", 8, 300, id="upload_exceeds_the_budget"),
         pytest.param("input_gradient", 20, 6, id="delta_takes_longer_than_a_step"),
         pytest.param("weight_gradient", 2, 300, id="share_takes_several_steps"),
+        pytest.param("weight_gradient", 0.5, 300, id="challenge_takes_ten_steps"),
         pytest.param("input_gradient", 20, 3, id="delta_takes_several_steps"),
     ],
 )
 def test_p4_attacker_on_a_very_slow_link_is_evicted(target, uplink_mbit, downlink_mbit):
+    assert_evicted_in_time(f"target={target}", uplink_mbit, downlink_mbit)
+
+
+@pytest.mark.xfail(strict=True, reason="the shares for its strikes take over 20 attempts")
+@pytest.mark.parametrize(("uplink_mbit", "suspends"), [(0.25, False), (0.5, True)])
+def test_p4_attacker_on_an_extremely_slow_link_is_evicted(uplink_mbit, suspends):
+    assert_evicted_in_time(f"target=weight_gradient,suspends={suspends}", uplink_mbit, 300)
+
+
+def assert_evicted_in_time(keys, uplink_mbit, downlink_mbit):
     with create_harness(*OVERRIDES) as harness:
         worker = create_slow_worker(harness, uplink_mbit, downlink_mbit)
-        worker.start_attack(parse_attack_spec(f"noise,target={target},reviewer=honest"), {})
+        worker.start_attack(parse_attack_spec(f"noise,{keys},reviewer=honest"), {})
         result = run_case(harness, Case("", (), attempt_limit=30))
     assert (result.false_strikes, result.stall) == ([], None)
     assert_evicted_without_damage(result)

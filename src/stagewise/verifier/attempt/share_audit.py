@@ -146,6 +146,11 @@ class ShareAudit:
                 self.encoded,
                 tasks.host.random.getrandbits(128),
             )
+            if self.encoded.prefix_block_count is not None:
+                # On so slow an uplink, the answer would delay this strike and the next share.
+                if not await self._audit_payload(upload):
+                    return []
+                return await challenge_upload(tasks, groups, upload) or []
             challenge = asyncio.create_task(challenge_upload(tasks, groups, upload))
             try:
                 if not await self._wait_for_claims(challenge):
