@@ -1,5 +1,7 @@
 # One eviction policy
 
+Its limits were later replaced by a [probation and a suspension](probation-and-suspension.md).
+
 ## Problem
 
 95 tests could evict, each with its own model of an honest worker. One flipped bit made a whole share
