@@ -14,4 +14,8 @@ recurrence, up to an hour. Meanwhile `status` warns, and the verifier is the las
 resumes right after the repair. A permanent exclusion was rejected for that reason. The cost is one more failover at each return to
 a verifier that is still faulty.
 
+The first version of this fix missed three cases, which another independent model tester found. Failing snapshots did not count while
+steps committed, or before step 0, so updates filled both holders or the run never started. They count once a snapshot is overdue.
+Read errors looked like a missing blob, so the new copy of an unreadable file is read back, and a second error is a local failure.
+
 **Tests.** `tests/simulator/test_verifier_faults.py` and `tests/worker/test_joining.py`.

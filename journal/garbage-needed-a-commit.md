@@ -14,6 +14,10 @@ sender's ledger length, and the substitute deletes nothing until it has that man
 
 The estimate includes step 0, the routes, an export and the replicas for downloads.
 
+Another independent model tester then found three more stalls. Two substitutes filled their disks in a long outage, and nothing
+moved when the third verifier returned, because only one was healthy. Stages move back in that case too. `init`'s estimate ignored
+that the only verifier of a second machine stores every stage, and that a backup leases one more step.
+
 **Not solved.** A snapshot that its verifier abandons, by a restart or a move before a commit adopts it, stays for 64 attempts. A
 restarted node cannot tell it from one that a pending commit names. A lowered `snapshot_interval_steps` frees space only after the
 next snapshot and commit.

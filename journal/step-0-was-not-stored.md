@@ -9,7 +9,8 @@ refused to run without the checkpoint, and `export` wrote a Mistral run as Llama
 **Fix.** Before the first attempt, each stage stores its initial snapshot on two machines, and an `Initialization`
 record names them. Stage 0 also stores the checkpoint's configuration and tokenizer as a blob, which backups and exports
 use. A coordinator tokenizes text before it has a ledger, so run directories and bundles keep the same files in
-`checkpoint-metadata/`. The path of a started run may change.
+`checkpoint-metadata/`. The path of a started run may change only to the same weights. The first version accepted any path,
+and another independent model tester showed that the run then ignored the new weights, or lost its tokenizer.
 
 A run of 0.4.0 and a restored backup have no step 0. They return to it only if it follows from `training.seed`.
 The coordinator refuses otherwise. It is no rule of the ledger, because stored ledgers contain such rollbacks.

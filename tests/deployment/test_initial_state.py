@@ -53,7 +53,12 @@ def test_no_command_needs_the_checkpoint_after_the_start(tmp_path):
     with create_machines(tmp_path) as machines:
         machines.start_run()
         wait_until(lambda: has_initial_state(machines))
-        shutil.rmtree(tmp_path / "checkpoint")
+        save_checkpoint(tmp_path / "other", seed=1)
+        arguments = ["init", machines.operator, f"--set=model.checkpoint={tmp_path / 'other'}"]
+        assert "has stored other" in invoke_command(*arguments, expected_status=1)
+        moved = (tmp_path / "checkpoint").rename(tmp_path / "moved")
+        invoke_command("init", machines.operator, f"--set=model.checkpoint={moved}")
+        shutil.rmtree(moved)
         machines.kill_nodes()
         machines.start_nodes()
         machines.start_worker("worker", machines.create_invitation())

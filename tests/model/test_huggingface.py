@@ -19,6 +19,7 @@ from stagewise.model.errors import CheckpointError
 from stagewise.model.export import export_model, read_inherited_config
 from stagewise.model.huggingface import SUPPORTED_VALUES, load_checkpoint_weights, read_model_config
 from stagewise.model.layout import create_layout
+from stagewise.model.metadata import read_checkpoint_metadata, write_checkpoint_metadata
 from stagewise.model.parity import check_parity
 from stagewise.model.reference import compute_token_losses
 from stagewise.model.repository import find_model_file
@@ -304,3 +305,13 @@ def test_all_files_of_a_hub_model_come_from_one_commit(tmp_path, monkeypatch):
     monkeypatch.setattr("huggingface_hub.hf_hub_download", download := mock.Mock(return_value="a"))
     find_model_file("example/model", "model.safetensors")
     download.assert_called_once_with("example/model", "model.safetensors", revision=commit)
+
+
+def test_cached_model_without_its_optional_files_is_read_offline(tmp_path, monkeypatch):
+    repository, commit = tmp_path / "models--example--model", "a" * 40
+    replace_file(repository / "refs" / "main", commit.encode())
+    files = dict.fromkeys(["config.json", "tokenizer.json"], b"{}")
+    write_checkpoint_metadata(repository / "snapshots" / commit, files)
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(tmp_path))
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_OFFLINE", True)
+    assert read_checkpoint_metadata("example/model") == files

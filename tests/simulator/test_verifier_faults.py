@@ -12,6 +12,7 @@ from stagewise.storage.mirror import LedgerMirror
 from stagewise.testing.simulator.capacity import compute_required_memory
 from stagewise.testing.simulator.disk import FakeFiles
 from stagewise.testing.simulator.world import ViolationError
+from stagewise.training.snapshot import FORMAT_VERSION
 from stagewise.transport.peers import Peers
 from stagewise.verifier.durability import StageStorage
 from tests.simulator.test_capacity import OwnerFailureSimulation
@@ -144,8 +145,11 @@ def test_substitute_deletes_a_stage_after_handing_it_back():
         restart = simulation.injector.kill_process(owner)
         assert await simulation._wait_until(lambda: count_copies() == 3, 30)
         restart()
+        await asyncio.sleep(2)  # The owner checks its files, and has no stage yet.
+        content = owner.disk.files[path]
+        owner.disk.files[path] = b"damaged"
         assert await simulation._wait_until(lambda: count_copies() == 2, 30)
-        assert path in owner.disk.files
+        assert owner.disk.files[path] == content
 
     run_episode(run, lambda cluster: len(cluster.verifiers) == 3)
 
@@ -205,5 +209,40 @@ def test_stages_move_if_only_new_connections_between_two_verifiers_fail(monkeypa
         await asyncio.sleep(3)
         monkeypatch.setattr(Peers, "get_connection", refuse_new_dials)
         await simulation.require_commits(6)
+
+    run_episode(run)
+
+
+@pytest.mark.parametrize("verifier_index", [0, 2])
+def test_stages_leave_a_holder_that_cannot_store_snapshots(monkeypatch, verifier_index):
+    async def refuse_snapshots(contents):
+        if any(bytes(data[:1]) == bytes([FORMAT_VERSION]) for data in contents.values()):
+            raise OSError(errno.EDQUOT, "Disk quota exceeded")
+
+    async def run(simulation, owner):
+        await change_settings(simulation, {"storage.snapshot_interval_steps": 5})
+        machine = simulation.cluster.verifiers[verifier_index]
+        intercept_writes(monkeypatch, machine, refuse_snapshots)
+        warning = f"{machine.name} has failed repeatedly"
+        assert await simulation._wait_until(
+            lambda: warning in str(get_status(simulation).warnings), 15
+        )
+        await simulation.require_commits(3)
+
+    run_episode(run)
+
+
+def test_stage_leaves_a_verifier_that_cannot_read_its_blobs(monkeypatch):
+    read_file = FakeFiles.read_file
+
+    async def run(simulation, owner):
+        async def fail_on_owner(files, *arguments):
+            if files._disk is owner.disk:
+                raise OSError(errno.EIO, "Input/output error")
+            return await read_file(files, *arguments)
+
+        monkeypatch.setattr(FakeFiles, "read_file", fail_on_owner)
+        await change_settings(simulation, {"optimizer.beta1": 0.8})
+        await simulation.require_commits(3)
 
     run_episode(run)

@@ -1,7 +1,8 @@
 """The needs of a stage follow the present run, and verifiers on one machine share its memory."""
 
-from stagewise.config import RunConfig
+from stagewise.config import ClusterConfig, RunConfig, TrainingConfig
 from stagewise.coordinator.placement import ClusterView, place_stages
+from stagewise.deployment.requirements import estimate_requirements
 from stagewise.deployment.run_file import load_config
 from stagewise.protocol.records import Enrolment, Placement
 from stagewise.protocol.trusted import Capacity
@@ -44,3 +45,25 @@ def test_verifiers_on_one_machine_do_not_each_count_its_memory():
     plan = place_stages(current, footprints, ClusterView(machines, capacities, list(capacities)))
     assert [item.owner for item in plan.placements] == ["verifier-2", "verifier-1"]
     assert 1 in plan.shortages
+
+
+def test_full_substitutes_hand_stages_back_to_a_returned_verifier():
+    names = [f"verifier-{index}" for index in range(3)]
+    cluster = ClusterView(
+        dict(zip(names, "abc", strict=True)),
+        {names[2]: Capacity(GIGABYTE, GIGABYTE, {})},
+        stable=names[2:],
+        unwritable=dict.fromkeys(names[:2], Capacity(GIGABYTE, 0, {})),
+    )
+    current = [Placement(names[index % 2], names[1 - index % 2]) for index in range(3)]
+    expected = [Placement(names[index], names[(index + 1) % 3]) for index in range(3)]
+    assert list(place_stages(current, [Footprint(1, 1)] * 3, cluster).placements) == expected
+
+
+def test_disk_estimate_covers_the_only_verifier_of_a_second_machine():
+    config = RunConfig(
+        cluster=ClusterConfig(verifiers=("a:1", "a:2", "a:3", "b:1")),
+        training=TrainingConfig(microbatch_count=1),
+    )
+    total_bytes = sum(estimate_footprint(config, index, 2, 4).disk_bytes for index in range(16))
+    assert estimate_requirements(config, 2)["verifier"].disk_bytes > total_bytes

@@ -145,6 +145,12 @@ class HealthMonitor:
                 if item
             },
             recently_failed=failed,
+            unwritable={
+                name: item.capacity
+                for name in self._verifiers
+                if (item := self.get_report(name)) and item.capacity and item.disk_error
+                if item.is_current and item.ledger_error is None
+            },
         )
 
     def _find_machine_fault(self, name: str) -> str | None:

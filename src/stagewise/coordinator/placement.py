@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from stagewise.protocol.records import Placement
@@ -26,6 +26,8 @@ class ClusterView:
     """By verifier, the assigned stages that it does not load, or whose workers cannot reach it."""
     recently_failed: Sequence[str] = ()
     """Healthy verifiers that could not serve when they last had to. The latest failure is last."""
+    unwritable: Mapping[str, Capacity] = field(default_factory=dict)
+    """The verifiers that answer and follow the ledger, but cannot store a step."""
 
     def get_failure_rank(self, name: str) -> int:
         return self.recently_failed.index(name) if name in self.recently_failed else -1
@@ -44,13 +46,24 @@ def place_stages(
 ) -> PlacementPlan:
     """Move stages off unhealthy verifiers at once, and back once their default owner is stable.
 
-    Nothing moves if the healthy verifiers cannot keep two copies.
+    If the healthy verifiers cannot keep two copies, stages only move back.
     """
     names = list(cluster.machines)
     is_measured = bool(current) or None not in cluster.capacities.values()
     has_holders = len(cluster.capacities) == len(names) or can_keep_two_copies(
         cluster.capacities, cluster.machines
     )
+    stage_bytes = max((footprint.disk_bytes for footprint in footprints), default=0)
+    full = {
+        name: item
+        for name, item in cluster.unwritable.items()
+        if item.free_disk_bytes < stage_bytes
+    }
+    if not has_holders and cluster.stable and full:
+        # Substitutes with full disks get space only by handing stages back.
+        capacities, stable = {**cluster.capacities, **full}, [*cluster.stable, *full]
+        cluster = replace(cluster, capacities=capacities, stable=stable, unwritable={})
+        return place_stages(current, footprints, cluster) if current else PlacementPlan((), {})
     if not has_holders or not is_measured:
         return PlacementPlan(tuple(current), {})
     default_owners = [names[index % len(names)] for index in range(len(footprints))]

@@ -16,9 +16,11 @@ from stagewise.config import RunConfig
 from stagewise.data.sources import find_token_files
 from stagewise.deployment.blob_transfer import transfer_blobs
 from stagewise.deployment.quorum_read import LedgerView, open_ledger
-from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
+from stagewise.deployment.settings import SettingError
 from stagewise.files import rename_tree
 from stagewise.model.errors import CheckpointError
+from stagewise.model.huggingface import compute_checkpoint_fingerprint
 from stagewise.model.metadata import (
     decode_checkpoint_metadata,
     read_checkpoint_metadata,
@@ -46,7 +48,11 @@ def find_checkpoint_metadata(run_directory: RunDirectory, config: RunConfig) -> 
     checkpoint = config.model.checkpoint
     if checkpoint is None or not has_started(run_directory):
         return checkpoint
-    if checkpoint != run_directory.read_config().model.checkpoint:
+    bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
+    previous = (
+        (bundle if bundle.run_file.exists() else run_directory).read_config().model.checkpoint
+    )
+    if checkpoint != previous and not _check_moved_checkpoint(run_directory, checkpoint, previous):
         return checkpoint
     if not (run_directory.path / METADATA_DIRECTORY_NAME).is_dir():
         with open_ledger(run_directory) as ledger, contextlib.suppress(BlobUnavailableError):
@@ -85,6 +91,24 @@ def fetch_checkpoint_metadata(run_directory: RunDirectory, ledger: LedgerView) -
     with tempfile.TemporaryDirectory() as staging:
         asyncio.run(transfer_blobs(run_directory, [blob_id], sources, Path(staging), *verifiers))
         return decode_checkpoint_metadata(Path(staging, get_blob_path(blob_id)).read_bytes())
+
+
+def _check_moved_checkpoint(
+    run_directory: RunDirectory, checkpoint: str, previous: str | None
+) -> bool:
+    """Return whether the run has stored `checkpoint`. Refuse one that it would ignore."""
+    with open_ledger(run_directory) as ledger:
+        state, uncertainty = ledger.state, ledger.describe_uncertainty()
+    if state.checkpoint_fingerprint:
+        if state.checkpoint_fingerprint == compute_checkpoint_fingerprint(checkpoint):
+            return True
+        cause = "the run has stored other initial weights"
+    elif uncertainty and not any(state.stages):
+        cause = "too few nodes answer to tell whether the run has stored its initial weights"
+    else:
+        return False
+    remedy = f"Keep {previous}, which a run that has stored it does not read, or create a new run."
+    raise SettingError("model.checkpoint", checkpoint, f"{cause}. {remedy}")
 
 
 def _replace_metadata(parent: Path, files: Mapping[str, bytes]) -> None:

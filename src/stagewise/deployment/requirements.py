@@ -8,7 +8,12 @@ from typing import NamedTuple
 
 from stagewise.config import RunConfig
 from stagewise.model.layout import create_layout
-from stagewise.storage.footprint import PROCESS_BYTES, estimate_footprint, estimate_stage_sizes
+from stagewise.storage.footprint import (
+    PROCESS_BYTES,
+    estimate_footprint,
+    estimate_stage_sizes,
+    list_default_holders,
+)
 from stagewise.worker.memory import estimate_device_bytes, estimate_host_bytes
 
 COMMIT_BYTES_PER_STAGE = 500
@@ -38,12 +43,16 @@ def estimate_requirements(config: RunConfig, workers_per_stage: int) -> dict[str
         _combine_requirements(sum, [base, *stages[index::verifier_count]])
         for index in range(verifier_count)
     ]
+    disk_sizes = [base.disk_bytes] * verifier_count
+    for stage, holders in zip(stages, list_default_holders(config), strict=True):
+        for index in holders:
+            disk_sizes[index] += stage.disk_bytes
     layouts = (create_layout(model, index) for index in range(model.stage_count))
     gpu_bytes = max(estimate_device_bytes(layout) for layout in layouts)
     token_bytes = 2 * 4 * training.microbatch_count * model.sequence_length
     return {
         "coordinator": base._replace(sent_bytes=token_bytes),
-        "verifier": _combine_requirements(max, verifiers),
+        "verifier": _combine_requirements(max, verifiers)._replace(disk_bytes=max(disk_sizes)),
         "worker": _combine_requirements(max, workers),
         "worker's GPU": Requirements(gpu_bytes, 0, 0, 0),
     }
@@ -60,7 +69,8 @@ def _estimate_stage(
 ) -> tuple[Requirements, Requirements]:
     """Return what one stage adds to its verifier, and what each of its workers needs."""
     sizes, storage = estimate_stage_sizes(config, stage_index), config.storage
-    footprint = estimate_footprint(config, stage_index, worker_count, storage.checkpoint_count)
+    # A backup or an export leases one more step.
+    footprint = estimate_footprint(config, stage_index, worker_count, storage.checkpoint_count + 1)
     replication = sizes.update + sizes.snapshot / storage.snapshot_interval_steps
     layout = create_layout(config.model, stage_index)
     hand_offs = sizes.hand_offs * (1 - (layout.is_first + layout.is_last) / 2)
@@ -68,7 +78,7 @@ def _estimate_stage(
     audits = 4 * config.verification.audit_fraction * hand_offs
     verifier = Requirements(
         memory_bytes=footprint.memory_bytes,
-        disk_bytes=2 * footprint.disk_bytes,  # As the owner, and as the backup of a neighbour.
+        disk_bytes=footprint.disk_bytes,
         sent_bytes=2 * hand_offs + audits + worker_count * sizes.delta + replication,
         received_bytes=2 * hand_offs + worker_count * sizes.upload + replication,
     )

@@ -3,13 +3,14 @@
 A run stores them, because the tokenization of text and every export depend on them.
 """
 
+import logging
 from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
 
 from stagewise.files import replace_file
-from stagewise.model.errors import CheckpointError
+from stagewise.model.errors import CheckpointError, HubUnreachableError
 from stagewise.model.repository import CONFIG_FILE_NAME, find_model_file
 
 METADATA_FILE_NAMES = (
@@ -22,10 +23,12 @@ METADATA_FILE_NAMES = (
 )
 CHAT_TEMPLATE_PATTERN = "additional_chat_templates/*.jinja"
 
+logger = logging.getLogger(__name__)
+
 
 def read_checkpoint_metadata(checkpoint: str) -> dict[str, bytes]:
     """Return the content of each file by its relative path."""
-    paths = {name: find_model_file(checkpoint, name) for name in METADATA_FILE_NAMES}
+    paths = {name: _find_metadata_file(checkpoint, name) for name in METADATA_FILE_NAMES}
     if (config_path := paths[CONFIG_FILE_NAME]) is None:
         raise CheckpointError(f"{checkpoint} is not a directory or hub model with a config.json")
     for template in sorted(config_path.parent.glob(CHAT_TEMPLATE_PATTERN)):
@@ -44,3 +47,14 @@ def encode_checkpoint_metadata(files: Mapping[str, bytes]) -> bytes:
 
 def decode_checkpoint_metadata(data: bytes) -> dict[str, bytes]:
     return msgspec.msgpack.decode(data, type=dict[str, bytes])
+
+
+def _find_metadata_file(checkpoint: str, name: str) -> Path | None:
+    """Offline, an optional file that is not cached counts as absent, as in `transformers`."""
+    try:
+        return find_model_file(checkpoint, name)
+    except HubUnreachableError:
+        if name in (CONFIG_FILE_NAME, "tokenizer.json"):
+            raise
+        logger.warning("The hub is unreachable, so the run stores no %s of %s.", name, checkpoint)
+        return None

@@ -14,7 +14,7 @@ from typing import Any
 
 from blake3 import blake3
 
-from stagewise.model.errors import CheckpointError
+from stagewise.model.errors import CheckpointError, HubUnreachableError
 
 CONFIG_FILE_NAME = "config.json"
 HASH_CHUNK_BYTES = 4 << 20
@@ -103,7 +103,8 @@ def _download_model_file(location: str, file_name: str, is_dry_run: bool = False
         if getattr(getattr(error.__cause__, "response", None), "status_code", None) == 404:
             return None
         cause = f"{type(error).__name__}: {str(error).strip()}".splitlines()[0]
-        raise CheckpointError(
+        is_offline = isinstance(error, huggingface_hub.errors.LocalEntryNotFoundError)
+        raise (HubUnreachableError if is_offline else CheckpointError)(
             f"{location} is not a directory, and downloading its {file_name} from the Hugging Face "
             f"hub failed: {cause}"
         ) from error

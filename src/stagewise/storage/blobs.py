@@ -99,6 +99,8 @@ class BlobStore:
             host, peers, name, config.cluster, CHUNK_BYTES, self._progress
         )
         self._intact: set[BlobId] = set()
+        self._unreadable: set[BlobId] = set()
+        """A new copy of these is read back, because the whole disk may be unreadable."""
         self._outgoing: dict[BlobId, Buffer] = {}
         """New blobs that a backup may pull before they are on this disk."""
         self._leases: dict[str, tuple[float, tuple[BlobId, ...]]] = {}
@@ -147,7 +149,7 @@ class BlobStore:
             consumer = create_consumer()
             await self.repair_blob(blob_id, source)
             if not await self._check_stored_blob(blob_id, consumer):
-                raise BlobUnavailableError(f"{self._name} cannot read its new copy of {blob_id}")
+                raise _create_read_error(blob_id)
         return consumer
 
     async def repair_blob(self, blob_id: BlobId, source: str | None = None) -> None:
@@ -231,12 +233,18 @@ class BlobStore:
             )
         ]
         self._intact.intersection_update(stored)
+        self._unreadable.intersection_update(live)
         for blob_id in self._progress.keys() - {*stored, *live, *self._repairs}:
             del self._progress[blob_id]
         await self._delete_blobs(garbage)
 
     def select_intact_blobs(self, blob_ids: Iterable[BlobId]) -> list[BlobId]:
         return [blob_id for blob_id in blob_ids if blob_id in self._intact]
+
+    async def recheck_copies(self, blob_ids: Sequence[BlobId], name: str) -> None:
+        """Make verifier `name` hash its files again, and replace the damaged ones."""
+        request = StoreBlobs(self._name, {}, tuple(blob_ids), True, self.ledger_length)
+        await call_with_progress(self._peers, name, request, Done, blob_ids)
 
     async def release_blobs(self, blob_ids: Iterable[BlobId]) -> None:
         """Delete live blobs that others hold, unless a node with a later ledger relies on them."""
@@ -305,6 +313,7 @@ class BlobStore:
                 data = await self._host.disk.read_file(get_blob_path(blob_id), offset, size)
         except OSError as error:
             logger.error("Blob %s is unreadable: %r", blob_id, error)
+            self._unreadable.add(blob_id)
             data = None
         if data is None:
             self._intact.discard(blob_id)
@@ -381,12 +390,18 @@ class BlobStore:
                 pass
             if not await self._check_stored_blob(blob_id):
                 await self._downloader.download_blob(blob_id, source)
+                if blob_id in self._unreadable and not await self._check_stored_blob(blob_id):
+                    raise _create_read_error(blob_id)
                 self._intact.add(blob_id)
 
         async def get_progress() -> int:
             return self._progress[blob_id]
 
         await wait_with_progress(check_or_download(), get_progress, f"a transfer on {self._name}")
+
+
+def _create_read_error(blob_id: BlobId) -> OSError:
+    return OSError(f"the new copy of blob {blob_id} is unreadable")
 
 
 def _validate_blob_ids(blob_ids: Iterable[str]) -> None:

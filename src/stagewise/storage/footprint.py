@@ -165,6 +165,17 @@ def estimate_rebuild_bytes(config: RunConfig, stage_index: int) -> int:
     return round(2 * (sizes.snapshot + sizes.update))
 
 
+def list_default_holders(config: RunConfig) -> list[set[int]]:
+    """Return by stage the indices of the verifiers that store it while all are healthy."""
+    hosts = [address.rpartition(":")[0] for address in config.cluster.verifiers]
+    holders = []
+    for stage_index in range(config.model.stage_count):
+        owner, *others = ((stage_index + offset) % len(hosts) for offset in range(len(hosts)))
+        backups = [index for index in others if hosts[index] != hosts[owner]] or others
+        holders.append({owner, *backups[:1]})
+    return holders
+
+
 def count_final_checkpoints(config: RunConfig, ledger: LedgerState) -> int:
     """Return the number of checkpoints after the last step."""
     interval, step_count = config.storage.checkpoint_interval_steps, config.training.step_count

@@ -138,6 +138,7 @@ class LedgerState(msgspec.Struct):
     """Those that have not expired. No record adopts one twice, so a replaced one is garbage."""
     initial_stages: list[StoredStage] = []
     """Step 0. Empty if a backup omitted it, or if the run began before release 0.5.0."""
+    checkpoint_fingerprint: str = ""
     checkpoint_metadata: BlobId | None = None
     """The configuration and the tokenizer of `model.checkpoint`, on the holders of stage 0."""
     checkpoints: dict[int, list[StoredStage]] = {}
@@ -308,6 +309,7 @@ class LedgerState(msgspec.Struct):
         ]
         self.stages = [*self.initial_stages]
         self.holders = [stage.holders for stage in record.stages]
+        self.checkpoint_fingerprint = record.stages[0].checkpoint_fingerprint
         self.checkpoint_metadata = record.stages[0].checkpoint_metadata
 
     def _store_worker(self, worker: WorkerIdentity) -> None:

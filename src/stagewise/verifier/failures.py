@@ -7,6 +7,8 @@ from stagewise.storage.errors import BlobUnavailableError
 from stagewise.storage.ledger_state import LedgerState
 
 MAX_FAILURE_COUNT = 3
+RECURRENCE_SECONDS = 300.0
+"""Longer than one try at a snapshot, during which steps can commit."""
 REMOTE_ERRORS = (RequestError, ConnectionError, TimeoutError, BlobUnavailableError)
 """Another node or a link may have caused these."""
 
@@ -21,6 +23,7 @@ class FailureTracker:
         self._fault_seconds = fault_seconds
         self._fault, self._fault_end_time = "", -math.inf
         self._failure_count = self._step_count = 0
+        self._failure_time = -math.inf
         self._attempt_count: int | None = None
 
     def record_failure(
@@ -29,8 +32,10 @@ class FailureTracker:
         """Count each failure that `is_fatal` to a stage, and one other failure in each attempt."""
         if isinstance(error, REMOTE_ERRORS):
             return
-        if ledger.committed_step_count != self._step_count:
-            self._failure_count, self._step_count = 0, ledger.committed_step_count
+        is_recurring = is_fatal and now < self._failure_time + RECURRENCE_SECONDS
+        if ledger.committed_step_count != self._step_count and not is_recurring:
+            self._failure_count = 0
+        self._failure_time, self._step_count = now, ledger.committed_step_count
         self._failure_count += is_fatal or ledger.attempt_count != self._attempt_count
         self._attempt_count = ledger.attempt_count
         if self._failure_count >= MAX_FAILURE_COUNT:

@@ -269,7 +269,10 @@ class HostedStage:
             try:
                 await self._store_snapshot(storage, lambda: stage.state)
             except STORAGE_ERRORS as error:
-                logger.info("stage %d cannot store a snapshot: %s", self._layout.stage_index, error)
+                logger.warning(
+                    "stage %d cannot store a snapshot: %s", self._layout.stage_index, error
+                )
+                self._on_failure(error, False)
                 await asyncio.sleep(RETRY_SECONDS)
 
     async def _store_snapshot(

@@ -233,7 +233,14 @@ class Verifier:
 
     def _record_failure(self, error: BaseException, is_fatal: bool = False) -> None:
         now = asyncio.get_running_loop().time()
-        self._failures.record_failure(error, self._mirror.state, now, is_fatal)
+        ledger = self._mirror.state
+        # Without a snapshot, a stage cannot start, or its updates fill the disks of both holders.
+        is_fatal |= any(
+            stage is None or len(stage.updates) > ledger.storage.snapshot_interval_steps + 1
+            for stage, placement in zip(ledger.stages, ledger.placements, strict=False)
+            if self._name in placement.holders
+        )
+        self._failures.record_failure(error, ledger, now, is_fatal)
         if isinstance(error, ConnectionError):
             for placement in self._placements:
                 if placement.owner == self._name and placement.backup:

@@ -13,6 +13,7 @@ from stagewise.storage.footprint import (
     estimate_stage_sizes,
     find_disk_shortage,
     find_memory_shortage,
+    list_default_holders,
 )
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.host import Host
@@ -82,7 +83,11 @@ def find_initial_shortage(
     verifier_index = names.index(name)
     # A standby must be able to take over a stage.
     owned = range(verifier_index, stage_count, len(names)) or [stage_count - 1]
-    backed_up = range((verifier_index - 1) % len(names), stage_count, len(names))
+    backed_up = [
+        index
+        for index, holders in enumerate(list_default_holders(config))
+        if verifier_index in holders
+    ]
     return find_memory_shortage(capacity, footprints, owned) or find_disk_shortage(
         capacity, footprints, {*owned, *backed_up}
     )

@@ -29,6 +29,8 @@ async def _delete_stage_copies(
     if blob_ids := blobs.select_intact_blobs(mirror.state.get_stage_blobs(stage_index)):
         for holder in placement.holders:
             await blobs.replicate_blobs({}, blob_ids, holder)
+        for holder in placement.holders:  # Slow, so only after both have answered.
+            await blobs.recheck_copies(blob_ids, holder)
         if mirror.is_current and mirror.state.placements[stage_index] == placement:
             # Two stages can have equal detector states, and so share a blob.
             indices = [
