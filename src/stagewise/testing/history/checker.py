@@ -279,7 +279,7 @@ def count_attempts_to_evict(history: History) -> dict[str, int]:
     """Count each gross attacker's attempts from its first corrupt result to its eviction.
 
     Without an eviction, count to the end of the ledger. An attempt is exempt only if an injected
-    fault had stopped the attacker, or so many honest peers that the others cannot outvote it.
+    fault had stopped the attacker, or the faults and attacks had left no honest quorum.
     """
     timeline, impaired = history.timeline, _collect_impaired_names(history)
     last_numbers = {
@@ -297,7 +297,7 @@ def count_attempts_to_evict(history: History) -> dict[str, int]:
         honest_names, quorum = names - history.attacks.keys(), max(2, len(names) // 3 + 1)
         counts[name] = sum(
             name not in impaired[number]
-            and len(honest_names - impaired[number]) >= min(quorum, len(honest_names))
+            and len(honest_names - impaired[number]) >= quorum
             for number in range(first.number, last_numbers.get(name, timeline.attempt_count) + 1)
         )
     return counts
