@@ -31,6 +31,8 @@ The [threat model](../docs/threat-model.md) has the measurements of both sides.
 - **Four consecutive strikes** evicted one of 480 workers in a model with 48,000 faults.
 - **Three covered attempts for a consecutive strike** left too little slack: 21 attempts in seed 3 of the simulator's
   `collusion` scenario. It covers two.
+- **A share without a verdict counted as passed**, which reset the consecutive count and ended a suspended worker's tests.
+  Another independent model tester found that. It passes only once the score has decayed, and if it has no flag.
 
 Rejected without building:
 

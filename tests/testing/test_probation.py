@@ -98,3 +98,19 @@ def test_p4_attacker_with_one_peer_is_evicted():
     overrides = ("local.workers_per_stage=2", "training.microbatch_count=8")
     result = run_attacks(["stale,target=weight_gradient,stage=1"], *overrides, start_step=0)
     assert_evicted_without_damage(result)
+
+
+def test_p4_share_without_a_verdict_does_not_end_the_tests_of_a_suspended_worker(monkeypatch):
+    """The first shadow share after the strike outlasts the weights, and has no violation."""
+    run_share, outdated_ids = ShadowShares.run_share, set()
+
+    async def run_first_share_late(shares, link):
+        if shares._tasks.pool.detector.is_suspect(link.worker_id) and not outdated_ids:
+            outdated_ids.add(link.worker_id)
+            shares._auditors._draw_auditors = lambda *arguments, **options: []
+            shares._is_outdated = lambda: True
+        await run_share(shares, link)
+
+    monkeypatch.setattr(ShadowShares, "run_share", run_first_share_late)
+    attack = "drift,size=0.005,suspends=true,reviewer=honest"
+    assert_evicted_without_damage(run_attacks([attack], *TWO_STAGES, start_step=0))

@@ -296,8 +296,7 @@ def count_attempts_to_evict(history: History) -> dict[str, int]:
         }
         honest_names, quorum = names - history.attacks.keys(), max(2, len(names) // 3 + 1)
         counts[name] = sum(
-            name not in impaired[number]
-            and len(honest_names - impaired[number]) >= quorum
+            name not in impaired[number] and len(honest_names - impaired[number]) >= quorum
             for number in range(first.number, last_numbers.get(name, timeline.attempt_count) + 1)
         )
     return counts

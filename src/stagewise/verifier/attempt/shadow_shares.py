@@ -46,8 +46,9 @@ class ShadowShares:
     async def run_share(self, link: WorkerLink) -> None:
         tasks, detector = self._tasks, self._tasks.pool.detector
         record = detector.get_record(link.worker_id)
-
         is_suspect = detector.is_suspect(link.worker_id)
+        # A delay can outlast the score.
+        has_open_strike = is_suspect or record.consecutive_strike_count > 0
 
         def has_new_strike() -> bool:
             return detector.get_record(link.worker_id).evidence is not record.evidence
@@ -73,14 +74,16 @@ class ShadowShares:
             encoded = await self._request_upload(share) if is_usable else None
         if encoded is None:
             await audit_unused_results(tasks, self._auditors, share)
-            if is_suspect and _has_violation(share):
+            if has_open_strike and _has_violation(share):
                 self._strike_if_outdated(link, "its hand-off was a violation")
             return
         audit = ShareAudit(tasks, self._auditors, share, encoded, is_shadow=True)
         is_right = await audit.decide_verdict() is Verdict.ACCEPT
-        if is_suspect and audit.is_violation:
+        if has_open_strike and audit.is_violation:
             self._strike_if_outdated(link, "its weight gradient failed the checksum")
-        if is_right or (self._is_outdated() and not has_new_strike()):
+        is_flagged = any(work.is_flagged for work in share)
+        needs_verdict = is_suspect or has_new_strike() or (has_open_strike and is_flagged)
+        if is_right or (self._is_outdated() and not needs_verdict):
             detector.pass_shadow_share(link.worker_id)
 
     def _strike_if_outdated(self, link: WorkerLink, violation: str) -> None:
