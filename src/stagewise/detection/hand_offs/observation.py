@@ -12,6 +12,8 @@ class Flag(NamedTuple):
     is_violation: bool
     """A violation is dropped. Any other flag is an outlier, which counts if peers reproduce it."""
     detail: str
+    is_significant: bool = False
+    """Whether an upload deviates, as opposed to a checksum that is too noisy to confirm it."""
 
 
 @dataclass(slots=True, eq=False)

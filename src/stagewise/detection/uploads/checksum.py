@@ -34,6 +34,8 @@ ARITHMETIC_VARIANCE = 1e-6
 """The relative noise energy of an upload even without a codec."""
 OUTLIER_DEVIATION, VIOLATION_DEVIATION, ERROR_MULTIPLE = 0.02, 0.1, 5.0
 """The thresholds of the slope's distance from 1. Each is widened by this multiple of its error."""
+SIGNIFICANT_ERROR_MULTIPLE = 2.0
+"""Replaces `ERROR_MULTIPLE` for `Flag.is_significant`."""
 MAX_CONFIRMED_ERROR, MAX_NOISE_RATIO = 0.2, 4.0
 """A worker can raise the error by adding noise, so a confirmation also has fixed limits."""
 MAX_ERROR_PER_CHANNEL, LAST_STAGE_NOISE_FACTOR = 0.024, 4
@@ -126,6 +128,7 @@ class UploadChecksum:
         return Flag(
             excess > VIOLATION_DEVIATION,
             f"the upload's slope on its hand-offs is {fit.slope:.3g} ± {error:.2g}, expected 1",
+            deviation - SIGNIFICANT_ERROR_MULTIPLE * error > VIOLATION_DEVIATION,
         )
 
     @np.errstate(all="ignore")

@@ -5,7 +5,9 @@ import enum
 from dataclasses import dataclass, replace
 
 from stagewise.detection.audits.claims import Claim
+from stagewise.detection.audits.disputes import MAX_ROUNDING_ERROR
 from stagewise.detection.audits.sampling import count_norm_auditors
+from stagewise.detection.eviction_policy import STRIKE_DECAY_ATTEMPTS
 from stagewise.detection.hand_offs.observation import Flag
 from stagewise.detection.uploads.declaration import InconsistentUploadError, SampledUpload
 from stagewise.verifier.attempt.audit_cases import (
@@ -94,8 +96,17 @@ class ShareAudit:
             return Verdict.REDO_UPLOAD
         if names or self.is_violation:
             return Verdict.REJECT
+        if self._needs_exact_repetition() and not all(map(_is_repeated, self.list_cases())):
+            return Verdict.REDO_UPLOAD
         self._tasks.pool.detector.confirm_share(self.link.worker_id, self._tasks.attempt)
         return Verdict.ACCEPT
+
+    def _needs_exact_repetition(self) -> bool:
+        """Reviewers can pass any difference off as rounding, so that excuses no likely forgery."""
+        detector = self._tasks.pool.detector
+        number = detector.violation_attempts.get(self.link.worker_id)
+        is_recent = number is not None and detector.attempt_number - number < STRIKE_DECAY_ATTEMPTS
+        return self._flag is not None and (self._flag.is_significant or is_recent)
 
     async def _collect_claims(self) -> bool:
         tasks, generator = self._tasks, self._tasks.host.random
@@ -222,6 +233,17 @@ class ShareAudit:
         # A claim on a weight gradient contains the rounding errors of the whole upload.
         group.case.gradient_work_items = self.share
         return group.case
+
+
+def _is_repeated(case: AuditCase) -> bool:
+    """Return whether one review is close to all claims. A lone worker has no reviews."""
+    return not case.reviews or any(
+        all(
+            claim.compute_deviation(review.measurements) <= MAX_ROUNDING_ERROR
+            for claim in case.claims
+        )
+        for review in case.reviews.values()
+    )
 
 
 async def open_case(
