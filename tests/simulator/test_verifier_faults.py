@@ -148,7 +148,8 @@ def test_substitute_deletes_a_stage_after_handing_it_back():
         await asyncio.sleep(2)  # The owner checks its files, and has no stage yet.
         content = owner.disk.files[path]
         owner.disk.files[path] = b"damaged"
-        assert await simulation._wait_until(lambda: count_copies() == 2, 30)
+        substitute = simulation.cluster.verifiers[0]
+        assert await simulation._wait_until(lambda: path not in substitute.disk.files, 30)
         assert owner.disk.files[path] == content
 
     run_episode(run, lambda cluster: len(cluster.verifiers) == 3)
