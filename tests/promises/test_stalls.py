@@ -144,19 +144,20 @@ def test_stage_with_only_attackers_commits_nothing(tmp_path, attack, stage_index
         with cluster.hold_in_phase("verifier-0", "flow"):
             for name in honest_workers:
                 cluster.stop_node(name)
-        status = cluster.wait_until(
-            lambda status: (
-                status.committed_step_count > 5
-                or (
-                    status.committed_step_count == 5
-                    and status.state in ("stalled", "diverged")
-                    and (
-                        status.refused_attempt_count > 20
-                        or status.stages[stage_index].live_worker_count < 2
+        with cluster.record_outage(*honest_workers):
+            status = cluster.wait_until(
+                lambda status: (
+                    status.committed_step_count > 5
+                    or (
+                        status.committed_step_count == 5
+                        and status.state in ("stalled", "diverged")
+                        and (
+                            status.refused_attempt_count > 20
+                            or status.stages[stage_index].live_worker_count < 2
+                        )
                     )
                 )
             )
-        )
         assert status.committed_step_count == 5
         assert [stall.stage_index for stall in status.stalls] == [stage_index], status.stalls
         for name in honest_workers:
