@@ -31,3 +31,11 @@ Found by two independent model testers of the connectors. Each command succeeded
 **Cost.** A directory that mixes formats, or has a file named like evaluation data, needs a pattern. Files of `zstd --long=31` are still refused.
 
 **Tests.** `tests/data/test_ordinary_files.py`.
+
+## What a second tester found in these fixes
+
+- `reader_version = 1` skipped the old check for `val.bin`, and did not keep the old selection of files, so a stored run refused its unchanged data.
+- The check for an [incomplete copy](incomplete-data-becomes-the-runs.md) was skipped behind a symbolic link, and missed a preallocated file.
+- A revision with a larger `validation_fraction` made trained tokens held-out: 3.84 in place of 9.45. It is refused while a source stays.
+- A run on tokens of an unknown tokenizer could change to bytes.
+- The export of an earlier step had only a later revision's end token. Each mixture keeps its own.

@@ -23,3 +23,12 @@ Found by independent model testers of histories, of the operator's tools and of 
 **Cost.** After a lost reply, the run file is older than the ledger until the command is repeated.
 
 **Tests.** `tests/deployment/test_outdated_settings.py` and `tests/coordinator/test_deferred_records.py`.
+
+## What a second tester found in this fix
+
+- A short file inherited the bundle's revision with the other omitted keys, so an outdated one passed as current. It inherits none now.
+- `init --run-file` with the operator's own file undid a `configure`, as `local` had. It keeps the later value too.
+- `local` also ignored a deliberate value that equalled an earlier default. Only keys that an earlier command named count now.
+- The first `local` after an upgrade had no record of earlier launches. It uses the ledger's first settings.
+- The refusal advised a revision that did not exist yet, with which the file undid the next change.
+- The derived quorum survived as a configured value, and through a local run's file that was passed to `init`.

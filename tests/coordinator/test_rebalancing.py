@@ -160,6 +160,7 @@ def test_stage_that_workers_cannot_reach_drains_no_other(reachable_count):
         run.remove_workers(run.state.eligible_worker_ids[0] - set(range(reachable_count)))
         run.advance_time(100)
     assert min(run.count_workers()[1:]) >= 28
+    assert 15 <= 450 - sum(run.count_workers()[1:]) <= 18
 
 
 def test_empty_stage_is_filled_as_its_new_workers_arrive():

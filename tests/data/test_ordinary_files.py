@@ -18,6 +18,7 @@ from stagewise.data.sampler import Sampler
 from stagewise.data.tokenizer import load_tokenizer
 from stagewise.data.version import check_data_version
 from stagewise.deployment.run_file import load_config
+from stagewise.protocol.records import DataVersion
 from tests.cluster import invoke_command
 from tests.data.corpora import create_config, write_nanogpt_file, write_tokenizer
 
@@ -188,7 +189,7 @@ def test_edit_of_one_token_of_a_large_file_is_refused(tmp_path, monkeypatch):
     edited = Sampler(create_config(path)).version
     with pytest.raises(DataError, match="differs from the run's"):
         check_data_version(recorded, edited)
-    check_data_version(replace(recorded, content_hash="", sources=()), edited)
+    check_data_version(DataVersion(0, recorded.fingerprint, recorded.token_count), edited)
 
 
 def test_token_file_does_not_hide_the_directory_of_its_name(tmp_path):
@@ -207,3 +208,31 @@ def test_companion_file_is_not_replaced_without_overwrite(tmp_path):
 def test_explicit_byte_order_keeps_no_mark(tmp_path):
     (path := tmp_path / "a.txt").write_text("\ufefftext", "utf-16-le")
     assert prepare_tokens(path, "--encoding=utf-16-le").read_bytes() == b"text\0"
+
+
+def test_stored_run_selects_and_refuses_the_same_files_as_before(tmp_path):
+    def open_source(path):
+        config = create_config(path)
+        return Sampler(replace(config, data=replace(config.data, reader_version=1)))
+
+    (directory := tmp_path / "web").mkdir()
+    for name in ("a.jsonl", "a.jsonl.1"):
+        (directory / name).write_bytes(LINE * 50)
+    assert open_source(directory).version.token_count == len(DOCUMENT * 50)
+    write_nanogpt_file(directory / "val.bin", range(100))
+    with pytest.raises(DataError, match="evaluation data"):
+        open_source(directory)
+    write_nanogpt_file(tmp_path / "web.bin", range(200))
+    assert open_source(directory).version.token_count == 200
+
+
+def test_revision_neither_holds_out_trained_tokens_nor_changes_to_bytes(tmp_path):
+    tokens = write_nanogpt_file(tmp_path / "a.bin", range(1000))
+    (text := tmp_path / "b.txt").write_bytes(LINE * 50)
+    recorded = Sampler(create_config(tokens)).version
+    for config, cause in [
+        (create_config(tokens, validation_fraction=0.5), "cannot rise"),
+        (create_config(text), "another tokenizer"),
+    ]:
+        with pytest.raises(DataError, match=cause):
+            check_data_version(recorded, replace(Sampler(config).version, revision=1))

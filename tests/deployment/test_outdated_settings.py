@@ -102,3 +102,20 @@ def test_from_run_uses_the_weights_and_keeps_the_operators_files(tmp_path):
     shutil.copy(second / "bundles/coordinator-0/run.toml", second)
     edit_run_file(second, "rotary_base = 10000.0", "rotary_base = 500000.0")
     assert "500000" in invoke_command("init", second, expected_status=1)
+
+
+def test_neither_repeated_arguments_nor_an_old_short_file_undo_a_configure(machines):
+    (own_file := machines.root / "own.toml").write_text("training.microbatch_count = 16\n")
+    invoke_command("configure", machines.operator, "--set=training.microbatch_count=8")
+    invoke_command("init", machines.operator, "--run-file", own_file)
+    assert RunDirectory(machines.operator).read_config().training.microbatch_count == 8
+    edit_run_file(machines.operator, "settings_revision = 1", "")
+    edit_run_file(machines.operator, "microbatch_count = 8", "microbatch_count = 16")
+    assert "is older than" in invoke_command("configure", machines.operator, expected_status=1)
+
+
+def test_derived_quorum_does_not_reach_a_deployment(tmp_path):
+    with start_cluster(tmp_path / "trial", stage_count=1, steps=1, workers_per_stage=1) as cluster:
+        cluster.wait_until_finished()
+    invoke_command("init", tmp_path / "run", "--run-file", cluster.run_directory.run_file)
+    assert RunDirectory(tmp_path / "run").read_config().verification.min_live_workers == "auto"

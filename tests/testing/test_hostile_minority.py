@@ -107,11 +107,15 @@ def test_p6_stage_of_only_attackers_commits_no_wrong_loss():
 
 
 def test_noisy_reviews_excuse_no_upload_that_the_checksum_doubts(monkeypatch):
-    """Every noise upload is only an outlier here, as one in ten is at a hidden size of 32."""
-    monkeypatch.setattr("stagewise.detection.uploads.checksum.ERROR_MULTIPLE", 1000)
-    sizes = "model.stage_count=2", "model.layer_count=2", "local.workers_per_stage=3"
-    settings = "training.microbatch_count=16", "compression.weight_gradient=float32"
-    with create_harness(*sizes, *settings) as harness:
-        harness.add_attacks(["noise,target=weight_gradient,stage=1,count=3,start_step=2"])
-        harness.run_steps(3, max_refusal_count=5)
-        assert harness.totals.step_count == 2
+    """The wider threshold makes more of the noise uploads mere outliers."""
+    monkeypatch.setattr("stagewise.detection.uploads.checksum.ERROR_MULTIPLE", 6)
+    settings = (
+        *("model.stage_count=3", "model.layer_count=3", "model.hidden_size=32"),
+        *("model.intermediate_size=64", "model.sequence_length=32", "local.workers_per_stage=3"),
+        *("training.microbatch_count=16", "compression.hand_off=float32"),
+        "compression.weight_gradient=float32",
+    )
+    with create_harness(*settings) as harness:
+        harness.add_attacks(["noise,target=weight_gradient,stage=2,count=3,start_step=5"])
+        harness.run_steps(6, max_refusal_count=25)
+        assert harness.totals.step_count == 5

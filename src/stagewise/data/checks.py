@@ -31,7 +31,7 @@ def check_data(config: RunConfig) -> Sampler:
     shards = [shard for source in sampler.sources for shard in source.shards]
     _check_tokenizers(config, shards)
     for source in config.data.sources if config.data.reader_version > 1 else ():
-        if token_files := find_token_files(source.path):
+        if token_files := find_token_files(source.path, config.data.reader_version):
             check_omitted_documents(source.path, token_files)
     for shard in shards:
         if shard.metadata is None:
@@ -45,7 +45,11 @@ def find_run_tokenizer(config: RunConfig) -> Tokenizer | None:
     """Returns the tokenizer of the checkpoint, else that of the data, or None if it is unknown."""
     if tokenizer := load_checkpoint_tokenizer(config.model.checkpoint):
         return tokenizer
-    token_files = [file for source in config.data.sources for file in find_token_files(source.path)]
+    token_files = [
+        file
+        for source in config.data.sources
+        for file in find_token_files(source.path, config.data.reader_version)
+    ]
     for metadata in filter(None, map(read_metadata, token_files)):
         return load_tokenizer(metadata.tokenizer, end_token=metadata.end_token_id)
     return None if token_files else ByteTokenizer()
@@ -61,7 +65,9 @@ def match_data_tokenizer(
     metadata: list[TokenFileMetadata] = []
     for source in config.data.sources:
         with contextlib.suppress(DataError):
-            metadata += filter(None, map(read_metadata, find_token_files(source.path)))
+            metadata += filter(
+                None, map(read_metadata, find_token_files(source.path, config.data.reader_version))
+            )
     fingerprints = {item.tokenizer_fingerprint for item in metadata}
     end_token_ids = tuple(dict.fromkeys(item.end_token_id for item in metadata))
     if recorded and recorded.tokenizer_fingerprint:

@@ -14,6 +14,7 @@ from blake3 import blake3
 
 from stagewise.config import RunConfig
 from stagewise.data.sources import Shard, Source
+from stagewise.data.tokenizer import ByteTokenizer
 from stagewise.protocol.records import DataVersion
 
 BLOCK_TOKEN_COUNT = 4096
@@ -42,6 +43,9 @@ def compute_data_version(config: RunConfig, sources: list[Source]) -> DataVersio
         tuple(zip(_identify_sources(shard_descriptions), weights, strict=True)),
         metadata[0].tokenizer_fingerprint if metadata else "",
         tuple(dict.fromkeys(item.end_token_id for item in metadata)),
+        float(config.data.validation_fraction),
+        len(metadata) < len(shards)
+        and config.model.vocabulary_size > ByteTokenizer.vocabulary_size,
     )
 
 

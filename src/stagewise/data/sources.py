@@ -6,6 +6,7 @@ tokenizer of `model.checkpoint`, or as bytes if there is none.
 
 import functools
 import os
+import re
 import sysconfig
 import zlib
 from collections import Counter
@@ -38,6 +39,9 @@ EXCLUDED_LIBRARY_DIRECTORIES = frozenset(
 )
 MEGATRON_CACHE_SUFFIXES = ("_idx", "_index")
 """Of the `.npy` files in which Megatron-LM caches its sample order beside the tokens."""
+VERSION_1_SPLIT = re.compile(r"(?<![a-z])(val|valid|validation|test)(?![a-z])")
+VERSION_1_DOCUMENT = re.compile(r"\.(txt|jsonl|ndjson|json|parquet)(\.(gz|bz2|xz|zst))?$")
+"""With `data.reader_version = 1`, the names that a directory refuses, and those that it reads."""
 
 
 class MappedFile:
@@ -106,10 +110,12 @@ def open_sources(config: RunConfig) -> list[Source]:
     ]
 
 
-def find_token_files(path: str) -> list[Path]:
+def find_token_files(path: str, reader_version: int = 2) -> list[Path]:
     """Returns the token files that a source's path names. A text corpus has none."""
     prefix = path.removesuffix(".idx")
-    is_prefix = prefix != path or not os.path.exists(os.path.expanduser(path))
+    is_prefix = (
+        reader_version == 1 or prefix != path or not os.path.exists(os.path.expanduser(path))
+    )
     if is_prefix and Path(os.path.expanduser(f"{prefix}.bin")).is_file():
         return expand_path(f"{prefix}.bin")
     return _select_token_files(path, expand_path(path))
@@ -135,11 +141,16 @@ def _select_token_files(path: str, files: list[Path]) -> list[Path]:
 def _open_shards(
     path: str, get_tokenizer: Callable[[], Tokenizer | None], reader_version: int
 ) -> list[Shard]:
-    token_files = find_token_files(path)
+    token_files = find_token_files(path, reader_version)
     options = ReadOptions(normalizes_rows=reader_version > 1)
     files = token_files or find_document_files(path, options)[0]
     if reader_version > 1:
         check_evaluation_data(path, files)
+    elif os.path.isdir(os.path.expanduser(path)):
+        check_evaluation_data(
+            path, [f for f in token_files if VERSION_1_SPLIT.search(f.stem.lower())]
+        )
+        files = [file for file in files if VERSION_1_DOCUMENT.search(file.name.lower())]
     if token_files:
         raise_open_file_limit()  # Each memory map holds a file descriptor.
         return list(map(_open_token_shard, token_files))

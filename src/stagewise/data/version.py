@@ -12,7 +12,17 @@ def check_data_version(recorded: DataVersion | None, local: DataVersion | None) 
     if recorded is None or local is None or local.is_same_data(recorded):
         return
     if local.revision > recorded.revision:
-        if len({local.tokenizer_fingerprint, recorded.tokenizer_fingerprint} - {""}) > 1:
+        shared_sources = dict(local.sources).keys() & dict(recorded.sources).keys()
+        if shared_sources and local.validation_fraction > recorded.validation_fraction:
+            raise DataError(
+                f"data.validation_fraction cannot rise above {recorded.validation_fraction} while "
+                "a source stays, because the run may have trained on the additional part."
+            )
+        becomes_bytes = recorded.has_foreign_tokens and local.tokenizer_fingerprint == "bytes"
+        if (
+            becomes_bytes
+            or len({local.tokenizer_fingerprint, recorded.tokenizer_fingerprint} - {""}) > 1
+        ):
             raise DataError(
                 "the new data has another tokenizer than the run's. Tokenize it with "
                 "`stagewise prepare-data --tokenizer`, or start a new run."

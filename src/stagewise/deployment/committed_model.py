@@ -45,8 +45,8 @@ from stagewise.model.export import export_model, read_inherited_config
 from stagewise.model.layout import create_layout
 from stagewise.model.metadata import write_checkpoint_metadata
 from stagewise.model.reference import VALIDATION_BATCH_TOKENS, run_stage
-from stagewise.protocol.records import DataVersion
 from stagewise.storage.errors import BlobUnavailableError
+from stagewise.storage.ledger_state import LedgerState
 
 DEFAULT_SAMPLE_COUNT = 256
 STAGING_ATTEMPT_COUNT = 5
@@ -58,13 +58,16 @@ logger = logging.getLogger(__name__)
 class CommittedModel:
     """The master weights after `step` committed steps."""
 
-    def __init__(self, config: RunConfig, weights: StagedWeights, data: DataVersion | None) -> None:
+    def __init__(self, config: RunConfig, weights: StagedWeights, state: LedgerState) -> None:
         checkpoint = config.model.checkpoint or weights.model.checkpoint
         model = msgspec.structs.replace(weights.model, checkpoint=checkpoint)
         self.config = msgspec.structs.replace(config, model=model)
         self.step = weights.stages[0].version
         self._weights = weights
-        self._data = data
+        self._data = state.data
+        sample_count = state.cursors.get(self.step, state).next_sample_id
+        periods = [item for item in state.data_periods if item.first_sample_id < sample_count]
+        self._end_token_ids = [key for item in periods for key in item.end_token_ids]
 
     @functools.cached_property
     def sampler(self) -> Sampler:
@@ -129,6 +132,7 @@ class CommittedModel:
         files = {}
         if tokenizer is not None:
             end_token_ids = match_data_tokenizer(self.config, self._data, tokenizer)
+            end_token_ids = tuple(dict.fromkeys(self._end_token_ids)) or end_token_ids
             overrides.setdefault("bos_token_id", tokenizer.start_token_id)
             overrides = add_end_tokens(overrides, end_token_ids)
             files = create_tokenizer_files(tokenizer, end_token_ids)
@@ -185,7 +189,7 @@ def open_committed_model(
         # A fast run can delete a step's files between the reading of the ledger and their staging.
         for remaining_count in reversed(range(STAGING_ATTEMPT_COUNT)):
             try:
-                weights, data = _fetch_weights(
+                weights, state = _fetch_weights(
                     run_directory, config, step, Path(staging), allows_outdated
                 )
                 break
@@ -195,7 +199,7 @@ def open_committed_model(
         # The verifiers' metadata takes precedence over the run directory's.
         for directory in (run_directory, RunDirectory(Path(staging))):
             config = resolve_checkpoint(directory, config)
-        yield CommittedModel(config, weights, data)
+        yield CommittedModel(config, weights, state)
 
 
 def _fetch_weights(
@@ -204,7 +208,7 @@ def _fetch_weights(
     step: int | None,
     staging: Path,
     allows_outdated: bool,
-) -> tuple[StagedWeights, DataVersion | None]:
+) -> tuple[StagedWeights, LedgerState]:
     with open_ledger(run_directory) as ledger:
         ledger.get_current_state(OUTDATED_ALTERNATIVE, allows_outdated)
     try:
@@ -221,4 +225,4 @@ def _fetch_weights(
     except BlobUnavailableError:
         if not (run_directory.path / METADATA_DIRECTORY_NAME).is_dir():
             raise
-    return weights, ledger.state.data
+    return weights, ledger.state

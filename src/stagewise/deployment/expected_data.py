@@ -1,11 +1,12 @@
 """Compares a coordinator's data with what `init` checked, until the ledger has its fingerprint."""
 
 import contextlib
+import os
 from typing import Literal
 
 import msgspec
 
-from stagewise.config import DataConfig, RunConfig
+from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
@@ -18,8 +19,11 @@ FILE_NAME = "expected-data.json"
 
 
 class _ExpectedData(msgspec.Struct, frozen=True):
-    data: DataConfig
+    revision: int
+    source_names: list[str]
+    """Without their directories, which can be symbolic links on another machine."""
     token_count: int
+    content_hash: str
     format_version: Literal[1] = 1
 
 
@@ -29,7 +33,7 @@ def store_expected_data(
     """Write the file of each coordinator's bundle."""
     for name in get_coordinator_addresses(config.cluster):
         path = run_directory.get_bundle(name).path / FILE_NAME
-        write_json(path, _ExpectedData(config.data, version.token_count))
+        write_json(path, _describe_data(config, version))
 
 
 def check_expected_data(
@@ -39,12 +43,22 @@ def check_expected_data(
     if not (config.data.sources and (path := bundle.path / FILE_NAME).exists()):
         return
     expected = msgspec.json.decode(path.read_bytes(), type=_ExpectedData)
-    if expected.data == config.data and expected.token_count != version.token_count:
+    actual = _describe_data(config, version)
+    if (expected.revision, expected.source_names) == (
+        actual.revision,
+        actual.source_names,
+    ) and expected != actual:
         with contextlib.suppress(LogDamagedError):
             recorded = read_state(bundle.get_node_directory(name)).data
             if recorded and recorded.revision >= version.revision:
                 return
         raise DataError(
-            f"the data has {version.token_count:,} tokens here, and `stagewise init` found "
-            f"{expected.token_count:,}. Complete the copy or, if this data is right, delete {path}."
+            f"the data has {version.token_count:,} tokens here, which differ from the "
+            f"{expected.token_count:,} of `stagewise init`. Complete the copy or, "
+            f"if this data is right, delete {path}."
         )
+
+
+def _describe_data(config: RunConfig, version: DataVersion) -> _ExpectedData:
+    names = [os.path.basename(source.path) for source in config.data.sources]
+    return _ExpectedData(version.revision, names, version.token_count, version.content_hash)

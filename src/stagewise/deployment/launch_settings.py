@@ -8,8 +8,10 @@ from msgspec.structs import replace
 
 from stagewise.config import RunConfig
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.detection.membership import compute_quorum
 from stagewise.files import write_json
+from stagewise.protocol.records import Settings
 from stagewise.protocol.settings import (
     REVISION_KEY,
     SettingValues,
@@ -17,6 +19,9 @@ from stagewise.protocol.settings import (
     describe_changes,
     get_shared_settings,
 )
+from stagewise.storage.files import read_records
+
+QUORUM_KEY = "verification.min_live_workers"
 
 
 class LaunchSettings(msgspec.Struct, frozen=True):
@@ -29,6 +34,8 @@ class LaunchSettings(msgspec.Struct, frozen=True):
     launched: SettingValues = {}
     superseded: SettingValues = {}
     """The values of earlier launches that `configure` has replaced."""
+    explicit_keys: set[str] | None = None
+    """The keys that earlier commands named, if they are known."""
     format_version: Literal[1] = 1
 
 
@@ -38,7 +45,10 @@ def read_launch_settings(run_directory: RunDirectory) -> LaunchSettings:
     if not (run_directory.launcher_directory.exists() and run_directory.has_ledger()):
         return LaunchSettings()
     worker_count = run_directory.read_config().local.workers_per_stage
-    return LaunchSettings(worker_count, 1 if worker_count == 1 else None)
+    directory, _ = read_longest_ledger(run_directory)
+    records = read_records(directory) if directory else ()
+    first = next((item.values for item in records if isinstance(item, Settings)), {})
+    return LaunchSettings(worker_count, 1 if worker_count == 1 else None, launched=first)
 
 
 def write_launch_settings(run_directory: RunDirectory, settings: LaunchSettings) -> None:
@@ -51,6 +61,22 @@ def restore_quorum(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
     if config.verification.min_live_workers != settings.lowered_quorum:
         return config
     return _replace_quorum(config, settings.requested_quorum)
+
+
+def list_quorum_overrides(run_file: Path | None) -> list[str]:
+    """Return the override that removes a derived value, if `run_file` is that of a local run."""
+    if run_file is None or not _get_path(source := RunDirectory(run_file.parent)).exists():
+        return []
+    config = source.read_config()
+    if run_file != source.run_file or (restored := restore_quorum(source, config)) == config:
+        return []
+    return [f"{QUORUM_KEY}={restored.verification.min_live_workers}"]
+
+
+def add_explicit_keys(run_directory: RunDirectory, keys: set[str]) -> None:
+    settings = read_launch_settings(run_directory)
+    explicit_keys = keys | (settings.explicit_keys or set())
+    write_launch_settings(run_directory, replace(settings, explicit_keys=explicit_keys))
 
 
 def lower_quorum(settings: LaunchSettings, config: RunConfig) -> tuple[LaunchSettings, RunConfig]:
@@ -84,7 +110,12 @@ def keep_configured_values(
     run_directory: RunDirectory, recorded: SettingValues, config: RunConfig
 ) -> tuple[RunConfig, list[str]]:
     """Let a repeated command undo no `configure`. Also return the changes that stay."""
-    superseded = find_superseded_values(read_launch_settings(run_directory), recorded)
+    settings = read_launch_settings(run_directory)
+    superseded = find_superseded_values(settings, recorded)
+    if settings.explicit_keys is not None:
+        superseded = {key: superseded[key] for key in superseded if key in settings.explicit_keys}
+    if recorded.get(QUORUM_KEY) == settings.lowered_quorum:
+        recorded = recorded | {QUORUM_KEY: settings.requested_quorum}
     requested = get_shared_settings(config)
     stored = get_shared_settings(run_directory.read_config())
     is_file_current = stored[REVISION_KEY] == recorded.get(REVISION_KEY)

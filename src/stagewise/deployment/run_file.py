@@ -19,7 +19,12 @@ from stagewise.deployment.constraints import check_relations
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.settings import SettingError, Settings, convert_settings
 from stagewise.model.errors import CheckpointError
-from stagewise.protocol.settings import STORED_RUN_DEFAULTS, flatten_config, group_sections
+from stagewise.protocol.settings import (
+    STORED_RUN_DEFAULTS,
+    flatten_config,
+    flatten_sections,
+    group_sections,
+)
 
 PRESET_DIRECTORY = Path(__file__).with_name("presets")
 MAX_RUN_FILE_BYTES = 1 << 24
@@ -28,7 +33,6 @@ RENAMED_KEYS = {("local", "bfloat16_worker_fraction"): "alternate_kernel_fractio
 """The current name of each key that stored run files have under another name."""
 DERIVED_KEY_PREFIXES = (
     "model.",
-    "training.settings_",
     "optimizer.learning_rate",
     "cluster.coordinators",
     "cluster.verifiers",
@@ -68,6 +72,13 @@ def load_config(
 
         check_parity(config.model)
     return config
+
+
+def list_explicit_keys(path: Path | None, preset: str | None, overrides: Sequence[str]) -> set[str]:
+    """Return the keys that these valid arguments of `load_config` name."""
+    paths = [path, PRESET_DIRECTORY / f"{preset}.toml" if preset else None]
+    layers = [*map(read_settings, filter(None, paths)), *map(parse_override, overrides)]
+    return {key for layer in layers for key in flatten_sections(layer)}
 
 
 def read_stored_config(path: Path, bundle_file: Path | None = None) -> RunConfig:

@@ -55,6 +55,9 @@ def prepare_update(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
         history = previous.training.settings_history
         return replace_history(assign_revision(config, get_shared_settings(previous)), history)
     predecessors = [get_shared_settings(previous)]
+    is_older = config.training.settings_revision < previous.training.settings_revision
+    if is_older and not run_directory.new_run_marker.exists():
+        check_file_is_current(run_directory, predecessors[0], config)
     history = previous.training.settings_history or (identify_settings(predecessors[0]),)
     if recorded := _request_settings(run_directory, previous):
         check_file_is_current(run_directory, recorded, config)
@@ -75,10 +78,10 @@ def check_file_is_current(
     """Refuse an outdated run file, which would undo the changes that it lacks."""
     changes = describe_changes(get_shared_settings(config), recorded)
     if changes and not is_based_on(config, recorded):
-        revision = max(recorded[REVISION_KEY], config.training.settings_revision + 1)
         raise DeploymentError(
             f"{run_directory.run_file} is older than the run's settings ({'; '.join(changes)}). "
-            f"Enter the values to keep, and set {REVISION_KEY} = {revision}."
+            f"Enter the values to keep, and set {REVISION_KEY} = {recorded[REVISION_KEY]} and "
+            "training.settings_history = []."
         )
 
 

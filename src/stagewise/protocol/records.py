@@ -141,6 +141,9 @@ class DataVersion(msgspec.Struct, frozen=True):
     tokenizer_fingerprint: str = ""
     """Empty if no source names its tokenizer."""
     end_token_ids: tuple[int, ...] = ()
+    validation_fraction: float = 1.0
+    has_foreign_tokens: bool = False
+    """Whether a file has an unknown tokenizer, in a vocabulary that is larger than bytes need."""
 
     def is_same_data(self, recorded: "DataVersion") -> bool:
         return recorded in (self, DataVersion(self.revision, self.fingerprint, self.token_count))
@@ -151,6 +154,7 @@ class DataPeriod(msgspec.Struct, frozen=True):
 
     first_sample_id: int
     sources: tuple[tuple[str, float], ...]
+    end_token_ids: tuple[int, ...] = ()
 
 
 class Validation(msgspec.Struct, frozen=True):

@@ -300,7 +300,7 @@ class LedgerState(msgspec.Struct):
             self.data = data
             if data.sources:
                 first_id = self.next_sample_id if self.data_periods else 0
-                self.data_periods.append(DataPeriod(first_id, data.sources))
+                self.data_periods.append(DataPeriod(first_id, data.sources, data.end_token_ids))
 
     def _apply_initialization(self, record: Initialization) -> None:
         self.initial_stages = [
@@ -396,7 +396,9 @@ class LedgerState(msgspec.Struct):
         cursor = self.cursors[version] if version else Cursor()
         self.next_sample_id, self.retry_counts = cursor.next_sample_id, dict(cursor.retry_counts)
         self.data_periods = [
-            DataPeriod(min(item.first_sample_id, self.next_sample_id), item.sources)
+            msgspec.structs.replace(
+                item, first_sample_id=min(item.first_sample_id, self.next_sample_id)
+            )
             for item in self.data_periods
         ]
         self.accepted_microbatch_counts = dict(cursor.accepted_microbatch_counts)
