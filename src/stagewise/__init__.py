@@ -11,4 +11,4 @@ randomness only through a `transport.host.Host`, which the simulator replaces.
     Prepare and commit    verifier.durability          training, storage.record_rules
 """
 
-__version__ = "0.4.0"
+__version__ = "0.5.0"
