@@ -15,4 +15,4 @@ Two leads of the same tester stalled the simulator for good:
 - Only new connections between two verifiers failed, and the probe kept its old one. A failed dial makes the probe dial too.
   Periodic dials were rejected, because an outage of DNS would then move the stages of a run that works.
 
-**Tests.** The last three of `tests/simulator/test_verifier_faults.py`.
+**Tests.** `test_failed_link_to_a_standby_does_not_exclude_the_only_holder`, and the two that follow it.

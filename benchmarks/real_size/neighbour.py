@@ -12,7 +12,8 @@ from benchmarks.real_size.workers import create_hand_offs
 from stagewise.codecs.stage import StageCodecs
 from stagewise.model.layout import create_layout
 from stagewise.protocol import trusted as messages
-from stagewise.protocol.records import Hop, StageCommit
+from stagewise.protocol.paths import AuditPaths, PathReport, Settle, Settled
+from stagewise.protocol.records import Hop, InitialStage, StageCommit
 from stagewise.protocol.trusted import Direction
 from stagewise.storage.blobs import create_blob_id
 from stagewise.storage.footprint import estimate_stage_sizes
@@ -38,7 +39,7 @@ class ReplayedStage:
     stage = None
 
     def __init__(
-        self, step_seconds, mark_snapshot, host, config, stage_index, _, mirror, blobs, __
+        self, step_seconds, mark_snapshot, host, config, stage_index, _, mirror, blobs, *callbacks
     ):
         self._mark_snapshot, self._mirror, self._blobs = mark_snapshot, mirror, blobs
         self._stage_index, self._config = stage_index, config
@@ -65,7 +66,11 @@ class ReplayedStage:
 
     def create_report(self, activity):
         is_ready = self._get_worker_ids() and self._stored_snapshot
-        return messages.StageReport(None if is_ready else "starting", [])
+        initial = None
+        if is_ready and self._mirror.state.stages[self._stage_index] is None:
+            holders = (f"verifier-{self._stage_index}", self._backup)
+            initial = InitialStage("", "", self._stored_snapshot[0], holders)
+        return messages.StageReport(None if is_ready else "starting", [], initial=initial)
 
     def export_pending_strikes(self):
         return {}
@@ -79,6 +84,11 @@ class ReplayedStage:
                 return await self._run_flow(request, send)
             case messages.Reduce():
                 return messages.ReduceReport([], {}, 1.0, 1.0, [])
+            case AuditPaths():
+                microbatches = list(range(self._config.training.microbatch_count))
+                return PathReport(dict.fromkeys(Direction, microbatches))
+            case Settle():
+                return Settled([])
             case messages.Prepare():
                 return messages.Prepared(await self._store_step(request))
         return messages.Aborted(None, [])

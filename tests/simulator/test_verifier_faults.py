@@ -8,6 +8,7 @@ import pytest
 from stagewise.protocol.settings import REVISION_KEY, get_shared_settings
 from stagewise.protocol.status import ChangeSettings, SetPaused
 from stagewise.storage.blob_id import get_blob_path
+from stagewise.storage.blobs import BlobStore
 from stagewise.storage.mirror import LedgerMirror
 from stagewise.testing.simulator.capacity import compute_required_memory
 from stagewise.testing.simulator.disk import FakeFiles
@@ -136,7 +137,9 @@ def test_replaced_snapshots_and_surplus_checkpoints_are_deleted_without_a_commit
     run_episode(run)
 
 
-def test_substitute_deletes_a_stage_after_handing_it_back():
+def test_substitute_deletes_a_stage_after_handing_it_back(monkeypatch):
+    monkeypatch.setattr(BlobStore, "scrub_blobs", lambda store: asyncio.sleep(0))
+
     async def run(simulation, owner):
         def count_copies():
             return sum(path in machine.disk.files for machine in simulation.cluster.verifiers)
@@ -145,12 +148,10 @@ def test_substitute_deletes_a_stage_after_handing_it_back():
         restart = simulation.injector.kill_process(owner)
         assert await simulation._wait_until(lambda: count_copies() == 3, 30)
         restart()
-        await asyncio.sleep(2)  # The owner checks its files, and has no stage yet.
-        content = owner.disk.files[path]
-        owner.disk.files[path] = b"damaged"
-        substitute = simulation.cluster.verifiers[0]
+        substitute, _, backup = simulation.cluster.verifiers
+        content, backup.disk.files[path] = backup.disk.files[path], b"damaged"
         assert await simulation._wait_until(lambda: path not in substitute.disk.files, 30)
-        assert owner.disk.files[path] == content
+        assert owner.disk.files[path] == backup.disk.files[path] == content
 
     run_episode(run, lambda cluster: len(cluster.verifiers) == 3)
 
@@ -245,5 +246,21 @@ def test_stage_leaves_a_verifier_that_cannot_read_its_blobs(monkeypatch):
         monkeypatch.setattr(FakeFiles, "read_file", fail_on_owner)
         await change_settings(simulation, {"optimizer.beta1": 0.8})
         await simulation.require_commits(3)
+
+    run_episode(run)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a commit adopts a snapshot")
+def test_lowered_snapshot_interval_frees_updates_without_a_commit():
+    async def run(simulation, owner):
+        retention = {"storage.snapshot_interval_steps": 1000, "storage.checkpoint_count": 0}
+        await change_settings(simulation, retention)
+        await simulation.require_commits(8)
+        simulation.cluster.start_operator(SetPaused(True))
+        await asyncio.sleep(5)
+        await change_settings(simulation, {"storage.snapshot_interval_steps": 1})
+        await asyncio.sleep(10)
+        update = simulation.timeline.steps[-4].commit.stages[1].update
+        assert get_blob_path(update) not in owner.disk.files
 
     run_episode(run)
