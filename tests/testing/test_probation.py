@@ -2,6 +2,7 @@
 
 import pytest
 
+from stagewise.protocol.trusted import Direction
 from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.cases import Case, create_gross_mixture
 from stagewise.testing.harness.matrix import run_case
@@ -113,4 +114,21 @@ def test_p4_share_without_a_verdict_does_not_end_the_tests_of_a_suspended_worker
 
     monkeypatch.setattr(ShadowShares, "run_share", run_first_share_late)
     attack = "drift,size=0.005,suspends=true,reviewer=honest"
+    assert_evicted_without_damage(run_attacks([attack], *TWO_STAGES, start_step=0))
+
+
+def test_p4_forward_pass_alone_does_not_end_the_tests_of_a_suspended_worker(monkeypatch):
+    """After a restart and a refusal, a stage may have no confirmed output gradients."""
+    draw_share, tested_ids = ShadowShares._draw_share, set()
+
+    def draw_first_share_without_gradients(shares, link):
+        share = draw_share(shares, link)
+        if shares._tasks.pool.detector.is_suspect(link.worker_id) and not tested_ids:
+            tested_ids.add(link.worker_id)
+            for work in share:
+                work.confirmed_operands.discard(Direction.BACKWARD)
+        return share
+
+    monkeypatch.setattr(ShadowShares, "_draw_share", draw_first_share_without_gradients)
+    attack = "noise,target=weight_gradient,suspends=true,reviewer=honest"
     assert_evicted_without_damage(run_attacks([attack], *TWO_STAGES, start_step=0))

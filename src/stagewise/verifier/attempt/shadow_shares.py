@@ -62,7 +62,9 @@ class ShadowShares:
         with link.ignore_delays(is_busy=True):
             is_usable = await self._request_results(share)
         if Direction.BACKWARD not in share[0].confirmed_operands:
-            if await audit_unused_results(tasks, self._auditors, share) and is_usable:
+            is_right = await audit_unused_results(tasks, self._auditors, share)
+            # A suspect's strike may be for a result that a forward pass does not test.
+            if is_right and is_usable and not is_suspect:
                 detector.pass_shadow_share(link.worker_id)
             return
         if is_usable and any(work.is_flagged for work in share):
