@@ -53,7 +53,7 @@ PYTHONPATH=BASELINE_CHECKOUT/src python benchmarks/baseline_multi_machine.py $op
 
 ## Release 0.4.0
 
-[Performance](../docs/performance.md#against-earlier-versions) has the comparison, of `89edf4f`. Both older commits
+[The table of release 0.4.0](performance-of-0.4.0.md#against-earlier-versions) has the comparison, of `89edf4f`. Both older commits
 got `--set model.vocabulary_size=2000`, to match the preset. `1b2c2ed` ran 24 steps with 12 of warm-up, and the
 baseline 17 with 9. So few steps make their means noisy: the ratio of 2.05 comes from slow steps of the
 older run, and is 1.80 by the median steps. The baseline evicted 32, 34 and 27 attackers, and the others all 48.

@@ -44,7 +44,7 @@ faults, 116 gave one strike, 49 two and 4 three. Two faults within 50 attempts c
 | **Consecutive strikes become one when a correct share ends them** | 1 + 1 + 3 | None for a steady attacker. One that pauses can last for 11 strikes, not 5 |
 
 Only the last was built (`417b70f`). A correct share removes no episode, so five of them still evict. That
-separates it from the first rejected design below. [The threat model](../docs/threat-model.md#runs-without-attackers)
+separates it from the first rejected design below. [The record of release 0.4.0](attack-results-of-0.4.0.md#runs-without-attackers)
 has its measurement.
 
 ## Rejected

@@ -19,7 +19,7 @@ One run each. Time limits ended the first three early, and the first has only wa
 
 The time is missed with both optimizers, and the memory with Muon. It was still growing by one retained
 delta a step, with up to 0.7 GB to come. Deltas were halved after these runs.
-[Performance](../docs/performance.md#one-7b-verifier) has the current figures.
+[The table of release 0.4.0](performance-of-0.4.0.md#one-7b-verifier) has later figures.
 
 Commits continued throughout the snapshots. Only a run's first attempt waits, for the initial snapshot,
 which is copied while the workers download. The periodic snapshots had not ended after 13 steps, and
