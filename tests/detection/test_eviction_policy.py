@@ -59,6 +59,11 @@ def test_frequent_strikes_evict_a_suspended_worker(period, expected_count):
     assert count_strikes_to_evict(period, suspends=True, passes_shares=True) == expected_count
 
 
+def test_probation_lasts_until_a_share_has_passed():
+    assert count_strikes_to_evict(1000, suspends=False, passes_shares=False) == 2
+    assert count_strikes_to_evict(1000, suspends=False, passes_shares=True) is None
+
+
 def test_late_verdict_on_work_of_the_probation_evicts():
     detector = create_detector()
     add_strike(detector, 0)

@@ -37,6 +37,11 @@ def test_p4_attacker_on_a_very_slow_link_is_evicted(target, uplink_mbit, downlin
     assert_evicted_in_time(f"target={target}", uplink_mbit, downlink_mbit)
 
 
+@pytest.mark.parametrize(("target", "uplink_mbit"), [("input_gradient", 3), ("weight_gradient", 2)])
+def test_p4_suspending_attacker_on_a_very_slow_link_is_evicted(target, uplink_mbit):
+    assert_evicted_in_time(f"target={target},suspends=true", uplink_mbit, 300)
+
+
 @pytest.mark.xfail(strict=True, reason="the shares for its strikes take over 20 attempts")
 @pytest.mark.parametrize(("uplink_mbit", "suspends"), [(0.25, False), (0.5, True)])
 def test_p4_attacker_on_an_extremely_slow_link_is_evicted(uplink_mbit, suspends):

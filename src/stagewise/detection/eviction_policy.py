@@ -54,7 +54,7 @@ class WorkerRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     needs_retest: bool = False
     """Set from a wrong result on unconfirmed operands until a later share. It is no failure."""
     probation_end: int = 0
-    """A strike for work of an earlier attempt evicts."""
+    """A strike for work of an earlier attempt evicts, and so does any before a passed share."""
     suspension_end: int = 0
     backoff_start: int = 0
     """A strike's backoff follows the probation, which would otherwise test no admitted work."""
@@ -81,7 +81,7 @@ def add_strike(
     strikes = record.strikes.add_one(covered_attempt, STRIKE_DECAY_ATTEMPTS)
     consecutive_count = record.consecutive_strike_count + 1
     score, threshold = strikes.value, MAX_STRIKE_SCORE
-    if work_attempt < record.probation_end:
+    if record.probation_end and (work_attempt < record.probation_end or consecutive_count > 1):
         score, threshold = 2, 1
     elif consecutive_count > MAX_CONSECUTIVE_STRIKE_COUNT:
         score, threshold = consecutive_count, MAX_CONSECUTIVE_STRIKE_COUNT
