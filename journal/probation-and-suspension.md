@@ -24,7 +24,27 @@ No threshold on strikes separates the two, but the honest program can pay for to
 - A suspect's hand-off violation that is too late for an audit is a strike, as a checksum violation was.
 - A slow worker's upload is audited before its challenge. At 0.5 Mbit/s, the answer took 11 of a share's 20 attempts.
 
-The [threat model](../docs/threat-model.md) has the measurements of both sides.
+## Measurements
+
+On the harness, before the last two entries under *What failed* were fixed. `clean_run.py` gave each of 2 × 30 workers a device
+fault once in 100 steps, with 20 microbatches and no other disturbance: 3,234 faults in two seeds evicted nobody. The most
+consecutive strikes were 3, and the highest score 2.9.
+
+The table has the most attempts to evict. Its first three rows are four `hard/*` cases with 35 attackers in all, at 3 × 30
+workers, 64 microbatches and one seed. The others have one attacker a run, at 3 × 8 workers.
+
+| Condition | Without a suspension | With one |
+|---|--:|--:|
+| Defaults | 10 | 17, and 2 stayed |
+| `audit_fraction = 0` | 8 | 14 |
+| 8 steps in flight | 12 | **21** |
+| Uplink of 2 Mbit/s | 6 | 16 |
+| Downlink of 3 Mbit/s | 17 | **37** |
+| Uplink of 0.5 Mbit/s | 19 | Stayed |
+| Uplink of 0.25 Mbit/s | **52** | Stayed |
+
+The two that stayed repeat their first result, which is correct and passed their shadow share. On real processes and without
+a suspension, `slow_attackers.py` gave 6 attempts at 2 Mbit/s, and 9, **23** and **35** at 0.5 Mbit/s.
 
 ## What failed
 
@@ -33,6 +53,7 @@ The [threat model](../docs/threat-model.md) has the measurements of both sides.
   `collusion` scenario. It covers two.
 - **A share without a verdict counted as passed**, which reset the consecutive count and ended a suspended worker's tests.
   Another independent model tester found that. It passes only once the score has decayed, and if it has no flag.
+- **Task errors outlasted the probation, and a forward pass alone ended a suspect's tests.** Both need a passed share.
 
 Rejected without building:
 
