@@ -120,3 +120,21 @@ just before, and every shadow share now has an upload.
 An unanswered audit now keeps the deadline (`efe1236`). The p99 step fell from 9.8 and 5.9 s to 3.7 and 3.4 s.
 [Performance](../docs/performance.md#failures) has the goodput, which is still below 164. Reduce takes 2.6 to 3.1 s
 in these runs, against 1.6 s without the faults, and that was not traced. The tables above precede this change.
+
+## Open: attackers on the fastest links of few stages
+
+With two routine auditors, bounded deadlines and the corrected downlink estimate, 9 of 90 attackers on the fastest links left
+this much of a clean goodput of 248 (seed 1, the first 100 steps, which include all early failures):
+
+| Rare rejected uploads | Short delays | Delay, which takes 4 and 5 workers of two stages |
+|--:|--:|--:|
+| 84% | 82% | **71%** |
+
+Their absence left 81% of 30 steps, so most of the loss is capacity that the stage does not have. Two more changes failed:
+
+- **Shares of at most 1.5 times the median**, in place of 4. The clean goodput of 30 steps fell from 234 to 221, that with absent workers from 190
+  to 185, and that of 100 steps under delay from 176 to 174. The ratio improves only because every run is slower.
+- **Not counting workers in backoff toward `scheduling.participation`.** With 2 of 20 workers withholding uploads in one stage,
+  62% became 65%. With one of them, 78% became 80%.
+
+`tests/testing/test_goodput_promise.py` asserts the four fifths, and its case of two attackers is expected to fail.

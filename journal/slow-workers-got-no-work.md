@@ -16,3 +16,6 @@ the length of those steps. Of the emulated home uplinks, one in 100 is over 8 ti
 [are no failures](short-pause-caused-backoff.md), and nor is a [clean exit](clean-exit-was-a-failure.md).
 
 **Test.** `test_slow_worker_and_worker_in_backoff_get_admitted_work_in_each_period` in `tests/verifier/test_deadlines.py`.
+
+**Open.** An independent model tester found that a selected slow worker often gets no microbatch if shares are small, and that one old
+strike excludes a worker during every later backoff. `tests/verifier/test_periodic_selection.py` shows both.

@@ -163,13 +163,14 @@ def test_stage_that_is_loaded_again_causes_no_download(sessions, monkeypatch):
     follow_ledger = Stage.follow_ledger
 
     def reload_after_commit(stage, ledger):
-        previous_version = stage.state.version
-        return follow_ledger(stage, ledger) and not previous_version < stage.state.version == 3
+        is_reloading = stage.state.version < ledger.committed_step_count == 3
+        for link in stage.workers.pool.links.values() if is_reloading else ():
+            link.connection.close("the last delta does not arrive")
+        return follow_ledger(stage, ledger) and not is_reloading
 
     monkeypatch.setattr(Stage, "follow_ledger", reload_after_commit)
     with create_harness(2) as harness:
         harness.run_steps(1)
         monkeypatch.setattr(ReplicaFeed, "_send_replica", mock.Mock(side_effect=AssertionError))
-        monkeypatch.setattr(ReplicaFeed, "push_last_delta", lambda feed, links: None)
         harness.run_steps(5)
     assert len(sessions) == 8 and harness.totals.step_count == 5

@@ -1,0 +1,49 @@
+"""One worker in ten leaves four fifths of the goodput. All times are virtual."""
+
+import functools
+
+import pytest
+
+from stagewise.testing.harness.cases import GOODPUT_ATTACKS
+from stagewise.transport.link import LinkProfile
+from tests.verifier.test_scheduling import create_harness
+
+MIN_GOODPUT_FRACTION = 0.8
+UPLINK_BITS_PER_SECOND = 400e3
+FIRST_MEASURED_STEP, STEP_COUNT = 20, 35
+
+
+@functools.cache
+def measure_goodput(attack_name, attacker_count, uplink_decay):
+    """Each of two stages has ten workers. The attackers have the fastest uplinks of the last."""
+    overrides = ("training.microbatch_count=64", "scenario.attacker_links=fastest")
+    with create_harness(10, *overrides) as harness:
+        for stage_index in range(2):
+            for slot, worker in enumerate(harness.cluster.list_workers(stage_index)):
+                uplink = UPLINK_BITS_PER_SECOND * (
+                    uplink_decay**slot if slot >= attacker_count else 10
+                )
+                worker.link.profile = LinkProfile(uplink, 1e8, 0.001)
+        if attack_name:
+            attack = GOODPUT_ATTACKS[attack_name]
+            harness.add_attacks([f"{attack},stage=1,count={attacker_count}"])
+        harness.run_steps(FIRST_MEASURED_STEP)
+        start_time, start_count = harness.virtual_seconds, harness.totals.committed_by_kind.total()
+        harness.run_steps(STEP_COUNT)
+        committed_count = harness.totals.committed_by_kind.total() - start_count
+        return committed_count / (harness.virtual_seconds - start_time)
+
+
+def assert_goodput_remains(attack_name, **links):
+    clean_goodput = measure_goodput(None, **links)
+    assert measure_goodput(attack_name, **links) >= MIN_GOODPUT_FRACTION * clean_goodput
+
+
+@pytest.mark.parametrize("attack_name", ["delay", "withheld_uploads"])
+def test_fastest_worker_of_a_stage_takes_at_most_a_fifth_of_the_goodput(attack_name):
+    assert_goodput_remains(attack_name, attacker_count=1, uplink_decay=0.9)
+
+
+@pytest.mark.xfail(strict=True, reason="the stage loses the capacity of its fastest uplinks")
+def test_hostile_tenth_of_the_run_in_one_stage_takes_at_most_a_fifth_of_the_goodput():
+    assert_goodput_remains("withheld_uploads", attacker_count=2, uplink_decay=0.8)
