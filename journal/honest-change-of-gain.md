@@ -13,12 +13,13 @@ In 200 more runs with spikes and data changes, without nodes, one cohort was vio
 |---|---|
 | Allow more gain when the weights have changed | Not enough: in the data change, they had moved by 3%. |
 | An identity that is not homogeneous in the results | I found none that needs no pass. |
-| **Divide the result by the change of gain, and ask the baseline's predictor** | Built. A multiple of the usual result is then predicted as well as ever. The honest one of the data change was 3.5 times further off. |
+| Divide the result by the change of gain, and ask the baseline's predictor | Built, and removed. The honest result of the data change was 3.5 times further off than a multiple of the usual one. But the sender controls that distance. |
 
-A stage without an honest worker can pass this by adding an error to its multiple, and forging the checksum. It could already do
-so at an unchanged gain, or ramp its factor.
+An independent model tester of the numerical checks broke the third option. All three workers of a stage tripled their activations and
+output gradients, and negated one token. After five refusals, 20 of 20 steps committed. 0.4.0 stalls there. A stall is the lesser harm,
+so the probe refuses every gain beyond √2 again.
 
-An honest change that is only a multiple, or one of the losses or of step 0, still stalls. The 200 runs had none. A stage of
+**Not fixed:** an honest change of the gain or of the losses, or an anomaly at step 0, stalls until a rollback. A stage of
 attackers sends the same bytes, so no rule can both commit the one and refuse the other. For the losses, a probe could compare their
 differences with the input gradient. It was not built, because it would admit any constant offset.
 
@@ -35,5 +36,5 @@ from overflow. A higher limit would buy only a few layers, since the true gradie
 
 ## Tests
 
-`test_honest_run_recovers_from_a_change_of_gain_and_direction` and `test_first_baseline_of_a_checkpoint_fits_the_next_step`. Expected to fail:
+`test_stage_cannot_hide_a_scaled_activation_behind_one_changed_token` and `test_first_baseline_of_a_checkpoint_fits_the_next_step`. Expected to fail:
 `test_honest_run_recovers_from_a_change_that_looks_like_an_attack` and `test_deep_model_with_zero_embeddings_trains`.

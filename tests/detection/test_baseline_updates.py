@@ -111,18 +111,28 @@ def test_forged_checksum_needs_a_quorum_to_widen_the_baseline(monkeypatch):
         assert widen.call_count == 0
 
 
-def assert_recovery(monkeypatch, stage_index, is_forward, lowered):
+@pytest.mark.parametrize("stage_index", [0, 1])
+def test_stage_cannot_hide_a_scaled_activation_behind_one_changed_token(monkeypatch, stage_index):
     with create_harness(*SMALL_STAGES) as harness:
-        run_until_baseline_is_outdated(harness, monkeypatch, stage_index, is_forward, lowered)
-        harness.run_steps(8, max_refusal_count=3)
-        assert harness.totals.attempt_count > harness.totals.step_count == 8
+        harness.run_steps(1)
+        keys = f"stage={stage_index},count=3,start_step=10"
+        harness.add_attacks([f"{__name__}:ScaledStage,{keys}"])
+        harness.run_steps(11, max_refusal_count=12)
+        assert harness.totals.step_count == 10
 
 
-@HAND_OFF_CASES
-def test_honest_run_recovers_from_a_change_of_gain_and_direction(
-    monkeypatch, stage_index, is_forward
-):
-    assert_recovery(monkeypatch, stage_index, is_forward, (Feature.GAIN, Feature.WORST_ERROR))
+class ScaledStage:
+    """Scales the activation and the output gradient alike, so that the checksum holds."""
+
+    def __init__(self, seed):
+        pass
+
+    def corrupt_activation(self, tensor, context):
+        tensor = 3 * tensor
+        tensor[:, -1] *= -1
+        return tensor
+
+    corrupt_output_gradient = corrupt_activation
 
 
 @pytest.mark.xfail(
@@ -134,6 +144,7 @@ def test_honest_run_recovers_from_a_change_of_gain_and_direction(
 def test_honest_run_recovers_from_a_change_that_looks_like_an_attack(
     monkeypatch, stage_index, lowered
 ):
-    if lowered:
-        monkeypatch.setattr(Inspector, "has_unpredicted_token", lambda *_: False)
-    assert_recovery(monkeypatch, stage_index, True, lowered)
+    with create_harness(*SMALL_STAGES) as harness:
+        run_until_baseline_is_outdated(harness, monkeypatch, stage_index, True, lowered)
+        harness.run_steps(8, max_refusal_count=3)
+        assert harness.totals.attempt_count > harness.totals.step_count == 8

@@ -215,17 +215,6 @@ class Inspector:
             return None
         return find_rescaling(result.features, statistics.centers)
 
-    def has_unpredicted_token(self, result: Observation, is_forward: bool) -> bool:
-        """Return whether the baseline predicts `result` much worse than its own traffic."""
-        statistics, feature = (
-            self._baselines[0 if is_forward else 1].statistics,
-            Feature.WORST_ERROR,
-        )
-        if statistics is None or result.features is None:
-            return False
-        threshold = select_thresholds(self._layout, is_forward).cohort[feature]
-        return bool(result.features[feature] > statistics.centers[feature] + threshold)
-
     def needs_loss_audits(self) -> bool:
         """Return whether the statistics would miss a doubled loss, as with a large vocabulary."""
         if not self._layout.is_last or self._is_untrained:

@@ -15,7 +15,6 @@ from stagewise.verifier.attempt.share_audit import open_case
 from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.attempt.work_items import (
-    Result,
     WorkItem,
     list_observations,
     select_confirmed_operands,
@@ -83,23 +82,7 @@ async def _repeat_and_verify(
     await tasks.inspect_results(Direction.FORWARD, [work])
     await tasks.inspect_results(Direction.BACKWARD, [work])
     observation = work.results[direction].observation
-    return None if await _is_rescaled(tasks, work, direction) else observation
-
-
-async def _is_rescaled(tasks: StageTasks, work: WorkItem, direction: Direction) -> bool:
-    """Return whether the result of `work` is a usual one times a factor. This replaces it.
-
-    New data or weights can change the gain too, but they also change the result's direction.
-    """
-    result, is_forward = work.results[direction], direction is Direction.FORWARD
-    assert result.observation is not None
-    if (factor := tasks.inspector.find_rescaling(result.observation, is_forward)) is None:
-        return False
-    codec = tasks.codecs.hand_off
-    [payload] = await tasks.hand_off_host.run_blocking(
-        lambda: codec.encode(codec.decode([result.payload]) / factor)
-    )
-    work.results[direction] = restored = Result(result.worker_id, payload)
-    await tasks.inspect_results(direction, [work])
-    observation = restored.observation
-    return observation is None or not tasks.inspector.has_unpredicted_token(observation, is_forward)
+    is_forward = direction is Direction.FORWARD
+    if observation is None or tasks.inspector.find_rescaling(observation, is_forward) is not None:
+        return None
+    return observation
