@@ -32,6 +32,11 @@ The first version compared only lengths, and only in an election. A new independ
 late, and the run silently went from 35 steps to 9. A receipt therefore has the head's hash, mirrors look each one up in their
 log, and a leader steps down for one that it lacks. A worker can thus stop the run long after a real loss, until a restore.
 
+A second independent model tester found two more gaps. Receipts of *every* other history were ignored, so a disk from before a
+restore took the run from 41 steps to 8, and readmitted an evicted worker. Only earlier histories and trial copies are ignored now.
+Histories are ordered by the clock at the restore, so a second restore with an earlier clock stalls until the workers restart.
+And `export` trusted a mirror that a leader had once accepted, and compared receipts by epoch. It now looks up their hashes.
+
 Electing a leader and pausing the run was rejected: it would fork the ledger, although the right disk may only be
 unmounted.
 
@@ -39,6 +44,10 @@ unmounted.
 
 Workers keep their receipt in memory, and get one each second. If none that has a later one is running, the loss is
 still silent: `test_old_and_empty_disk_are_noticed_without_a_worker` is expected to fail.
+
+A worker that joined the outdated leader holds a receipt of that branch, which blocks the complete ledger until that worker restarts or
+the run is restored. Both branches have confirmed records, so the operator would have to choose one, and no command does that:
+`test_latest_disks_repair_a_run_after_an_outdated_leader_issued_a_receipt` is expected to fail.
 
 ## Cost
 

@@ -50,9 +50,10 @@ def test_entry_on_every_mirror_counts_only_if_its_running_leader_confirmed_it(co
     assert state.length == confirmed_length
 
 
-def test_workers_receipt_shows_that_all_copies_are_old():
+@pytest.mark.parametrize(("epoch", "length"), [(1, 5), (0, 5), (1, 3)])
+def test_workers_receipt_shows_that_all_copies_are_old(epoch, length):
     copies = [create_copy(RECORDS, f"verifier-{index}", 4, 4) for index in range(2)]
-    copies[0] = dataclasses.replace(copies[0], receipts=(LedgerPosition(0, 1, 5, 0),))
+    copies[0] = dataclasses.replace(copies[0], receipts=(LedgerPosition(0, epoch, length, 0),))
     with asyncio.Runner() as runner:
         assert "later records" in LedgerView(runner, CLUSTER, copies, {}).describe_uncertainty()
 
@@ -74,6 +75,23 @@ def test_copied_directories_are_a_lower_bound(tmp_path):
         arguments = ("backup", machines.operator, "-o", tmp_path / "second")
         assert "later records" in invoke_command(*arguments, expected_status=1)
         invoke_command(*arguments, "--allow-outdated")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing in the directory shows the later records"
+)
+def test_backup_refuses_copies_that_no_command_has_seen_become_outdated(tmp_path):
+    with Machines(tmp_path, 2) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"])
+        machines.kill_nodes()
+        for name in machines.names:
+            shutil.copytree(tmp_path / name / "nodes" / name, machines.operator / "nodes" / name)
+        archive = shutil.copytree(machines.operator, tmp_path / "archive")
+        machines.start_nodes()
+        machines.wait_for_status(lambda status: status["leader_unix_time"])
+        machines.kill_nodes()
+        invoke_command("backup", archive, "-o", tmp_path / "backup", expected_status=1)
 
 
 def test_commands_on_a_copy_of_a_local_run_do_not_reach_the_original(tmp_path):

@@ -6,8 +6,8 @@ from stagewise.protocol.records import Epoch, Pause, Restore
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.receipts import (
     create_receipt,
-    find_later_position,
     get_position,
+    is_position_required,
     open_receipt,
 )
 from tests.storage.records import GENESIS
@@ -45,18 +45,21 @@ def test_receipt_cannot_be_forged():
         assert open_receipt(SECRET, changed) is None
 
 
-def test_receipt_of_another_history_blocks_no_run():
+def test_restore_discards_the_receipts_of_earlier_histories_only():
     backup = Epoch(1, "coordinator-0")
     states = [
         create_state(backup, *[Pause(True)] * 9),
-        create_state(backup, Restore(0.0)),
-        create_state(backup, Restore(0.0), Epoch(10**9, "coordinator-0")),
         create_state(backup, Restore(0.0), Epoch(10**8, "coordinator-0")),
+        create_state(backup, Restore(0.0), Epoch(10**9, "coordinator-0")),
     ]
-    positions = list(map(get_position, states))
-    for state in states:
-        assert find_later_position(positions, state, state.epoch, state.length) is None
-    assert find_later_position(positions[2:], create_state(), 0, 1) is not None
+    trial = create_state(backup, Restore(0.0, "trial"), Epoch(10**10, "coordinator-0"))
+    for index, position in enumerate(map(get_position, states)):
+        required = [state for state in states if is_position_required(position, state)]
+        assert required == states[: index + 1]
+        assert is_position_required(position, create_state())
+        assert not is_position_required(position, create_state(backup, Restore(0.0)))
+        assert not is_position_required(position, trial)
+        assert not is_position_required(get_position(trial), states[index])
 
 
 @use_virtual_time
@@ -131,4 +134,28 @@ async def test_standby_with_later_records_is_asked_even_if_no_mirror_is_empty():
     cluster.start()
     await cluster.assert_stalled()
     cluster.cut_links.clear()
+    await cluster.check_convergence()
+
+
+@pytest.mark.xfail(strict=True, reason="a receipt of the abandoned branch also proves a loss")
+@use_virtual_time
+async def test_latest_disks_repair_a_run_after_an_outdated_leader_issued_a_receipt():
+    cluster, _, latest_disk = await lose_both_holders()
+    disks = {name: cluster.copy_disk(name) for name in cluster.logs} | {"verifier-2": latest_disk}
+
+    def restart_cluster():
+        cluster.reported_worker_ids.clear()
+        cluster.hashes.clear()
+        cluster.leader = None
+        cluster.start()
+
+    restart_cluster()
+    await cluster.wait_until(lambda: cluster.leader)
+    position = get_position(cluster.nodes["coordinator-0"].state)
+    for name in list(cluster.nodes):
+        cluster.crash_node(name)
+    cluster.logs.update(disks)
+    restart_cluster()
+    await cluster.wait_until(lambda: "verifier-1" in cluster.nodes)
+    cluster.nodes["verifier-1"].add_receipt(position)
     await cluster.check_convergence()

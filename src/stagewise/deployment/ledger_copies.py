@@ -162,8 +162,15 @@ async def _download_summary(peers: Peers, name: str) -> LedgerCopy:
         is_running=True,
         is_current=status.is_current,
         location=status.location,
-        receipts=() if status.is_current else status.receipts,  # A leader checks the others.
+        receipts=_select_stable_receipts(status),
     )
+
+
+def _select_stable_receipts(status: MirrorStatus) -> tuple[LedgerPosition, ...]:
+    """Omit the receipts that may be ahead of the copies only because a leader is appending."""
+    if status.is_current and status.live_leader is not None:
+        return tuple(item for item in status.receipts if item.epoch < status.last_epoch)
+    return status.receipts
 
 
 async def _download_state(peers: Peers, copy: LedgerCopy) -> LedgerCopy:

@@ -20,11 +20,11 @@ from stagewise.deployment.copied_nodes import read_latest_position, record_posit
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger_copies import LedgerCopy, collect_copies, request_leader_status
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.protocol.storage import CoordinatorStatus
+from stagewise.protocol.storage import CoordinatorStatus, LedgerPosition
 from stagewise.storage.entry import Entry, parse_entries
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.quorum import Quorum, has_moved
-from stagewise.storage.receipts import find_later_position
+from stagewise.storage.receipts import is_position_required
 from stagewise.transport.peers import Peers, get_coordinator_addresses, select_members
 from stagewise.transport.system import create_host
 
@@ -140,10 +140,19 @@ class LedgerView:
         """Return whether a worker or an earlier command has seen records after `state`."""
         state = self.state
         receipts = (receipt for copy in self._copies for receipt in copy.receipts)
-        return find_later_position(receipts, state, state.epoch, state.length) is not None or (
+        return any(map(self._lacks_position, receipts)) or (
             (state.epoch, state.length) < self._min_position
             and self.describe_copied_sources() is not None
         )
+
+    def _lacks_position(self, position: LedgerPosition) -> bool:
+        if not position.length or not is_position_required(position, self.state):
+            return False
+        if position.length > self.state.length:
+            return True
+        index = position.length - 1
+        entries = [entry for entry in self._confirmed_tail if entry.index == index]
+        return (entries or self._read_entries(index))[0].hash != position.head_hash
 
     def _find_conflict(self) -> str | None:
         hashes = {0: "", self.state.length: self.state.head_hash}

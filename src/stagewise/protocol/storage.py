@@ -15,6 +15,7 @@ class LedgerPosition(msgspec.Struct, frozen=True, order=True, array_like=True):
     length: int
     committed_step_count: int
     head_hash: str = ""
+    copy_id: str = ""
 
 
 class GetMirrorStatus(Message, frozen=True):

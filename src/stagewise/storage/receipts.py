@@ -2,11 +2,10 @@
 
 A verifier authenticates its confirmed position with a key from the run's secret. A worker keeps
 the latest receipt, and presents it when it joins. It can withhold one, but cannot forge one, so a
-receipt never blocks a ledger that is complete.
+receipt never blocks a ledger that has every record that a leader confirmed.
 """
 
 import hmac
-from collections.abc import Iterable
 
 import msgspec
 
@@ -21,7 +20,12 @@ TAG_BYTES = 16
 
 def get_position(state: LedgerState) -> LedgerPosition:
     return LedgerPosition(
-        state.history_id, state.epoch, state.length, state.committed_step_count, state.head_hash
+        state.history_id,
+        state.epoch,
+        state.length,
+        state.committed_step_count,
+        state.head_hash,
+        state.copy_id,
     )
 
 
@@ -38,33 +42,24 @@ def open_receipt(run_secret: bytes, receipt: bytes) -> LedgerPosition | None:
     return msgspec.msgpack.decode(content, type=LedgerPosition)
 
 
-def find_later_position(
-    positions: Iterable[LedgerPosition], state: LedgerState, last_epoch: int, length: int
-) -> LedgerPosition | None:
-    """Return the latest of `positions` after the end of a log whose confirmed part is `state`."""
-    later = (
-        position
-        for position in positions
-        if (position.epoch, position.length) > (last_epoch, length)
-        and _is_same_history(position, state)
-    )
-    return max(later, default=None)
-
-
 async def lacks_position(chain: Chain, position: LedgerPosition) -> bool:
     """Return whether the log of `chain` should include `position`, and does not."""
     try:
-        return _is_same_history(position, chain.state) and not await chain.has_prefix(
+        return is_position_required(position, chain.state) and not await chain.has_prefix(
             position.length, position.head_hash
         )
     except LedgerConflictError:
         return True
 
 
-def _is_same_history(position: LedgerPosition, state: LedgerState) -> bool:
-    """A restore discards records on purpose. A ledger without an epoch precedes every history."""
-    is_same = position.history_id == state.history_id or not state.epoch
-    return is_same and not state.needs_unused_epoch
+def is_position_required(position: LedgerPosition, state: LedgerState) -> bool:
+    """Return whether a ledger with `state` is outdated unless it includes `position`.
+
+    A restore discards the records of earlier histories on purpose, and a trial copy is another run.
+    A ledger without an epoch precedes every history.
+    """
+    is_required = position.copy_id == state.copy_id and position.history_id >= state.history_id
+    return (is_required or not state.epoch) and not state.needs_unused_epoch
 
 
 def _compute_tag(run_secret: bytes, content: bytes) -> bytes:
