@@ -60,6 +60,17 @@ None has a reproduction or a test, and a later fix may cover some.
 - A tokenizer with another normalizer or start token passes. An export without a tokenizer omits the end tokens.
 - An export into an empty mount point fails at its end.
 
+## From the later tests of receipts, audits and blobs
+
+- The ledger may still fork if a sole coordinator and a verifier are both replaced in a bare majority.
+- `send_receipts` may overwrite a late worker's receipt before it is checked. Two branches with one epoch number share one stored receipt.
+- A slow honest suspect could be struck for an honest violation, without an audit, once its weights are released.
+- The payload audit of a share above 32 microbatches confirms hand-offs that no auditor compared value by value.
+- An auditor sees the hand-offs, so it could answer an audit of hand-offs alone without computing.
+- A snapshot that takes over 64 attempts to copy is never adopted. A verifier that rebuilds wrong weights stalls without a failover.
+- The rate of TLS handshakes before authentication has no limit.
+- An exception in the link prober, or in a periodic task of the coordinator, may end its node.
+
 ## Not covered by those testers
 
 - `bfloat16`, `int4` and `int2` under attack; attacks with 16 × 30 workers, pretrained models or restarts.
