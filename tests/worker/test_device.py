@@ -7,12 +7,22 @@ import torch
 
 from stagewise.config import ModelConfig
 from stagewise.model.layout import create_layout
-from stagewise.worker.device import create_tested_executor, explain_unusable_gpu
+from stagewise.worker.device import (
+    _measure_program_bytes,
+    create_tested_executor,
+    explain_unusable_gpu,
+)
 from stagewise.worker.errors import WorkerError
 from stagewise.worker.memory import estimate_host_bytes
 
 LAYOUT = create_layout(ModelConfig(), 1)
 AMPLE_BYTES = 2**40
+
+
+@pytest.fixture(autouse=True)
+def reset_program_bytes():
+    """Emulate a new process, so that the memory of earlier tests does not count as reusable."""
+    _measure_program_bytes.cache_clear()
 
 
 @pytest.mark.parametrize(
