@@ -53,6 +53,8 @@ class MirrorStatus(Message, frozen=True):
     receipts: tuple[LedgerPosition, ...] = ()
     """The positions that workers have proved, and that the mirror has not found in its log."""
     is_restored: bool = False
+    coordinator_hosts: tuple[str, ...] = ()
+    """As in the mirror's run file."""
 
     def follows_other(self, coordinator: str, location_hash: str) -> bool:
         """Return whether the live leader is another process than the given one."""
@@ -112,6 +114,8 @@ class AppendResult(Message, frozen=True):
     """Omitted once the leader has accepted this incarnation."""
     unmatched_receipt: LedgerPosition | None = None
     """A position that a worker has proved, and that the leader's entries so far do not include."""
+    coordinator_hosts: tuple[str, ...] = ()
+    """As in the mirror's run file. Omitted together with `location`."""
 
 
 class ReadEntries(Message, frozen=True):

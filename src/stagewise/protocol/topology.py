@@ -32,3 +32,5 @@ class Topology(msgspec.Struct, frozen=True):
     """By coordinator index, as in the leader's run file."""
     etcd_addresses: tuple[str, ...] = ()
     """The IP addresses of all members of the etcd that stores each record. Empty if unknown."""
+    leader_location_hash: str = ""
+    """It shows that a coordinator has moved, although its host name is the same."""

@@ -19,6 +19,7 @@ from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.storage import (
     Entries,
     GetMirrorStatus,
+    LedgerPosition,
     MirrorStatus,
     ReadEntries,
     RequestPromise,
@@ -29,13 +30,14 @@ from stagewise.storage.entry import parse_entries
 from stagewise.storage.errors import LedgerConflictError, LogDamagedError, StorageError
 from stagewise.storage.log import MAX_BATCH_COUNT, Log
 from stagewise.storage.machines import Membership, update_locations
+from stagewise.storage.membership import request_mirror_status
 from stagewise.storage.mirror import STALE_EPOCH_CODE
 from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum, create_quorums, has_moved
 from stagewise.storage.receipts import lacks_position
 from stagewise.storage.unused_epoch import draw_unused_epoch
 from stagewise.storage.witnesses import GRACE_FACTOR, Witnesses
 from stagewise.transport.host import Host
-from stagewise.transport.peers import Peers, select_members
+from stagewise.transport.peers import Peers, get_verifier_addresses, select_members
 
 REQUEST_TIMEOUT_FACTOR = 5
 """The timeout of a request, in units of `failover_seconds`. It is long for overloaded machines."""
@@ -98,6 +100,8 @@ class Election:
         """The progress of a long transfer in the current round."""
         self._grace_start_time: float | None = None
         self._evidence_deadline: float | None = None
+        self._missing_positions: list[LedgerPosition] = []
+        """From receipts, which a mirror forgets when it restarts."""
         self._read_timeout_factor = 1
         """Starts low, because the mirror that is read may fail together with the leader."""
 
@@ -117,6 +121,7 @@ class Election:
                 await self._follow_leader(statuses)
                 return None
             errors |= dict.fromkeys(statuses.keys() - available, "follows another coordinator")
+        await self._copy_added_mirrors(available)
         min_epoch = await self._check_quorum(available, errors)
         shared_length = await self._adopt_shared_log()
         await self._check_receipts(statuses)
@@ -128,6 +133,8 @@ class Election:
         promised_epoch = max(status.promised_epoch for status in statuses.values())
         epoch = max(promised_epoch + 1, self._chain.last_epoch + 1, min_epoch)
         if self._chain.state.needs_unused_epoch:
+            receipts = (receipt for item in statuses.values() for receipt in item.receipts)
+            epoch = max([epoch, *(receipt.epoch + 1 for receipt in receipts)])
             epoch = draw_unused_epoch(epoch, self._host.get_unix_time(), self._host.random)
         await self._witnesses.record_candidacy(epoch)
         await self._collect_promises(epoch)
@@ -201,11 +208,15 @@ class Election:
         )
 
     async def _check_receipts(self, statuses: dict[str, MirrorStatus]) -> None:
-        positions = sorted({position for item in statuses.values() for position in item.receipts})
-        missing = [item for item in positions if await lacks_position(self._chain, item)]
-        if not missing:
+        positions = set(self._missing_positions).union(
+            *(item.receipts for item in statuses.values())
+        )
+        self._missing_positions = [
+            item for item in sorted(positions) if await lacks_position(self._chain, item)
+        ]
+        if not self._missing_positions:
             return
-        position = missing[-1]
+        position = self._missing_positions[-1]
         finding, source = "no reachable node has a ledger", "a backup"
         if self._chain.last_epoch:
             finding = "the best reachable ledger lacks confirmed records"
@@ -213,22 +224,21 @@ class Election:
         raise RecordsLostError(
             f"{finding}, and a worker has proof that the ledger had {position.length:,} records "
             f"and {position.committed_step_count:,} committed steps. Start the nodes with their "
-            f"latest disks. If those are lost, use `stagewise restore` with {source}"
+            "latest disks. If those are lost, or if the run has continued from older ones too, "
+            f"use `stagewise restore` with {source}"
         )
 
     async def _check_other_coordinators(self, statuses: dict[str, MirrorStatus]) -> None:
         """If the mirrors may have lost two disks, only other nodes can show a missing record."""
         quorum, now = self._get_quorums()[-1], asyncio.get_running_loop().time()
         replies = quorum.select_replies(statuses)
-        if len(replies) < len(quorum.names):
+        current_names = {name for name, item in replies.items() if item.is_current}
+        if not quorum.can_confirm(set(quorum.names) - current_names):
             return
-        restarted_names = [name for name, item in replies.items() if not item.is_current]
-        critical_sets = quorum.list_critical_sets(replies)
-        if not critical_sets and not quorum.can_confirm(restarted_names):
-            return
+        is_unproved = len(replies) == len(quorum.names) and quorum.list_critical_sets(replies)
         if self._evidence_deadline is None:
             self._evidence_deadline = now + GRACE_FACTOR * self._failover_seconds
-        if critical_sets and quorum.spans_machines and now < self._evidence_deadline:
+        if is_unproved and quorum.spans_machines and now < self._evidence_deadline:
             raise ElectionBlockedError("waiting briefly for evidence of a later ledger")
         if not self._chain.state.needs_unused_epoch:  # A restore discards records on purpose.
             others = await self._witnesses.poll_coordinators()
@@ -240,7 +250,15 @@ class Election:
     ) -> None:
         quorum = self._get_quorums()[-1]
         missing = [name for name in quorum.names if name not in statuses]
-        if cause := await self._witnesses.find_bypassed_witness(quorum, {*missing}, etcd_addresses):
+        if not missing:
+            return
+        # The predecessor of an empty mirror at a new location may still run.
+        unreached = {*missing} | {
+            name
+            for name, item in statuses.items()
+            if not item.is_voter and has_moved(self._get_quorums(), name, item.location)
+        }
+        if cause := await self._witnesses.find_bypassed_witness(quorum, unreached, etcd_addresses):
             raise ElectionBlockedError(
                 f"{cause}, and that change of [cluster] needs more than a bare majority of the "
                 f"verifiers: start {' or '.join(missing)}"
@@ -283,10 +301,14 @@ class Election:
 
         async def poll_mirror(name: str) -> None:
             try:
-                statuses[name] = await self._peers.call(name, request, MirrorStatus, LEDGER_CHANNEL)
+                status = await self._peers.call(name, request, MirrorStatus, LEDGER_CHANNEL)
+                if conflict := self._witnesses.describe_run_file_conflict(status):
+                    errors[name] = conflict
+                    return
+                statuses[name] = status
                 del errors[name]
-                if (location := statuses[name].location) is not None:
-                    self._locations[name] = location
+                if status.location is not None:
+                    self._locations[name] = status.location
             except (OSError, RequestError) as error:
                 errors[name] = str(error)
                 if isinstance(error, RequestError) and error.code == STALE_EPOCH_CODE:
@@ -329,6 +351,18 @@ class Election:
         if await self._has_confirmed_head(name, statuses):
             self._chain.confirm(statuses[name].confirmed_length)
             await self._chain.save_confirmation()
+
+    async def _copy_added_mirrors(self, statuses: dict[str, MirrorStatus]) -> None:
+        """If all `statuses` are of old disks, the run file's further verifiers may be members."""
+        if any(status.is_current for status in statuses.values()):
+            return
+        member_count = len(self._get_quorums()[-1].names)
+        for name in list(get_verifier_addresses(self._cluster))[member_count:]:
+            try:
+                status = await request_mirror_status(self._peers, name)
+            except (OSError, RequestError):
+                continue
+            await self._copy_best_mirror({name: status})
 
     async def _read_mirror(self, name: str, start: int) -> Sequence[bytes]:
         try:

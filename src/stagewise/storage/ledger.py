@@ -196,7 +196,12 @@ class Ledger:
             cluster, max(memberships[-1].verifiers, self._next_members, key=len)
         )
         locations = update_locations(memberships[-1], members, election.locations)
-        topology = Topology(locations, self._witnesses.coordinator_hosts, election.etcd_addresses)
+        topology = Topology(
+            locations,
+            self._witnesses.coordinator_hosts,
+            election.etcd_addresses,
+            self._witnesses.location.compute_hash(),
+        )
         quorums = create_quorums(cluster, [*memberships, Membership(members.verifiers, topology)])
         self._next_members = ()
         self._peers.add_verifiers(members.verifiers)

@@ -39,6 +39,10 @@ class ConfiguredLocator:
         return tuple(urlsplit(endpoint).hostname or endpoint for endpoint in self._endpoints)
 
 
+def list_coordinator_hosts(cluster: ClusterConfig) -> tuple[str, ...]:
+    return tuple(address.rsplit(":", 1)[0] for address in cluster.coordinators)
+
+
 def infer_location(address: str) -> NodeLocation:
     """Return the location of a node that has reported none, from its `host:port` address."""
     host = address.rsplit(":", 1)[0]
@@ -61,7 +65,8 @@ def update_locations(
     """Return the location of each verifier of `cluster`, given those `reported` by name.
 
     A reboot changes the IDs of a machine. A silent verifier therefore takes the IDs from one that
-    shared its machine, unless the host in the address of either has changed.
+    shared its machine, unless the host in the address of either has changed. A silent verifier
+    with a new host has left its machine.
     """
     names = list(get_verifier_addresses(cluster))
     inferred = list(map(infer_location, cluster.verifiers))
@@ -77,6 +82,11 @@ def update_locations(
     def locate_verifier(name: str, location: NodeLocation) -> NodeLocation:
         if name in reported:
             return reported[name]
+        if name not in groups:
+            host = inferred[names.index(name)]
+            peers = (other for other, item in zip(names, inferred, strict=True) if item == host)
+            location = next((reported[other] for other in peers if other in reported), host)
+            return replace(location, listen_address="")
         colocated = [
             reported[other]
             for other, group in groups.items()

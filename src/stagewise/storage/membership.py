@@ -39,7 +39,7 @@ async def find_new_members(
     candidates = list(get_verifier_addresses(peers.cluster).items())[len(members) : len(verifiers)]
     for name, address in candidates:
         try:
-            status = await _request_status(peers, name)
+            status = await request_mirror_status(peers, name)
         except (OSError, RequestError) as error:
             cause = f"{name} does not answer at {address}: {str(error) or 'timeout'}"
             return Addition(members, locations, f"{cause}. Start it, and repeat the command.")
@@ -69,12 +69,12 @@ async def _find_address_conflict(host: Host, peers: Peers, verifiers: Sequence[s
 
 async def _is_same_process(name: str, first: Peers, second: Peers) -> bool:
     try:
-        statuses = [await _request_status(peers, name) for peers in (first, second)]
+        statuses = [await request_mirror_status(peers, name) for peers in (first, second)]
     except (OSError, RequestError):
         return False
     return statuses[0].incarnation == statuses[1].incarnation
 
 
-async def _request_status(peers: Peers, name: str) -> MirrorStatus:
+async def request_mirror_status(peers: Peers, name: str) -> MirrorStatus:
     async with asyncio.timeout(peers.cluster.failover_seconds):
         return await peers.call(name, GetMirrorStatus(), MirrorStatus, LEDGER_CHANNEL)

@@ -31,6 +31,7 @@ from stagewise.storage.entry import decode_checked, encode_checked, parse_entrie
 from stagewise.storage.errors import LedgerConflictError, LogDamagedError
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import LocalLog
+from stagewise.storage.machines import list_coordinator_hosts
 from stagewise.storage.receipts import lacks_position
 from stagewise.storage.timed_log import HUNG_DISK_FACTOR, TimedLog
 from stagewise.transport.host import Host
@@ -64,6 +65,7 @@ class LedgerMirror:
         """Called after `state` advances, and when the mirror becomes current."""
         self._host = host
         self._location = location
+        self._coordinator_hosts = list_coordinator_hosts(config.cluster)
         self._failover_seconds = config.cluster.failover_seconds
         self._log = TimedLog(local_log)
         self._chain = Chain(self._log, lambda record: None)
@@ -203,6 +205,7 @@ class LedgerMirror:
             leader_location_hash=self._leader_location_hash,
             receipts=tuple(self._receipts.values()),
             is_restored=self.state.is_restored,
+            coordinator_hosts=self._coordinator_hosts,
         )
 
     def _check_epoch(self, epoch: int, min_epoch: int) -> None:
@@ -241,14 +244,15 @@ class LedgerMirror:
             await self._chain.scrub_when_due()
         self._leader, self._leader_location_hash = request.coordinator, request.location_hash
         self._leader_contact_time = asyncio.get_running_loop().time()
-        location = None if request.accepted_incarnation == self._incarnation else self._location
+        is_accepted = request.accepted_incarnation == self._incarnation
         return AppendResult(
             matched_length,
             self._incarnation,
             self._promise.is_voter,
             self._is_current,
-            location,
+            None if is_accepted else self._location,
             unmatched_receipt,
+            () if is_accepted else self._coordinator_hosts,
         )
 
     async def _check_next_receipt(self) -> LedgerPosition | None:

@@ -28,6 +28,9 @@ class MirrorReply(Protocol):
     @property
     def is_current(self) -> bool: ...
 
+    @property
+    def coordinator_hosts(self) -> tuple[str, ...]: ...
+
 
 Reply = TypeVar("Reply")
 

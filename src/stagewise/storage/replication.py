@@ -65,6 +65,7 @@ class _Follower:
     """When the last request that the mirror has answered was sent."""
     is_voter: bool = False
     is_current: bool = False
+    coordinator_hosts: tuple[str, ...] = ()
     matched_length: int = 0
     sent_confirmed_length: int = 0
     acknowledged_round: int = -1
@@ -218,7 +219,9 @@ class Replicator:
 
     def _describe_failure(self, follower: _Follower) -> str | None:
         is_silent = self._loop.time() - follower.reply_time > self._failover_seconds
-        return follower.error or ("no reply" if is_silent else None)
+        return follower.error or (
+            "no reply" if is_silent else self._witnesses.describe_run_file_conflict(follower)
+        )
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task:
         task = asyncio.create_task(coroutine)
@@ -412,7 +415,7 @@ class Replicator:
             follower.restart_round, follower.restart_time = self._round, self._loop.time()
             _notify_waiters(self._work_available)
         follower.next_index = follower.matched_length = result.matched_length
-        follower.is_voter = result.is_voter
+        follower.is_voter, follower.coordinator_hosts = result.is_voter, result.coordinator_hosts
         follower.is_current = result.is_current and follower.is_accepted
         follower.acknowledged_round, follower.has_conflict = round_number, False
         follower.reply_time, follower.error = self._loop.time(), None
@@ -434,6 +437,7 @@ class Replicator:
             for other in self._followers
             if other.acknowledged_round >= follower.restart_round
             and other.matched_length >= follower.min_peer_length
+            and not self._witnesses.describe_run_file_conflict(other)
         }
 
     def _can_accept(self, follower: _Follower) -> bool:

@@ -15,4 +15,6 @@ def draw_unused_epoch(next_epoch: int, unix_time: float, generator: random.Rando
 
     If the clock is behind that of an earlier restore, a random gap separates the histories.
     """
-    return max(round(1000 * unix_time), next_epoch + generator.randrange(MIN_GAP, MAX_GAP))
+    if (epoch := round(1000 * unix_time)) >= max(next_epoch, MIN_GAP):
+        return epoch
+    return next_epoch + generator.randrange(MIN_GAP, MAX_GAP)

@@ -4,11 +4,15 @@ The leader and etcd store each record before it is confirmed. So etcd, or all co
 together, are a *witness* for a set of mirrors, provided that they held the ledger at the time, and
 share no machine with those mirrors. A run file proves neither. Each `Epoch` therefore records
 etcd's machines, and a coordinator records on its own disk that it has been current, and where.
+
+The operator can replace all nodes of a machine that is only cut off. A witness therefore does not
+count if it shares one machine with all the mirrors that could have told it of a successor.
 """
 
 import asyncio
 import contextlib
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 from stagewise.config import ClusterConfig
 from stagewise.protocol.base import RequestError
@@ -17,7 +21,7 @@ from stagewise.storage.chain import Chain
 from stagewise.storage.entry import decode_checked, encode_checked
 from stagewise.storage.errors import LedgerConflictError
 from stagewise.storage.log import Log
-from stagewise.storage.machines import Locator
+from stagewise.storage.machines import Locator, list_coordinator_hosts
 from stagewise.storage.quorum import LEDGER_CHANNEL, MirrorReply, Quorum
 from stagewise.transport.peers import Peers, get_coordinator_addresses
 
@@ -30,6 +34,20 @@ GRACE_FACTOR = 2
 def decode_colocated(data: bytes | None) -> tuple[str, ...] | None:
     """Decode the value of `COLOCATED_KEY`. See `CoordinatorStatus.colocated_verifiers`."""
     return decode_checked(data, tuple[str, ...], "the colocated verifiers") if data else None
+
+
+class _Witness(NamedTuple):
+    """The verifiers on the machines of etcd's members, or of the coordinators."""
+
+    dependent_names: set[str]
+    """Those whose disk can be old together with a member's."""
+    colocated_names: set[str]
+    """Those that share one machine with all members."""
+
+    def covers_mirrors(self, critical_names: set[str], reply_names: set[str]) -> bool:
+        return self.dependent_names.isdisjoint(critical_names) and bool(
+            reply_names - critical_names - self.colocated_names
+        )
 
 
 class Witnesses:
@@ -45,7 +63,7 @@ class Witnesses:
         locator: Locator,
     ) -> None:
         self.location = locator.location
-        self.coordinator_hosts = tuple(item.rsplit(":", 1)[0] for item in cluster.coordinators)
+        self.coordinator_hosts = list_coordinator_hosts(cluster)
         self.is_leading = False
         self._cluster = cluster
         self._name = name
@@ -125,35 +143,47 @@ class Witnesses:
         if not all(quorum.can_confirm(replies) for quorum in quorums):
             return False
         coordinators = [self.get_status(), *others.values()]
-        dependencies = []  # For each witness, the mirrors that fail together with it.
-        if self._include_every_leader(others):
-            if all(status.is_current for status in coordinators):
-                return True
-            dependencies.append(_find_coordinator_dependencies(quorums, coordinators))
-        # With an empty mirror, an old witness is a second fault, but not an improbable one.
-        if not all(quorum.is_sufficient(quorum.select_replies(replies)) for quorum in quorums):
+        witnesses = []
+        if self._include_every_leader(others) and not any(
+            map(self._names_other_coordinator, replies.values())
+        ):
+            witnesses.append(_locate_coordinators(quorums, coordinators))
+        if all(quorum.is_sufficient(quorum.select_replies(replies)) for quorum in quorums):
+            if (etcd := await self._locate_etcd(quorums, coordinators)) is not None:
+                witnesses.append(etcd)
+        elif not all(status.is_current for status in coordinators):
+            # With an empty mirror, an old witness is a second fault, but not an improbable one.
             return False
-        if (names := await self._find_etcd_dependencies(quorums, coordinators)) is not None:
-            dependencies.append(names)
         return all(
-            any(map(critical_set.isdisjoint, dependencies))
+            any(witness.covers_mirrors(critical_set, set(members)) for witness in witnesses)
             for quorum in quorums
             if not quorum.is_certain(members := quorum.select_replies(replies))
             for critical_set in quorum.list_critical_sets(members)
         )
 
+    def describe_run_file_conflict(self, reply: MirrorReply) -> str | None:
+        """Return why an empty mirror does not count. Only its run file can show a successor."""
+        if reply.is_voter or not self._names_other_coordinator(reply):
+            return None
+        if self._chain.state.topology.coordinator_hosts != self.coordinator_hosts:
+            return None  # This coordinator's own run file is newer than its log.
+        return (
+            f"it is empty, and its run file names a coordinator that the one of {self._name} "
+            "lacks. Stop each replaced node, and copy the current run.toml to all others"
+        )
+
     async def find_bypassed_witness(
-        self, quorum: Quorum, missing_names: set[str], etcd_addresses: Sequence[str]
+        self, quorum: Quorum, unreached_names: set[str], etcd_addresses: Sequence[str]
     ) -> str | None:
         """Describe a recorded witness that would not get the records of this coordinator's epoch.
 
-        That matters only if the mirrors in `missing_names` and one old disk are a quorum, which
+        That matters only if the mirrors in `unreached_names` and one old disk are a quorum, which
         would not know of the epoch, and would still rely on the witness.
         """
         domains = [
             domain
             for domain in quorum.list_failure_domains()
-            if missing_names and quorum.can_confirm(missing_names | domain)
+            if quorum.can_confirm(unreached_names | domain)
         ]
         if not domains:
             return None
@@ -161,11 +191,18 @@ class Witnesses:
         names = list(get_coordinator_addresses(self._cluster))
         hosts = zip(names, self.coordinator_hosts, topology.coordinator_hosts, strict=False)
         recorded_names = [name for name, host, recorded_host in hosts if host == recorded_host]
-        if topology.coordinator_hosts and self._name not in recorded_names:
+        is_replacement = (
+            self._colocated is None
+            and self._chain.state.leader == self._name
+            and topology.leader_location_hash not in ("", self.location.compute_hash())
+        )
+        if is_replacement or (topology.coordinator_hosts and self._name not in recorded_names):
             # One recorded coordinator that knows of this one keeps the others from being a witness.
             others = await self.poll_coordinators()
             if not any(
-                name in recorded_names and status.coordinator_hosts == self.coordinator_hosts
+                name in recorded_names
+                and status.coordinator_hosts == self.coordinator_hosts
+                and not (is_replacement and status.colocated_verifiers is None)
                 for name, status in others.items()
             ):
                 return f"{self._name} is new or has moved"
@@ -214,6 +251,10 @@ class Witnesses:
             return await self._shared_log.read(head.index, 1) == [head.data]
         return None
 
+    def _names_other_coordinator(self, reply: MirrorReply) -> bool:
+        hosts = reply.coordinator_hosts
+        return not reply.is_current and hosts != self.coordinator_hosts[: len(hosts)]
+
     def _include_every_leader(self, others: Mapping[str, CoordinatorStatus]) -> bool:
         """Return whether no coordinator can have confirmed a record that the local log lacks."""
         counts = [len(item.topology.coordinator_hosts) for item in self._chain.list_memberships()]
@@ -229,10 +270,10 @@ class Witnesses:
             )
         )
 
-    async def _find_etcd_dependencies(
+    async def _locate_etcd(
         self, quorums: Sequence[Quorum], coordinators: Sequence[CoordinatorStatus]
-    ) -> set[str] | None:
-        """Return the verifiers that fail together with etcd, or None if etcd is no witness."""
+    ) -> _Witness | None:
+        """Return None if etcd is no witness."""
         recorded = [item.topology.etcd_addresses for item in self._chain.list_memberships()]
         if not all(recorded) or not await self.has_etcd_confirmed_head():
             return None
@@ -248,17 +289,21 @@ class Witnesses:
         for status in coordinators:
             if status.is_current:
                 names -= quorums[-1].select_colocated(status.location.shares_machine)
-        return names
+        colocated = quorums[-1].select_colocated(lambda item: {*resolved} <= {*item.ip_addresses})
+        return _Witness(names, colocated)
 
 
-def _find_coordinator_dependencies(
+def _locate_coordinators(
     quorums: Sequence[Quorum], coordinators: Sequence[CoordinatorStatus]
-) -> set[str]:
-    """Return the verifiers that share or shared a machine with a restarted coordinator's disk."""
+) -> _Witness:
+    """A restarted coordinator depends on each machine that has or had its disk."""
     names: set[str] = set()
     for status in coordinators:
         if not status.is_current:
             names.update(status.colocated_verifiers or ())
             for quorum in quorums:
                 names |= quorum.select_colocated(status.location.shares_machine)
-    return names
+    colocated = (
+        quorums[-1].select_colocated(item.location.shares_machine) for item in coordinators
+    )
+    return _Witness(names, set.intersection(*colocated))

@@ -1,0 +1,131 @@
+"""A machine that the operator has replaced returns, and leads no second branch. Virtual time."""
+
+import pytest
+
+from stagewise.protocol.topology import NodeLocation
+from stagewise.storage import ledger
+from stagewise.storage.machines import ConfiguredLocator
+from tests.storage.test_replication import get_stall_cause, use_virtual_time
+from tests.storage.test_shared_machines import assign_machines
+from tests.storage.virtual_cluster import MemoryLog, VirtualCluster
+
+REPLACED_NAMES = "coordinator-0", "verifier-1"
+
+
+def locate_nodes(cluster, verifier_hosts, coordinator_hosts, etcd_hosts=""):
+    assign_machines(cluster, verifier_hosts, coordinator_hosts, etcd_hosts)
+    for host, name in zip(verifier_hosts, cluster.verifiers, strict=False):
+        cluster.locations[name] = NodeLocation((host,), (host,), name)
+
+
+async def start_located_cluster(verifier_hosts, coordinator_hosts, etcd_hosts=""):
+    cluster = VirtualCluster(len(verifier_hosts), has_etcd=bool(etcd_hosts))
+    locate_nodes(cluster, verifier_hosts, coordinator_hosts, etcd_hosts)
+    cluster.start()
+    await cluster.check_convergence()
+    return cluster
+
+
+def suspend_nodes(cluster, names):
+    """Free `names` for processes with empty disks. Return a function that resumes the old ones."""
+    suspended = {
+        name: (cluster.processes.pop(name), cluster.nodes.pop(name), cluster.logs[name])
+        for name in names
+    }
+    for name, (process, _, _) in suspended.items():
+        process.is_paused, cluster.logs[name] = True, MemoryLog(cluster.random)
+
+    def resume_nodes():
+        for name, node in suspended.items():
+            cluster.processes[name], cluster.nodes[name], cluster.logs[name] = node
+            cluster.resume(name)
+
+    return resume_nodes
+
+
+@pytest.mark.parametrize(
+    ("layout", "is_erased"),
+    [
+        (("abc", "b", ""), True),
+        (("abc", "b", ""), False),
+        (("abc", "b", "b"), False),
+        (("abc", "e", ""), True),
+        (("ab", "b", ""), True),
+    ],
+)
+@use_virtual_time
+async def test_replaced_leader_does_not_refill_a_mirror(layout, is_erased):
+    cluster = await start_located_cluster(*layout)
+    resume_nodes = suspend_nodes(cluster, REPLACED_NAMES)
+    old_disk, old_etcd = cluster.copy_disk("verifier-0"), cluster.etcd
+    cluster.etcd = None
+    locate_nodes(cluster, layout[0].replace("b", "d"), "d")
+    cluster.start()
+    await cluster.check_convergence()
+    cluster.crash_node()
+    if is_erased:
+        cluster.erase("verifier-0")
+    else:
+        cluster.logs["verifier-0"] = old_disk
+        assign_machines(cluster, *layout)  # The old disk has the old run file.
+    cluster.etcd = old_etcd
+    cluster.start("verifier-0")
+    resume_nodes()
+    await cluster.assert_stalled()
+    assert ("Stop each replaced node" if is_erased else "start verifier-2") in get_stall_cause(
+        cluster
+    )
+
+
+@use_virtual_time
+async def test_replacement_leaves_no_majority_that_knows_nothing_of_it():
+    cluster = await start_located_cluster("abcde", "b")
+    cluster.erase(*REPLACED_NAMES)
+    cluster.crash_node("verifier-2")
+    locate_nodes(cluster, "afcde", "f")
+    cluster.start(*REPLACED_NAMES)
+    await cluster.assert_stalled()
+    assert "start verifier-2" in get_stall_cause(cluster)
+    cluster.start()
+    await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_bare_majority_elects_no_coordinator_that_has_moved_only_in_dns(monkeypatch):
+    def locate_on_other_machine(*arguments):
+        locator = ConfiguredLocator(*arguments)
+        locator.location = NodeLocation(("f",))
+        return locator
+
+    cluster = await start_located_cluster("abc", "e")
+    cluster.crash_node("verifier-1")
+    cluster.erase("coordinator-0")
+    monkeypatch.setattr(ledger, "ConfiguredLocator", locate_on_other_machine)
+    cluster.start("coordinator-0")
+    await cluster.assert_stalled()
+    assert "has moved" in get_stall_cause(cluster)
+    cluster.start()
+    await cluster.check_convergence()
+
+
+@pytest.mark.parametrize("later_hosts", ["aab", "aaabc"])
+@use_virtual_time
+async def test_disk_from_a_single_machine_run_is_no_quorum_with_a_later_run_file(later_hosts):
+    cluster = VirtualCluster(len(later_hosts))
+    locate_nodes(cluster, "aaa", "a")
+    cluster.start(*cluster.names[:4])
+    await cluster.check_convergence()
+    cluster.crash_node()
+    old_disks = {
+        name: cluster.copy_disk(name) for name in cluster.names[: 1 + later_hosts.count("a")]
+    }
+    locate_nodes(cluster, later_hosts, "a")
+    cluster.start()
+    await cluster.check_convergence()
+    cluster.crash_node()
+    cluster.logs |= old_disks
+    if later_hosts == "aab":
+        cluster.start(*old_disks)
+        await cluster.assert_stalled()
+    cluster.start()
+    await cluster.check_convergence()
