@@ -214,3 +214,37 @@ def test_move_before_the_first_commit_removes_no_member():
     run.remove_workers(range(6))
     assert run.advance_time(100)
     assert run.state.list_initial_members(1) == set(range(6, 12))
+
+
+def test_eviction_after_a_move_before_the_first_commit_removes_no_member():
+    run, evidence = Run(2, 6), Evidence("operator", 0, 0, 0.0, 0.0, "")
+    run.remove_workers(range(6))
+    move = run.advance_time(100)[0]
+    run.state.apply(Eviction((EvictionDecision(move.worker_id, evidence),)))
+    assert run.state.list_initial_members(1) == set(range(6, 12))
+
+
+def test_faked_stalls_cannot_repeat_the_draw_without_limit():
+    run, move_count = Run(2, 12), 0
+    run.required_worker_count, reports = 11, dict(run.online)
+    for index in range(200):
+        run.online = dict(reports)
+        run.advance_time(1)
+        run.remove_workers(sorted(run.state.eligible_worker_ids[index % 2])[10:])
+        move_count += len(run.advance_time(TIMEOUT_SECONDS + 1, index))
+    assert 0 < move_count <= 50
+    run.online = dict(reports)
+    run.remove_workers(sorted(min(run.state.eligible_worker_ids, key=len))[10:])
+    assert run.advance_time(3600)
+
+
+@pytest.mark.parametrize("is_stage_slow", [False, True])
+def test_endless_downloads_of_a_larger_stage_neither_block_nor_drain_the_donors(is_stage_slow):
+    run = Run(8, 6)
+    run.remove_workers(range(6, 48, 6))
+    for _ in range(100):
+        slow_ids = run.state.eligible_worker_ids[0] if is_stage_slow else set(range(5))
+        for key in slow_ids & run.online.keys():
+            run.online[key] = WorkerReport(key, "downloading", None)
+        run.advance_time(TIMEOUT_SECONDS)
+    assert 6 < run.count_workers()[0] <= 12

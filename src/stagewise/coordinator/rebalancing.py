@@ -3,6 +3,7 @@
 The slowest stage sets the pace. journal/rebalancing.md has the measurements behind these rules.
 """
 
+import math
 import random
 import statistics
 from collections.abc import Sequence
@@ -18,6 +19,10 @@ SLOW_UPLINK_FRACTION = 0.5
 """A worker below this fraction of the run's median uplink counts in proportion to its uplink."""
 ARRIVAL_TIMEOUT_RATIO = 4
 """A new or moved worker allocates its stage and tests its device before it connects."""
+DOWNLOAD_TIMEOUT_RATIO = 10
+"""After this many timeouts, a stalled stage does not wait for a download."""
+MOVE_DECAY_SECONDS = 3600.0
+MAX_RECENT_MOVES_PER_WORKER = 2
 
 
 class WorkerCensus:
@@ -30,7 +35,13 @@ class WorkerCensus:
         """The workers that have the weights, had them recently, or are expected to arrive."""
         self.expected_ids: set[int] = set()
         """The live workers that moved since the last commit, and have not connected again."""
+        self.overdue_ids: set[int] = set()
+        """The workers whose download has exceeded its timeout."""
         self.move_count = 0
+        self.recent_move_count = 0.0
+        """Like `move_count`, and it falls by 1 in `MOVE_DECAY_SECONDS`."""
+        self._update_time = -math.inf
+        self._download_deadlines: dict[int, float] = {}
         self._step_count = 0
         self._retry_time = self._retry_seconds = 0.0
         self._deadlines: dict[int, float] = {}
@@ -51,6 +62,9 @@ class WorkerCensus:
         arrival_seconds = timeout_seconds * (ARRIVAL_TIMEOUT_RATIO if self.weights else 1)
         if ledger.committed_step_count != self._step_count:
             self._step_count, self.expected_ids = ledger.committed_step_count, set()
+            self._download_deadlines = {}
+        decay, self._update_time = (now - self._update_time) / MOVE_DECAY_SECONDS, now
+        self.recent_move_count = max(0.0, self.recent_move_count - decay)
         self._forget_missing_workers(ledger, now, arrival_seconds)
         counted_ids = []
         for stage_index, report in enumerate(reports):
@@ -67,7 +81,11 @@ class WorkerCensus:
             for worker in _list_online_workers(ledger, stage_index, report):
                 self.expected_ids.discard(worker.worker_id)
                 self._deadlines[worker.worker_id] = now + timeout_seconds
-                if worker.state != "downloading":
+                if worker.state == "downloading":
+                    deadline = now + DOWNLOAD_TIMEOUT_RATIO * timeout_seconds
+                    self._download_deadlines.setdefault(worker.worker_id, deadline)
+                else:
+                    self._download_deadlines.pop(worker.worker_id, None)
                     self._ready_deadlines[worker.worker_id] = now + timeout_seconds
                     if worker.uplink_bits_per_second:
                         self._uplinks[worker.worker_id] = worker.uplink_bits_per_second
@@ -75,6 +93,7 @@ class WorkerCensus:
         self.ready_ids = {
             key for keys in counted_ids for key in keys if self._ready_deadlines[key] > now
         }
+        self.overdue_ids = {key for key, end in self._download_deadlines.items() if end <= now}
         self.weights = self._weigh_workers(counted_ids)
 
     def _forget_missing_workers(self, ledger: LedgerState, now: float, seconds: float) -> None:
@@ -97,6 +116,9 @@ class WorkerCensus:
                 return
             self.expected_ids.add(worker_id)
             self.move_count += 1
+            self.recent_move_count += 1
+            # If all downloads of a stage are slow, further workers would only drain the donors.
+            self._download_deadlines[worker_id] = math.inf
         self._deadlines[worker_id] = self._ready_deadlines[worker_id] = now + arrival_seconds
 
     def _weigh_workers(self, stages: list[list[int]]) -> list[dict[int, float]]:
@@ -130,6 +152,7 @@ class _StagePlan:
     movable_ids: list[int]
     capacity: float
     live_count: int
+    overdue_count: int
     ready_count: int
     expected_count: int
     min_count: int
@@ -165,17 +188,20 @@ def plan_moves(
     targets = [stage for stage in stages if stage.is_short]
     # Workers can fake a shortage, so they could repeat the draw until it gives them a quorum.
     remaining_count = len(ledger.workers) - census.move_count
+    # They can fake a stall too. That budget refills, because a real stall must end.
+    stall_budget = MAX_RECENT_MOVES_PER_WORKER * len(ledger.workers) - census.recent_move_count
     moves: list[WorkerMove] = []
     while targets:
         target = min(targets, key=lambda stage: (not stage.is_stalled, stage.capacity))
         donors = [stage for stage in stages if _can_donate(stage, target)]
-        is_allowed = target.is_stalled or remaining_count > 0
+        is_allowed = (stall_budget if target.is_stalled else remaining_count) >= 1
         if not (donors and is_allowed and _can_receive(target, min_count)):
             targets.remove(target)
             continue
         donor = max(generator.sample(donors, len(donors)), key=lambda stage: stage.capacity)
         moves += _draw_moves(donor, target, census, generator)
         remaining_count -= 1
+        stall_budget -= 1
     return tuple(moves)
 
 
@@ -196,6 +222,7 @@ def _create_stage_plan(
         movable_ids=[key for key in sorted(eligible_ids) if not ledger.workers[key].is_pinned],
         capacity=sum(weights.values()),
         live_count=len(weights),
+        overdue_count=len(census.overdue_ids & weights.keys()),
         ready_count=len(census.ready_ids & eligible_ids),
         expected_count=len(census.expected_ids & eligible_ids),
         min_count=max(min_count, quorum_size),
@@ -208,7 +235,8 @@ def _can_donate(donor: _StagePlan, target: _StagePlan) -> bool:
         return False
     if target.is_stalled:
         # A larger target waits only for its downloads.
-        return len(donor.usable_ids) > donor.min_count and donor.live_count >= target.live_count
+        is_larger = donor.live_count >= target.live_count - target.overdue_count
+        return is_larger and len(donor.usable_ids) > donor.min_count
     # The donor must stay at least as large as the target, or the worker could move back.
     is_larger = not donor.is_short and donor.capacity - target.capacity >= 2
     return is_larger and len(donor.usable_ids) > donor.safe_count

@@ -214,8 +214,11 @@ class LedgerState(msgspec.Struct):
 
     def list_initial_members(self, stage_index: int) -> set[int]:
         """Return the members of a stage that has not committed yet."""
-        departed_ids = self.early_departures.get(stage_index, set()) - self.evictions.keys()
-        return self.eligible_worker_ids[stage_index] | departed_ids
+        return self.eligible_worker_ids[stage_index] | {
+            worker_id
+            for worker_id in self.early_departures.get(stage_index, ())
+            if self.workers[worker_id].stage_index != stage_index
+        }
 
     def get_invitation_workers(self) -> dict[str, int]:
         """Return the ID of the worker that used each invitation, by invitation ID."""
