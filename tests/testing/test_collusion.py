@@ -174,3 +174,17 @@ def test_absent_members_are_forgotten_while_min_live_workers_is_a_number(monkeyp
         assert_commits(harness, step_count=10)
         kill_workers(list_honest_workers(harness)[1:])
         assert_stalled(harness, "1 of 2 members")
+
+
+def test_eviction_of_a_newcomer_gives_colluders_no_quorum():
+    with create_harness(*NINE_WORKERS) as harness:
+        harness.run_steps(3)
+        harness.add_attacks([f"{COLLUDERS},start_step=1000"])
+        kill_workers(list_honest_workers(harness)[2:])
+        harness.cluster.add_worker(0)
+        assert_commits(harness, step_count=15)
+        [newcomer_id] = get_worker_ids(harness, harness.cluster.list_workers(0)[-1:])
+        harness.call_coordinator(EvictWorker(newcomer_id, "a test"))
+        assert_commits(harness)
+        kill_workers(list_honest_workers(harness))
+        assert_stalled(harness, "3 of 9 members are live, and a step needs 4", seconds=15)

@@ -160,7 +160,11 @@ class StageDetector:
 
     def reset_baselines(self) -> None:
         """Forget what describes the weights, after they were replaced. The records stay."""
-        self.state = DetectorState(records=self.state.records, members=self.state.members)
+        self.state = DetectorState(
+            records=self.state.records,
+            members=self.state.members,
+            replaced_members=self.state.replaced_members,
+        )
 
     def encode_state(self) -> bytes:
         return encode_state(self.state)

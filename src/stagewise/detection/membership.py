@@ -5,7 +5,7 @@ moved worker stays a member until a newcomer replaces it, or colluders would bec
 the others leave.
 """
 
-from collections.abc import Container, Mapping, Set
+from collections.abc import Collection, Container, Mapping, Set
 from typing import NamedTuple
 
 from stagewise.config import VerificationConfig
@@ -62,12 +62,13 @@ def update_members(
     commit_count: int,
     evicted_ids: Container[int] = (),
     forgets_absent: bool = False,
+    min_count: int = 0,
 ) -> dict[int, int]:
     """Return the members after a commit.
 
     A worker joins once it is in `prompt_ids`, so that slow newcomers delay no step, and stays
     while it is in `live_ids`. It replaces the longest absent member, so that turnover does not
-    raise the quorum.
+    raise the quorum. `forgets_absent` leaves at least `min_count` members.
     """
     if members is None:
         members = dict.fromkeys(eligible_ids, commit_count)
@@ -77,9 +78,38 @@ def update_members(
         for worker_id, last_count in members.items()
         if worker_id not in evicted_ids and worker_id not in present_ids
     )
-    retained = {
-        worker_id: last_count
-        for last_count, worker_id in absent[len(present_ids - members.keys()) :]
-        if not forgets_absent or commit_count - last_count < MAX_ABSENT_COMMIT_COUNT
-    }
+    del absent[: len(present_ids - members.keys())]
+    if forgets_absent:
+        expired_count = sum(commit_count - count >= MAX_ABSENT_COMMIT_COUNT for count, _ in absent)
+        del absent[: max(0, min(expired_count, len(absent) + len(present_ids) - min_count))]
+    retained = {worker_id: last_count for last_count, worker_id in absent}
     return retained | dict.fromkeys(sorted(present_ids), commit_count)
+
+
+def compute_min_member_count(config: VerificationConfig) -> int:
+    """Return the fewest members whose quorum is `min_live_workers`."""
+    count = config.min_worker_count
+    return 3 * (count - 1) if count > _compute_size(0) else 0
+
+
+def restore_members(
+    members: Members,
+    replaced: Members,
+    eligible_ids: Set[int],
+    evicted_ids: Collection[int],
+    operator_evicted_ids: Container[int],
+) -> dict[int, int]:
+    """Return `members`, with one of `replaced` in the place of each of `evicted_ids`.
+
+    The operator evicts absent workers to lower the quorum. So that this works, those evictions
+    restore no worker that has moved away.
+    """
+    restored = {key: count for key, count in members.items() if key not in evicted_ids}
+    # The moved workers come first, and the eligible ones last.
+    candidates = sorted(replaced.keys() - evicted_ids, key=lambda key: (key in eligible_ids, key))
+    for worker_id in sorted(members.keys() - restored.keys()):
+        is_by_operator = worker_id in operator_evicted_ids
+        if candidates and (not is_by_operator or candidates[-1] in eligible_ids):
+            candidate = candidates.pop(-1 if is_by_operator else 0)
+            restored[candidate] = replaced[candidate]
+    return restored

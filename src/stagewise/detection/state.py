@@ -32,6 +32,8 @@ class DetectorState(msgspec.Struct):
     """See `membership.Members`. None before the first commit."""
     loaded_version: int | None = None
     """The weight version at which a verifier last loaded the stage."""
+    replaced_members: dict[int, int] = {}
+    """The former `members` that newcomers have replaced. See `membership.restore_members`."""
 
 
 class _Header(msgspec.Struct):

@@ -5,7 +5,6 @@ import msgspec
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
-from stagewise.detection.membership import count_members, update_members
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.paths import AuditPaths, PathReport, Settle, Settled, get_path_length
@@ -31,6 +30,7 @@ from stagewise.verifier.attempt.open_attempt import OpenAttempt
 from stagewise.verifier.attempt.shadow_shares import ShadowShares, ShadowSources
 from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.durability import StageStorage, is_same_version
+from stagewise.verifier.members import StageMembers
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.maintenance import SHADOW_INTERVAL_ATTEMPTS, ShadowAttempt
 from stagewise.verifier.scheduling.workers import StageWorkers
@@ -184,9 +184,8 @@ class Stage:
         had_pending_strikes = bool(self.workers.pool.pending_strike_ids)
         self.workers.pool.adopt_records(ledger.worker_records, eligible_ids)
         self.workers.disconnect_ineligible(eligible_ids)
-        self.workers.pool.member_count = count_members(
-            self._detector.state.members, ledger.list_initial_members(stage_index), ledger.evictions
-        )
+        members = StageMembers(self._detector.state, ledger, stage_index)
+        self.workers.pool.member_count = members.member_count
         self.workers.accepted_counts = ledger.accepted_microbatch_counts
         self.workers.audited_counts = ledger.audited_microbatch_counts
         for attempt_id in list(self._attempts):
@@ -262,14 +261,10 @@ class Stage:
 
     def _update_members(self, attempt: OpenAttempt, ledger: LedgerState) -> None:
         links = self.workers.pool.list_live_links(attempt.tasks.replica_hash)
-        self._detector.state.members = update_members(
-            self._detector.state.members,
-            ledger.list_initial_members(self._layout.stage_index),
+        StageMembers(self._detector.state, ledger, self._layout.stage_index).update_state(
             {link.worker_id for link in links},
             {link.worker_id for link in self.workers.pool.select_prompt_links(links)},
-            ledger.committed_step_count + ledger.discarded_step_count,
-            ledger.evictions,
-            forgets_absent=self._config.verification.min_live_workers != "auto",
+            self._config.verification,
         )
 
     def _update_detector(self, attempt: OpenAttempt | None, clean: list[int]) -> bytes:
