@@ -8,7 +8,7 @@ A worker with one failure in 100 attempts was in backoff for 80% of the time, 51
 **Fix.** In the last 4 of every 256 attempts, each live worker is selected once, also in a backoff for failures. All stages use the same attempts,
 so that the delays coincide. Selecting each worker after its own waiting time would instead slow nearly every step of 480 workers.
 
-The exceptions are a worker in backoff that has ever had a strike, one that has not passed a share since its last failure, and a link whose transfers
+The exceptions are a worker in its probation or suspension, one that has not passed a share since its last failure, and a link whose transfers
 take over 8 times the median plus the task timeout, or 32 times in every fourth period. Without the last, one worker could choose
 the length of those steps. Of the emulated home uplinks, one in 100 is over 8 times slower than the median, and one in 17,000 over 32 times.
 
@@ -17,5 +17,7 @@ the length of those steps. Of the emulated home uplinks, one in 100 is over 8 ti
 
 **Test.** `test_slow_worker_and_worker_in_backoff_get_admitted_work_in_each_period` in `tests/verifier/test_deadlines.py`.
 
-**Open.** An independent model tester found that a selected slow worker often gets no microbatch if shares are small, and that one old
-strike excludes a worker during every later backoff. `tests/verifier/test_periodic_selection.py` shows both.
+**The first fix was incomplete.** An independent model tester found that a selected slow worker often got no microbatch, because its
+expected share was below one. And one old strike excluded a worker during every later backoff, because its evidence is never cleared.
+The router's sequence therefore begins with these workers. If they outnumber the microbatches, those that have waited longest come first.
+`tests/verifier/test_periodic_selection.py` shows both.

@@ -1,29 +1,44 @@
-"""Limits of the periodic selection of slow workers and of those in backoff."""
+"""The periodic selection of slow workers and of those in backoff."""
 
 import random
+from unittest import mock
 
 import pytest
 
 from stagewise.protocol.records import AttemptId
-from stagewise.verifier.scheduling.pool import FAIRNESS_PERIOD_ATTEMPTS
-from stagewise.verifier.scheduling.routing import Router
-from tests.verifier.test_pool import OpenPool
+from stagewise.verifier.attempt.shares import Shares
+from stagewise.verifier.scheduling.pool import FAIRNESS_ATTEMPT_COUNT, FAIRNESS_PERIOD_ATTEMPTS
+from tests.verifier.test_pool import UPLINK_BYTES_PER_SECOND, OpenPool
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="evidence is never cleared")
-def test_old_strike_does_not_exclude_a_worker_in_backoff_for_failures():
-    pool = OpenPool(worker_count=10)
-    pool.detector.add_strike(0, AttemptId(1, 0, 0), "audit", "a transient fault")
-    pool.detector.attempt_number = 20 * FAIRNESS_PERIOD_ATTEMPTS - 1
+@pytest.mark.parametrize(("strike_age", "is_selected"), [(5000, True), (100, True), (20, False)])
+def test_only_a_recent_strike_excludes_a_worker_in_backoff(strike_age, is_selected):
+    pool, number = OpenPool(worker_count=10), 20 * FAIRNESS_PERIOD_ATTEMPTS - 1
+    pool.detector.attempt_number = number - strike_age
+    pool.detector.add_strike(0, AttemptId(1, number - strike_age, 0), "audit", "a transient fault")
+    pool.detector.suspend_worker(0)
+    pool.detector.attempt_number = number
     pool.detector.pass_shadow_share(0)
     pool.detector.add_failure(0)
     pool.detector.pass_shadow_share(0)
     pool.select_workers("replica")
-    assert 0 in pool.selected
+    assert (0 in pool.selected) == is_selected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a share can be below one microbatch")
-def test_selected_slow_worker_gets_a_microbatch():
-    for seed in range(10):
-        router = Router({0: 0.1, 1: 1.0, 2: 1.0}, random.Random(seed))
-        assert 0 in [router.draw_worker() for _ in range(8)]
+@pytest.mark.parametrize(("slow_count", "microbatch_count"), [(1, 8), (4, 8), (4, 2)])
+def test_each_slow_worker_gets_a_microbatch_in_a_period(slow_count, microbatch_count):
+    pool, worker_ids = OpenPool(worker_count=20), set()
+    pool._config = mock.Mock(
+        training=mock.Mock(microbatch_count=microbatch_count),
+        scheduling=pool._config.scheduling,
+        verification=pool._config.verification,
+    )
+    for worker_id in range(slow_count):
+        pool.links[worker_id].connection.receive_bytes_per_second = UPLINK_BYTES_PER_SECOND / 100
+    for offset in range(-FAIRNESS_ATTEMPT_COUNT, 0):
+        pool.detector.attempt_number = FAIRNESS_PERIOD_ATTEMPTS + offset
+        pool.select_workers("replica")
+        tasks = mock.Mock(pool=pool, host=mock.Mock(random=random.Random(offset)))
+        shares = Shares(tasks, pool.begin_attempt())
+        worker_ids.update(shares.draw_link().worker_id for _ in range(microbatch_count))
+    assert worker_ids >= set(range(slow_count))

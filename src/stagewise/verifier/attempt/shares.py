@@ -29,7 +29,7 @@ class Shares:
         """The value of `ReduceReport.scheduled_held_out`."""
         self._share_sizes = Counter[WorkerLink]()
         capacities = self.pool.capacity.compute_capacities(active.links)
-        self._router = Router(capacities, tasks.host.random)
+        self._router = Router(capacities, tasks.host.random, active.starved_ids)
 
     def has_room(self, microbatch_count: int = 1) -> bool:
         """Return False if workers are active, but the limit of each excludes this many more."""

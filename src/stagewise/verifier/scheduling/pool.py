@@ -60,6 +60,8 @@ class ActiveWorkers:
 
     links: dict[int, WorkerLink]
     initial_links: list[WorkerLink]
+    starved_ids: Set[int] = frozenset()
+    """The workers that get a microbatch however small their shares are."""
 
     def __contains__(self, link: WorkerLink) -> bool:
         return self.links.get(link.worker_id) is link
@@ -83,6 +85,7 @@ class WorkerPool:
         self.links: dict[int, WorkerLink] = {}
         self.selected: dict[int, WorkerLink] = {}
         """The workers that get admitted work in the next attempt."""
+        self._starved_ids: set[int] = set()
         self.member_count = 0
         """As of the last commit."""
         self.quorum = compute_quorum(0, 0, config.verification)
@@ -171,6 +174,7 @@ class WorkerPool:
             or prompt
         )
         self.selected, self.capacity.depth = {}, len(self._attempts) + 1
+        self._starved_ids = set()
         if not candidates:
             return
         upload_size = min(self.upload_sizes.values())
@@ -188,7 +192,7 @@ class WorkerPool:
         self._select_starved_workers(live)
 
     def _select_starved_workers(self, live: list[WorkerLink]) -> None:
-        """Give admitted work once in each period, unless a strike or an unusable link forbids."""
+        """Give admitted work once in each period, except after a recent strike or on a bad link."""
         number = self.detector.attempt_number
         period_index, offset = divmod(number, FAIRNESS_PERIOD_ATTEMPTS)
         if offset < FAIRNESS_PERIOD_ATTEMPTS - FAIRNESS_ATTEMPT_COUNT:
@@ -199,15 +203,17 @@ class WorkerPool:
         max_ratio = FAIRNESS_TRANSFER_RATIOS[period_index % len(FAIRNESS_TRANSFER_RATIOS)]
         max_seconds = max_ratio * statistics.median(seconds.values())
         max_seconds += self._config.scheduling.task_timeout_seconds
-        for link in live:
+        for link in sorted(live, key=lambda link: link.last_admitted_attempt):
             record = self.detector.get_record(link.worker_id)
             if (
                 link.last_admitted_attempt < number - FAIRNESS_ATTEMPT_COUNT
                 and seconds[link] <= max_seconds
                 and not (link.is_overdue or record.needs_shadow_share or record.needs_retest)
-                and (record.evidence is None or record.backoff_end <= number)
+                and max(record.suspension_end, record.probation_end) <= number
+                and len(self._starved_ids) < self._config.training.microbatch_count
             ):
                 self.selected[link.worker_id] = link
+                self._starved_ids.add(link.worker_id)
 
     def _cover_microbatches(self, reliable: list[WorkerLink], prompt: list[WorkerLink]) -> None:
         """Select slower and then less reliable workers too, until their limits fit a step."""
@@ -223,7 +229,8 @@ class WorkerPool:
                 self.selected[link.worker_id] = link
 
     def begin_attempt(self) -> ActiveWorkers:
-        self._attempts.append(ActiveWorkers(dict(self.selected), list(self.selected.values())))
+        selected = dict(self.selected)
+        self._attempts.append(ActiveWorkers(selected, list(selected.values()), self._starved_ids))
         step_seconds = self.flow_seconds / len(self._attempts)
         drain_delays(self.links.values(), self.selected.values(), step_seconds)
         measured = [link for link in self.links.values() if link.is_measured]

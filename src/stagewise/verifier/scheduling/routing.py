@@ -8,7 +8,7 @@ workers in advance, and never picks "the next free worker".
 import heapq
 import random
 import statistics
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from typing import Protocol, TypeVar
 
 # No worker's expected share exceeds this multiple of the median share, however fast its link is.
@@ -40,15 +40,23 @@ class Router:
 
     The `k`-th task of a worker has the virtual time `(k + u) / capacity`, with `u` uniform and
     drawn anew each time. Tasks are spread evenly, which keeps queues short, but with no period
-    that an upstream attacker could aim at.
+    that an upstream attacker could aim at. The sequence begins with `required_ids`, in any order.
     """
 
-    def __init__(self, capacities: Mapping[int, float], generator: random.Random) -> None:
+    def __init__(
+        self,
+        capacities: Mapping[int, float],
+        generator: random.Random,
+        required_ids: Container[int] = (),
+    ) -> None:
         self._capacities = limit_capacities(capacities)
         self._generator = generator
         self._schedule: list[tuple[float, int, int]] = []
         for worker_id in self._capacities:
-            self._schedule_task(worker_id, 0)
+            if worker_id in required_ids:
+                heapq.heappush(self._schedule, (-generator.random(), worker_id, 0))
+            else:
+                self._schedule_task(worker_id, 0)
 
     def draw_worker(self) -> int | None:
         """Return the worker of the next task, or None if all workers were removed."""
