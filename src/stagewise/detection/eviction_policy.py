@@ -58,6 +58,7 @@ class WorkerRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     suspension_end: int = 0
     backoff_start: int = 0
     """A strike's backoff follows the probation, which would otherwise test no admitted work."""
+    total_strike_count: int = 0
 
     @property
     def last_strike_attempt(self) -> int:
@@ -102,6 +103,7 @@ def add_strike(
             attempt_number=last_task_attempt,
         ),
         consecutive_strike_count=consecutive_count,
+        total_strike_count=record.total_strike_count + 1,
         probation_end=probation_end,
         backoff_start=0 if had_backoff else probation_end,
     )
@@ -165,8 +167,8 @@ def is_suspect(record: WorkerRecord, attempt_number: int) -> bool:
 
 
 def count_extra_auditors(record: WorkerRecord, attempt_number: int) -> int:
-    """After its first strike, all of a worker's work is audited, and by more peers."""
-    return (record.evidence is not None) + (
+    """After its first strike, all of a worker's work is audited. Each strike adds an auditor."""
+    return max(record.total_strike_count, record.evidence is not None) + (
         record.needs_retest or is_suspect(record, attempt_number)
     )
 

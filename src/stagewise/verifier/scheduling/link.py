@@ -47,6 +47,7 @@ class RequestKind(enum.IntEnum):
     ENCODING = 3
     TRANSFER = 4
     AUDIT = 5
+    AUDIT_PART = 6
 
 
 class Resource(enum.Enum):
@@ -104,6 +105,8 @@ class PendingRequest:
     @property
     def is_task(self) -> bool:
         """Whether an attempt waits for this request itself, as none does for weights."""
+        if self.cost.kind in (RequestKind.AUDIT, RequestKind.AUDIT_PART):
+            return True
         return self.cost.kind is not RequestKind.WEIGHTS and self.resource is not Resource.DOWNLINK
 
 
@@ -245,7 +248,8 @@ class WorkerLink:
 
     def compute_backlog_seconds(self) -> float:
         """Return the transfer time of the pending requests and of their replies."""
-        return sum(self.compute_transfer_seconds(request.cost) for request in self.pending)
+        deferred = [item[2] for item in self._deferred[Resource.DOWNLINK] if item[2].is_task]
+        return sum(self.compute_transfer_seconds(item.cost) for item in (*self.pending, *deferred))
 
     @contextlib.contextmanager
     def ignore_delays(self, is_busy: bool) -> Iterator[None]:
