@@ -113,6 +113,8 @@ class ReduceReport(Message, frozen=True):
     """How many admitted microbatches with a confirmed path the stage needs for shadow shares."""
     held_out_worker_ids: list[int] = msgspec.field(default_factory=list)
     """The workers on whose results or reviews `held_out_losses` relies."""
+    are_results_confirmed: bool = False
+    """Whether a quorum agrees on each admitted hand-off, as it does in a small stage."""
 
 
 class Prepare(StageMessage, frozen=True):
@@ -124,6 +126,8 @@ class Prepare(StageMessage, frozen=True):
     """The norm of the mean gradient of the whole model."""
     attachments: dict[BlobId, bytes]
     """Blobs of the coordinator, to be stored with the stage's own."""
+    are_paths_confirmed: bool = False
+    """Whether every stage has reported `are_results_confirmed`."""
 
 
 class Prepared(Message, frozen=True):

@@ -357,17 +357,32 @@ class Audit(Message, frozen=True):
     """Measure the weight gradient by `arrange_values`, in place of its projections."""
     results: list[list[bytes]] = msgspec.field(default_factory=list)
     """The peer's outputs, and then any input gradients, for `measure_largest_errors`."""
+    upload: memoryview | None = None
+    """The peer's payload for `measure_upload_error`, if `operands` are those of its whole share."""
 
     def get_payload_size(self) -> int:
         sample_size = self.gradient_sample.get_payload_size() if self.gradient_sample else 0
         result_size = sum(len(payload) for payloads in self.results for payload in payloads)
-        return self.operands.get_payload_size() + sample_size + result_size
+        upload_size = 0 if self.upload is None else len(self.upload)
+        return self.operands.get_payload_size() + sample_size + result_size + upload_size
+
+
+class AuditPart(Message, frozen=True):
+    """The bytes from `offset` of a large encoded `Audit`. The last part gets the audit's reply."""
+
+    offset: int
+    content: memoryview
+    total_size: int
+
+    def get_payload_size(self) -> int:
+        return len(self.content)
 
 
 class Measurements(Message, frozen=True):
     """The reply to `Audit`: one row of float32 values for each repetition.
 
-    A row measures the outputs, then any input gradients, then any weight gradient.
+    A row measures the outputs, then any input gradients, then any weight gradient, and then the
+    error of any upload.
     """
 
     payload: bytes

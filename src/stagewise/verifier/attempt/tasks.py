@@ -169,6 +169,10 @@ class StageTasks:
 
     def request_takeover(self, work_items: Sequence[WorkItem]) -> None:
         """Prepare a new worker for the next task of `work_items`. If this fails, so does that."""
+        for start in range(0, len(work_items), MAX_TASK_SIZE):  # A share can exceed a frame.
+            self._send_takeover(work_items[start : start + MAX_TASK_SIZE])
+
+    def _send_takeover(self, work_items: Sequence[WorkItem]) -> None:
         microbatches = [work.microbatch for work in work_items]
         request = TakeOver(
             self.attempt,
