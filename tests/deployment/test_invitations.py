@@ -61,6 +61,9 @@ def test_invitations_are_listed_and_revoked_and_an_eviction_is_explained(tmp_pat
         pattern = r"on [-\d]{10} [:\d]{8} UTC: The operator of the run removed it\.\n"
         (sentence,) = re.findall(pattern, machines.read_output("worker"))
         assert f"{sentence}  Reason: retired" in invoke_command("status", operator)
+        machines.start_worker("worker", lines[4])
+        assert machines.processes["worker"].wait() == EXIT_EVICTED
+        assert list_invitations(machines, "state")[4] == "unused"
 
 
 def test_worker_rejoins_after_every_verifier_has_moved(tmp_path):

@@ -134,7 +134,13 @@ def test_directories_that_were_archived_before_the_start_train_nothing(tmp_path)
         assert "a worker has proof" in invoke_command("start", archive, expected_status=1)
         assert not any(read_state(path).length for path in tmp_path.glob("*/nodes/*"))
 
-        machines.kill_nodes("worker", *machines.names)  # A restarted worker has no receipt.
+        machines.kill_nodes("worker", *machines.names)
+        machines.start_nodes()
+        machines.start_worker("worker", invitation)
+        machines.wait_for_status(lambda status: "a worker has proof" in str(status["stalls"]))
+
+        machines.kill_nodes("worker", *machines.names)
+        (tmp_path / "worker" / "receipt").unlink()
         machines.start_nodes()
         machines.start_worker("worker", invitation)
         invoke_command("start", archive)

@@ -1,6 +1,10 @@
 """After the loss of two disks, other nodes show that records are missing. Times are virtual."""
 
+import asyncio
+import random
+
 import pytest
+from msgspec.structs import replace
 
 from stagewise.protocol.records import Epoch, Pause, Restore
 from stagewise.storage.ledger_state import LedgerState
@@ -10,6 +14,7 @@ from stagewise.storage.receipts import (
     is_position_required,
     open_receipt,
 )
+from stagewise.storage.unused_epoch import draw_unused_epoch
 from tests.storage.records import GENESIS
 from tests.storage.test_replication import get_stall_cause, use_virtual_time
 from tests.storage.test_shared_machines import list_nodes, restore_old_disks, start_on_machines
@@ -159,3 +164,39 @@ async def test_latest_disks_repair_a_run_after_an_outdated_leader_issued_a_recei
     await cluster.wait_until(lambda: "verifier-1" in cluster.nodes)
     cluster.nodes["verifier-1"].add_receipt(position)
     await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_coordinator_remembers_a_receipt_when_the_verifiers_restart():
+    cluster, position, _ = await lose_both_holders()
+    cluster.start()
+    await cluster.assert_stalled(2)
+    cluster.nodes["verifier-1"].add_receipt(position)
+    await cluster.assert_stalled(2)
+    cluster.crash_node(*cluster.verifiers)
+    cluster.start()
+    await cluster.assert_stalled()
+
+
+@use_virtual_time
+async def test_receipt_of_another_branch_with_the_same_epoch_is_not_hidden_or_replaced():
+    cluster = await start_on_machines("abc", "a")
+    mirror = cluster.nodes["verifier-1"]
+    position = get_position(mirror.state)
+    foreign_position = replace(position, length=position.length - 1, head_hash="other")
+    mirror.add_receipt(foreign_position, "first invitation")
+    mirror.add_receipt(position, "second invitation")
+    await cluster.wait_until(lambda: "a worker has proof" in str(get_stall_cause(cluster)))
+    await mirror.wait_for_position(position)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(mirror.wait_for_position(foreign_position), 30)
+
+
+def test_later_restore_of_a_restored_runs_backup_has_a_higher_epoch():
+    first_time, generator = 1_800_000_000, random.Random(0)
+    backup_epoch = draw_unused_epoch(2, first_time, generator)
+    epochs = [
+        draw_unused_epoch(backup_epoch + 1, first_time + 60 * minute, generator)
+        for minute in range(1, 10)
+    ]
+    assert epochs == sorted(set(epochs)) and epochs[0] > backup_epoch

@@ -22,7 +22,9 @@ from stagewise.deployment.volunteer import (
     open_identity,
     read_invitation,
     read_known_verifiers,
+    read_receipt,
     save_known_verifiers,
+    save_receipt,
 )
 from stagewise.transport.link import LinkProfile
 from stagewise.transport.system import create_host, run_event_loop
@@ -121,6 +123,8 @@ def command(
             on_admission=lambda admission: save_known_verifiers(
                 state_directory, invitation.run_id, admission.verifiers
             ),
+            receipt=read_receipt(state_directory),
+            on_receipt=functools.partial(save_receipt, state_directory),
         )
         try:
             progress = run_event_loop(_run_with_display(console, run_node))

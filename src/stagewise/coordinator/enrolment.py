@@ -61,10 +61,11 @@ def list_unpinned_workers(
 
 
 def bind_invitations(applications: Iterable[Application], ledger: LedgerState) -> dict[str, int]:
-    """Return the worker ID for each unused invitation that an enrolled key has presented."""
+    """Return the worker ID for each unused invitation that an eligible key has presented."""
     return {
         application.invitation_id: worker.worker_id
         for application in applications
         if (worker := ledger.workers_by_key.get(application.public_key))
+        and worker.worker_id not in ledger.evictions
         and application.invitation_id not in ledger.used_invitation_ids
     }

@@ -13,6 +13,7 @@ import msgspec
 
 from stagewise.deployment.errors import DeploymentError
 from stagewise.files import create_directory, write_json
+from stagewise.protocol.worker import MAX_RECEIPT_BYTES
 from stagewise.transport.identity import CredentialsError, WorkerKey
 from stagewise.transport.invitation import (
     MAX_INVITATION_LENGTH,
@@ -23,6 +24,7 @@ from stagewise.transport.invitation import (
 
 KEY_FILE_NAME = "worker.key"
 VERIFIERS_FILE_NAME = "verifiers.json"
+RECEIPT_FILE_NAME = "receipt"
 
 logger = logging.getLogger(__name__)
 
@@ -69,6 +71,22 @@ def save_known_verifiers(state_directory: Path, run_id: str, addresses: dict[str
             write_json(state_directory / VERIFIERS_FILE_NAME, _KnownVerifiers(run_id, addresses))
     except OSError as error:
         logger.warning("Cannot save the verifiers' addresses: %s", error)
+
+
+def read_receipt(state_directory: Path) -> bytes:
+    """Return the content of the last `LedgerReceipt`. Verifiers ignore a damaged one."""
+    with contextlib.suppress(OSError, ValueError):
+        return bytes.fromhex((state_directory / RECEIPT_FILE_NAME).read_text())[:MAX_RECEIPT_BYTES]
+    return b""
+
+
+def save_receipt(state_directory: Path, receipt: bytes) -> None:
+    """Overwrite one disk sector without a sync, because a receipt arrives every second."""
+    path = state_directory / RECEIPT_FILE_NAME
+    with contextlib.suppress(OSError):
+        path.touch()
+        with path.open("r+") as file:
+            file.write(receipt.hex().ljust(2 * MAX_RECEIPT_BYTES))
 
 
 @contextlib.contextmanager

@@ -32,7 +32,7 @@ from stagewise.storage.errors import LedgerConflictError, LogDamagedError
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import LocalLog
 from stagewise.storage.machines import list_coordinator_hosts
-from stagewise.storage.receipts import lacks_position
+from stagewise.storage.receipts import get_position, is_position_required, lacks_position
 from stagewise.storage.timed_log import HUNG_DISK_FACTOR, TimedLog
 from stagewise.transport.host import Host
 
@@ -80,9 +80,8 @@ class LedgerMirror:
         self._lock = asyncio.Lock()
         self._changed = asyncio.Event()
         self._reported = (0, False)
-        self._receipts: dict[tuple[int, int], LedgerPosition] = {}
-        """By history and epoch, the latest position that a worker has proved, until it is found."""
-        self.has_unmatched_receipt = False
+        self._receipts: dict[tuple[str, int, int], LedgerPosition] = {}
+        """By invitation ID, history and epoch, the latest proved position, until it is found."""
         self._error: str | None = None
         """Why a request failed, until the mirror has stored all of the leader's entries again."""
 
@@ -126,10 +125,25 @@ class LedgerMirror:
         while not self.is_current:
             await self._changed.wait()
 
-    def add_receipt(self, position: LedgerPosition) -> None:
+    def add_receipt(self, position: LedgerPosition, invitation_id: str = "") -> None:
         """Report `position`, from a worker's receipt, to coordinators and commands."""
-        key = position.history_id, position.epoch
+        key = invitation_id, position.history_id, position.epoch
         self._receipts[key] = max(self._receipts.get(key, position), position)
+
+    async def wait_for_position(self, position: LedgerPosition) -> None:
+        """Return once `state` includes `position`, or need not. On another branch, it never does."""
+        while position != get_position(self.state) and is_position_required(position, self.state):
+            length = self.state.length
+            try:
+                if position.length <= length and not await lacks_position(self._chain, position):
+                    break
+            except (OSError, LogDamagedError) as error:
+                raise RequestError("unavailable", "the verifier cannot read its ledger") from error
+            await self.wait_for_length(length + 1)
+        self._remove_receipts(position)
+
+    def _remove_receipts(self, position: LedgerPosition) -> None:
+        self._receipts = {key: item for key, item in self._receipts.items() if item != position}
 
     async def handle_request(self, message: Message) -> Message:
         """Return the reply to `message`, or raise `RequestError`."""
@@ -203,7 +217,7 @@ class LedgerMirror:
             confirmed_hash=self.state.head_hash,
             location=self._location,
             leader_location_hash=self._leader_location_hash,
-            receipts=tuple(self._receipts.values()),
+            receipts=tuple(dict.fromkeys(self._receipts.values())),
             is_restored=self.state.is_restored,
             coordinator_hosts=self._coordinator_hosts,
         )
@@ -258,14 +272,13 @@ class LedgerMirror:
     async def _check_next_receipt(self) -> LedgerPosition | None:
         """Return the oldest receipt if the log lacks it. Checking one bounds an append's delay."""
         if not self._receipts:
-            self.has_unmatched_receipt = False
             return None
-        position = self._receipts.pop(next(iter(self._receipts)))
-        if not await lacks_position(self._chain, position):
-            return None
-        self.add_receipt(position)
-        self.has_unmatched_receipt = True
-        return position
+        key = next(iter(self._receipts))
+        position = self._receipts[key] = self._receipts.pop(key)
+        if await lacks_position(self._chain, position):
+            return position
+        self._remove_receipts(position)
+        return None
 
     async def _become_current(self) -> None:
         if not self._is_current:

@@ -147,7 +147,7 @@ class Admissions:
             for connection, sent_receipt in list(self._sent_receipts.items()):
                 if connection.is_closed:
                     del self._sent_receipts[connection]
-                elif receipt != sent_receipt and not self._mirror.has_unmatched_receipt:
+                elif receipt != sent_receipt:
                     connection.notify(LedgerReceipt(receipt))
                     self._sent_receipts[connection] = receipt
 
@@ -155,20 +155,21 @@ class Admissions:
         statement = create_join_statement(self._name, nonce)
         if not is_signature_valid(request.public_key, statement, request.signature):
             raise RequestError("invalid_signature", "the signature does not match the public key")
-        if (position := open_receipt(self._run_secret, request.receipt)) is not None:
-            self._mirror.add_receipt(position)
-        async with asyncio.timeout(JOIN_TIMEOUT_SECONDS):
-            await self._mirror.wait_until_current()
-            while not self._mirror.state.placements:
-                await self._mirror.wait_for_length(self._mirror.state.length + 1)
-            return await self._enrol_worker(request)
-
-    async def _enrol_worker(self, request: Join) -> WorkerIdentity:
-        """Use up the invitation even if the key is enrolled, so that it admits no second key."""
-        ticket = open_ticket(self._run_secret, request.ticket)
-        if ticket is None:
+        if (ticket := open_ticket(self._run_secret, request.ticket)) is None:
             detail = "The invitation is not valid for this run. Ask the operator for a new one."
             raise RequestError("invalid_invitation", detail)
+        if (position := open_receipt(self._run_secret, request.receipt)) is not None:
+            self._mirror.add_receipt(position, ticket.invitation_id)
+        async with asyncio.timeout(JOIN_TIMEOUT_SECONDS):
+            await self._mirror.wait_until_current()
+            if position is not None:  # The worker's next receipt replaces this one.
+                await self._mirror.wait_for_position(position)
+            while not self._mirror.state.placements:
+                await self._mirror.wait_for_length(self._mirror.state.length + 1)
+            return await self._enrol_worker(ticket, request)
+
+    async def _enrol_worker(self, ticket: Ticket, request: Join) -> WorkerIdentity:
+        """An enrolled key uses up the invitation too, unless that key is evicted."""
         _check_ledger_continuity(self._mirror.state, request)
         await self._redeem_ticket(ticket, request)
         if (identity := self._mirror.state.workers_by_key.get(request.public_key)) is not None:
@@ -183,7 +184,7 @@ class Admissions:
         )
 
     async def _redeem_ticket(self, ticket: Ticket, request: Join) -> None:
-        """Return once the ledger has the invitation as used, by any key."""
+        """Return once the ledger has the invitation as used by any key, or this key as evicted."""
         name = "".join(filter(str.isprintable, request.name[:MAX_NAME_LENGTH]))
         application = Application(
             request.public_key, ticket.invitation_id, ticket.stage_index, name
@@ -256,6 +257,8 @@ async def _enforce_rate_limit(bucket: TokenBucket, unit: str) -> None:
 def _is_pending(application: Application, ledger: LedgerState) -> bool:
     """Return whether the coordinator has yet to append a record for `application`."""
     worker = ledger.workers_by_key.get(application.public_key)
+    if worker and worker.worker_id in ledger.evictions:
+        return False
     if worker and worker.needs_unpinning(application.invitation_id, application.stage_index):
         return True
     return application.invitation_id not in ledger.used_invitation_ids

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.worker import (
@@ -60,6 +60,12 @@ class Joiner:
         """The consecutive sessions that another connection with this key has ended."""
         self.receipt = b""
         """The content of the latest `LedgerReceipt`."""
+        self.on_receipt: Callable[[bytes], None] | None = None
+
+    def set_receipt(self, receipt: bytes) -> None:
+        self.receipt = receipt
+        if self.on_receipt is not None:
+            self.on_receipt(receipt)
 
     async def join_owner(self, first_choice: str | None) -> tuple[Connection, Admission]:
         """Retry until the owner admits the worker. Raise `WorkerError` on a permanent refusal.

@@ -39,16 +39,20 @@ async def run_worker(
     progress: WorkerProgress | None = None,
     on_admission: Callable[[Admission], None] | None = None,
     drain: asyncio.Event | None = None,
+    receipt: bytes = b"",
+    on_receipt: Callable[[bytes], None] | None = None,
 ) -> None:
     """Work until `drain` is set and the current attempt ends. `download_rate` is in bytes/s.
 
     `compute_rate` emulates a device of that many FLOP/s.
-    `known_verifiers` are the addresses in the last `Admission` of an earlier process.
+    `known_verifiers` are the addresses in the last `Admission` of an earlier process, and
+    `receipt` is the last argument of its `on_receipt`.
     Raises `EvictedError` after an eviction, and `WorkerError` on another permanent refusal.
     """
     progress = progress or WorkerProgress()
     drain = drain or asyncio.Event()
     joiner = Joiner(host, invitation, key, name, download_rate, known_verifiers or {})
+    joiner.receipt, joiner.on_receipt = receipt, on_receipt
     engine: Engine | None = None
     engine_settings: tuple[int, str, str] | None = None
     owner: str | None = None

@@ -73,7 +73,7 @@ class Session:
         self._has_joined_again = False
         self._declared_share_size = engine.max_share_size
         self._failure: WorkerError | None = None
-        self._receipt = b""
+        self._joiner: Joiner | None = None
         engine.forget_attempts()
         connection.handler = self._accept_request
 
@@ -82,6 +82,7 @@ class Session:
 
         Raises `WorkerError` if the device is faulty.
         """
+        self._joiner = joiner
         async with asyncio.TaskGroup() as tasks:
             # A verifier replies once it has loaded the stage, which may move before then.
             tasks.create_task(self._send_ready(owner))
@@ -92,7 +93,6 @@ class Session:
             self._has_requests.set()
             # The executor is not thread-safe, so its call must end before the next session.
             await executing
-        joiner.receipt = self._receipt or joiner.receipt
         if self._failure is not None:
             raise self._failure
         is_replaced = self._connection.close_reason == DUPLICATE_KEY_REASON
@@ -130,7 +130,8 @@ class Session:
             self._leaderless_count = 0 if message.has_leader else self._leaderless_count + 1
             return None
         if isinstance(message, LedgerReceipt):
-            self._receipt = message.content
+            if self._joiner is not None:
+                self._joiner.set_receipt(message.content)
             return None
         if isinstance(message, SelfTest) and self._engine.suspends_after_strike:
             # It precedes the result of every task that can give the next strike.
