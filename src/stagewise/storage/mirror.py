@@ -131,7 +131,7 @@ class LedgerMirror:
         self._receipts[key] = max(self._receipts.get(key, position), position)
 
     async def wait_for_position(self, position: LedgerPosition) -> None:
-        """Return once `state` includes `position`, or need not. On another branch, it never does."""
+        """Return once `state` includes `position`, or need not include it."""
         while position != get_position(self.state) and is_position_required(position, self.state):
             length = self.state.length
             try:
