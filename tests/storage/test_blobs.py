@@ -11,12 +11,13 @@ import pytest
 
 from stagewise.config import ClusterConfig, RunConfig
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.storage import ReadBlobChunk, StoreBlobs
+from stagewise.protocol.storage import LeaseBlobs, ReadBlobChunk, StoreBlobs
 from stagewise.storage import blob_download, blob_progress, blobs
 from stagewise.storage.blob_id import get_blob_path
 from stagewise.storage.blobs import BlobStore, create_blob_id
 from stagewise.storage.errors import BlobUnavailableError
 from stagewise.storage.files import read_blob
+from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.identity import Credentials
 from stagewise.transport.peers import Peers
 from stagewise.transport.system import create_host
@@ -246,5 +247,33 @@ def test_scrub_finds_damage_that_the_page_cache_hides(run_with_nodes, monkeypatc
         monkeypatch.setattr(os, "posix_fadvise", lambda *_: damage_blob(owner, blob_id))
         await owner.store.scrub_blobs()
         assert not (owner.directory / get_blob_path(blob_id)).exists()
+
+    run_with_nodes(run_test)
+
+
+def test_lease_outlasts_a_restart_and_its_end_does_too(run_with_nodes):
+    (blob_id, data), state = create_blob(10), LedgerState(attempt_count=5)
+
+    async def run_test(node, *_):
+        for seconds, is_kept in ((600.0, True), (0.0, False)):
+            await node.store.handle_request(LeaseBlobs((blob_id,), seconds, "export"))
+            await node.store.collect_garbage(state)
+            await node.store.replicate_blobs({blob_id: data}, [], None)
+            node.store = node.create_store()
+            await node.store.collect_garbage(state)
+            assert (node.directory / get_blob_path(blob_id)).exists() == is_kept
+
+    run_with_nodes(run_test)
+
+
+def test_backup_downloads_no_garbage_for_an_owner_with_an_outdated_ledger(run_with_nodes):
+    blob_id, data = create_blob(10)
+
+    async def run_test(owner, backup, _):
+        await owner.store.replicate_blobs({blob_id: data}, [], None)
+        await backup.store.collect_garbage(LedgerState(length=9, attempt_count=5))
+        with pytest.raises(BlobUnavailableError):
+            await owner.store.replicate_blobs({}, [blob_id], "verifier-1")
+        assert ReadBlobChunk not in owner.requests
 
     run_with_nodes(run_test)

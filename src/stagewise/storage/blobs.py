@@ -45,6 +45,7 @@ from stagewise.storage.blob_id import (
     is_blob_id,
     is_blob_intact,
 )
+from stagewise.storage.blob_leases import BlobLeases
 from stagewise.storage.blob_progress import (
     call_with_progress,
     cancel_tasks,
@@ -103,8 +104,9 @@ class BlobStore:
         """A new copy of these is read back, because the whole disk may be unreadable."""
         self._outgoing: dict[BlobId, Buffer] = {}
         """New blobs that a backup may pull before they are on this disk."""
-        self._leases: dict[str, tuple[float, tuple[BlobId, ...]]] = {}
-        """The deadline and the blobs, by lease ID."""
+        self._leases = BlobLeases(host.disk)
+        self._ledger = LedgerState()
+        """Of the last garbage collection."""
         self._repairs: dict[BlobId, asyncio.Task[None]] = {}
         self._last_write_time = self._background_time = -math.inf
         self._background_ids: set[BlobId] = set()
@@ -127,8 +129,7 @@ class BlobStore:
                 case GetBlobProgress():
                     return BlobProgress(sum(self._progress[key] for key in message.blob_ids))
                 case LeaseBlobs():
-                    deadline = asyncio.get_running_loop().time() + message.seconds
-                    self._leases[message.lease_id] = deadline, message.blob_ids
+                    self._leases.add_lease(message)
                     return Done()
         except BlobUnavailableError as error:
             raise RequestError(BLOB_MISSING_CODE, str(error)) from None
@@ -220,23 +221,16 @@ class BlobStore:
 
     async def collect_garbage(self, state: LedgerState) -> None:
         """Delete the blobs that `state` does not name and that no later record can introduce."""
-        stored = await self._list_blobs()
-        now = asyncio.get_running_loop().time()
-        self._leases = {key: lease for key, lease in self._leases.items() if lease[0] > now}
-        live = state.get_live_blobs().union(*(blob_ids for _, blob_ids in self._leases.values()))
-        garbage = [
-            blob_id
-            for blob_id in stored
-            if blob_id not in live
-            and (
-                get_blob_expiry(blob_id) < state.attempt_count or blob_id in state.adopted_snapshots
-            )
-        ]
+        await self._leases.load_leases()
+        stored, self._ledger = await self._list_blobs(), state
+        live = state.get_live_blobs() | self._leases.get_leased_blobs()
+        garbage = [key for key in stored if key not in live and _is_expired(key, state)]
         self._intact.intersection_update(stored)
         self._unreadable.intersection_update(live)
         for blob_id in self._progress.keys() - {*stored, *live, *self._repairs}:
             del self._progress[blob_id]
         await self._delete_blobs(garbage)
+        await self._leases.store_leases()
 
     def select_intact_blobs(self, blob_ids: Iterable[BlobId]) -> list[BlobId]:
         return [blob_id for blob_id in blob_ids if blob_id in self._intact]
@@ -250,7 +244,7 @@ class BlobStore:
         """Delete live blobs that others hold, unless a node with a later ledger relies on them."""
         async with self._release_lock:
             if self.ledger_length >= self._required_ledger_length:
-                used = set(self._repairs).union(*(leased for _, leased in self._leases.values()))
+                used = self._leases.get_leased_blobs().union(self._repairs)
                 await self._delete_blobs([blob_id for blob_id in blob_ids if blob_id not in used])
 
     async def scrub_blobs(self) -> None:
@@ -364,7 +358,12 @@ class BlobStore:
         self._required_ledger_length = max(self._required_ledger_length, request.ledger_length)
         if request.rehashes:
             self._intact.difference_update(request.required)
-        _validate_blob_ids([*request.inline, *set(request.required).difference(self._intact)])
+        missing = set(request.required).difference(self._intact)
+        _validate_blob_ids([*request.inline, *missing])
+        if missing and request.ledger_length < self._ledger.length:
+            missing -= self._ledger.get_live_blobs()
+            if any(_is_expired(blob_id, self._ledger) for blob_id in missing):
+                raise BlobUnavailableError("the ledger has replaced a required blob")
         if not await self._host.run_blocking(_are_blobs_intact, request.inline):
             raise RequestError("invalid_blob", "an inline blob does not match its hash")
         await _run_all(
@@ -398,6 +397,11 @@ class BlobStore:
             return self._progress[blob_id]
 
         await wait_with_progress(check_or_download(), get_progress, f"a transfer on {self._name}")
+
+
+def _is_expired(blob_id: BlobId, state: LedgerState) -> bool:
+    """Return whether no later record can introduce the blob."""
+    return get_blob_expiry(blob_id) < state.attempt_count or blob_id in state.adopted_snapshots
 
 
 def _create_read_error(blob_id: BlobId) -> OSError:
