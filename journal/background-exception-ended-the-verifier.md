@@ -8,3 +8,11 @@ An independent model tester found it by reading the code of shadow shares. The n
 handler, which logs it in production and fails a simulation.
 
 **Tests.** The two `test_exception_in_...` of `tests/verifier/test_worker_sessions.py`.
+
+## The link prober and the coordinator
+
+An injected `MemoryError` in the prober, or in any task of a leader, still ended the node. The prober now restarts too.
+A leader's tasks share their state, so an exception ends the term, and the node is a candidate again after twice `failover_seconds`.
+Restarting only the task was rejected: a leader whose health monitor keeps failing would block a healthy standby.
+
+**Test.** `test_exception_in_a_periodic_task_does_not_end_its_node`.

@@ -43,7 +43,7 @@ from stagewise.protocol.status import (
 )
 from stagewise.protocol.storage import GetCoordinatorStatus
 from stagewise.storage.election import RecordsLostError
-from stagewise.storage.errors import LeadershipLostError, RecordError
+from stagewise.storage.errors import LeadershipLostError, RecordError, StorageError
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.log import LocalLog, Log
 from stagewise.storage.machines import Locator
@@ -61,6 +61,8 @@ logger = logging.getLogger(__name__)
 
 EPOCH_POLL_SECONDS = 0.1
 LEASE_TIMEOUT_SECONDS = 1.0
+RESTART_DELAY_FACTOR = 2
+"""After an exception, a standby has this many times `failover_seconds` to take the lead."""
 
 
 class Coordinator:
@@ -109,14 +111,23 @@ class Coordinator:
                 cluster = select_members(self._config.cluster, self._ledger.state.verifiers)
                 config = replace(self._config, cluster=cluster)
                 self._leader = Leader(self._host, config, self._ledger, self._peers, self._sampler)
+                delay_seconds = 0.0
                 try:
                     await self._leader.run()
                 except* LeadershipLostError as errors:
                     logger.warning("no longer leading: %s", errors.exceptions[0])
                 except* DataError as errors:
                     raise errors.exceptions[0] from None
+                except* Exception as errors:
+                    if errors.subgroup(_is_permanent_error):
+                        raise
+                    context = {"message": "A task failed, and ends the term", "exception": errors}
+                    asyncio.get_running_loop().call_exception_handler(context)
+                    delay_seconds = RESTART_DELAY_FACTOR * cluster.failover_seconds
                 self._leader.deferred_records.close()
                 self._leader = None
+                if delay_seconds:
+                    await asyncio.sleep(delay_seconds)
         finally:
             listener.close()
             self._peers.close()
@@ -234,6 +245,10 @@ class Coordinator:
         with _convert_ledger_errors():
             await self._ledger.append(record)
         return Done()
+
+
+def _is_permanent_error(error: BaseException) -> bool:
+    return isinstance(error, StorageError) and not isinstance(error, RecordError)
 
 
 async def _evict_worker(leader: Leader, decision: EvictionDecision) -> Done:

@@ -10,6 +10,7 @@ from stagewise.protocol.records import Placement
 from stagewise.protocol.trusted import Probe
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers
+from stagewise.verifier.supervision import run_with_restarts
 
 PROBE_INTERVAL_FACTOR = 0.25
 PROBE_TIMEOUT_FACTOR = 2
@@ -62,6 +63,12 @@ class LinkProber:
     async def run(self) -> None:
         """Run until cancelled."""
         try:
+            await run_with_restarts(self._send_probes)
+        finally:
+            self._peers.close()
+
+    async def _send_probes(self) -> None:
+        try:
             async with asyncio.TaskGroup() as group:
                 while True:
                     for name in (*self._linked_verifiers, *self._unanswered_since):
@@ -69,7 +76,7 @@ class LinkProber:
                             self._probes[name] = group.create_task(self._probe_verifier(name))
                     await asyncio.sleep(PROBE_INTERVAL_FACTOR * self._failover_seconds)
         finally:
-            self._peers.close()
+            self._unanswered_since.clear()  # A cancelled probe is no failed link.
 
     async def _probe_verifier(self, name: str) -> None:
         self._unanswered_since.setdefault(name, asyncio.get_running_loop().time())
