@@ -19,7 +19,6 @@ moved when the third verifier returned, because only one was healthy. Stages mov
 that the only verifier of a second machine stores every stage, and that a backup leases one more step.
 
 **Not solved.** A snapshot that its verifier abandons, by a restart or a move before a commit adopts it, stays for 64 attempts. A
-restarted node cannot tell it from one that a pending commit names. A lowered `snapshot_interval_steps` frees space only after the
-next snapshot and commit.
+restarted node cannot tell it from one that a pending commit names.
 
 **Tests.** `tests/simulator/test_verifier_faults.py`.

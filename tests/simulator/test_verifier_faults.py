@@ -250,7 +250,6 @@ def test_stage_leaves_a_verifier_that_cannot_read_its_blobs(monkeypatch):
     run_episode(run)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a commit adopts a snapshot")
 def test_lowered_snapshot_interval_frees_updates_without_a_commit():
     async def run(simulation, owner):
         retention = {"storage.snapshot_interval_steps": 1000, "storage.checkpoint_count": 0}

@@ -11,7 +11,7 @@ from typing import TypeVar
 from stagewise.coordinator.placement import ClusterView, choose_excluded_verifiers
 from stagewise.coordinator.worker_access import WorkerAccessMonitor
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.trusted import Poll, VerifierReport
+from stagewise.protocol.trusted import Capacity, Poll, VerifierReport
 from stagewise.transport.peers import Peers
 
 Result = TypeVar("Result")
@@ -66,6 +66,8 @@ class HealthMonitor:
         """By verifier that is excluded for a failed link, the other end of that link."""
         self._worker_access = WorkerAccessMonitor(WORKER_ACCESS_TIMEOUT_COUNT * failover_seconds)
         self._changed = asyncio.Event()
+        self.last_capacities: dict[str, Capacity] = {}
+        """Includes the unhealthy verifiers, which keep their stages if no other can take over."""
         self.ledger_length = 0
         self.activity = ""
         """Sent with each poll, for the volunteers."""
@@ -270,6 +272,8 @@ class HealthMonitor:
                 if health.report is None or report.ledger_length != health.report.ledger_length:
                     health.lag_seconds = 0.0
                 health.report, health.silent_seconds = report, 0.0
+                if report.capacity is not None and report.is_current:
+                    self.last_capacities[name] = report.capacity
                 health.latencies.append(min(loop.time() - start_time, self._failover_seconds))
                 self.notify()
             await asyncio.sleep(POLL_SECONDS)

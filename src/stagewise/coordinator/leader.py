@@ -1,6 +1,8 @@
 """One term of a leading coordinator: enrol workers, place stages, and run attempts."""
 
 import asyncio
+import contextlib
+import dataclasses
 import logging
 
 from stagewise.config import RunConfig
@@ -28,6 +30,7 @@ from stagewise.protocol.records import (
     Initialization,
     Placement,
     Settings,
+    SnapshotAdoption,
 )
 from stagewise.protocol.settings import SettingValues, apply_stored_settings, get_shared_settings
 from stagewise.protocol.status import DIVERGENCE_PREFIX, RunState, Stall
@@ -36,6 +39,7 @@ from stagewise.storage.errors import RecordError
 from stagewise.storage.footprint import estimate_current_footprints
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.quorum import Quorum
+from stagewise.storage.record_rules import validate_record
 from stagewise.storage.settings import select_latest_config, validate_settings
 from stagewise.training.schedule import compute_depth
 from stagewise.transport.host import Host
@@ -129,6 +133,7 @@ class Leader:
     def check_settings(self, values: SettingValues) -> None:
         """Raise `RecordError` if `values` are invalid, or exceed a verifier's memory or disk."""
         state, cluster = self._ledger.state, self._health.get_view(self._machines)
+        cluster = dataclasses.replace(cluster, capacities=self._health.last_capacities)
         validate_settings(state.model, state.settings, values)
         requested = apply_stored_settings(self._config, values)
         if shortage := find_settings_shortage(self._config, requested, state, cluster):
@@ -176,7 +181,7 @@ class Leader:
                 self._config = self._ledger.state.resolve_config(self._config)
                 self._required_ledger_length = self._ledger.state.length
                 continue
-            if record := self._create_initialization():
+            if record := self._create_initialization() or self._find_due_adoption():
                 await self._ledger.append(record)
                 continue
             if (placements := self._find_new_placements()) is None:
@@ -194,7 +199,7 @@ class Leader:
         """A record that changes what attempts depend on waits until none is open."""
         if self.deferred_records or self._find_new_placements():
             return not self._window
-        if self._create_initialization():
+        if self._create_initialization() or self._find_due_adoption():
             return True
         if self._registry.has_due_moves:
             # The reports must include the strikes of the last attempt.
@@ -228,6 +233,21 @@ class Leader:
     def _create_initialization(self) -> Initialization | None:
         reports = self._list_stage_reports()
         return create_initialization(self._ledger.state, reports, self._config.model.checkpoint)
+
+    def _find_due_adoption(self) -> SnapshotAdoption | None:
+        """A commit adopts the snapshots, so this is for a stall or a lowered interval."""
+        if self._window:
+            return None
+        state = self._ledger.state
+        for stored, report in zip(state.stages, self._list_stage_reports(), strict=True):
+            if stored and report and (record := report.adoption):
+                step_count = record.snapshot_version - stored.snapshot_version
+                is_overdue = step_count > state.storage.snapshot_interval_steps
+                if is_overdue or self.get_run_state() == "stalled":
+                    with contextlib.suppress(RecordError):
+                        validate_record(state, record)
+                        return record
+        return None
 
     def _find_start_stalls(self) -> list[Stall]:
         """Later, capacity gates only moves, so that other programs cannot stop a working run."""

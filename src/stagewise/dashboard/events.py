@@ -15,6 +15,7 @@ from stagewise.protocol.records import (
     Record,
     Refusal,
     Revocation,
+    SnapshotAdoption,
     Strikes,
 )
 
@@ -83,6 +84,8 @@ def _get_record_fields(record: Record) -> list[dict[str, Any]]:
             ]
         case Initialization():
             return [{"weights_hashes": [stage.weights_hash for stage in record.stages]}]
+        case SnapshotAdoption():
+            return [{"stage_index": record.stage_index, "step": record.snapshot_version}]
         case InvitationBinding():
             return [{"worker_id": worker_id} for worker_id in record.worker_ids.values()]
         case Revocation():

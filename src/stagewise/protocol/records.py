@@ -268,6 +268,15 @@ class Initialization(Record, frozen=True):
     stages: tuple[InitialStage, ...]
 
 
+class SnapshotAdoption(Record, frozen=True):
+    """A snapshot replaces the earlier blobs of a stage, while no step commits."""
+
+    stage_index: int
+    snapshot: BlobId
+    snapshot_version: int
+    holders: tuple[str, ...]
+
+
 class Pause(Record, frozen=True):
     """The operator paused or resumed the run."""
 
@@ -349,6 +358,7 @@ AnyRecord = (
     | Eviction
     | Assignment
     | Initialization
+    | SnapshotAdoption
     | Pause
     | Commit
     | Refusal

@@ -21,6 +21,7 @@ from stagewise.protocol.records import (
     EvictionDecision,
     Hop,
     InitialStage,
+    SnapshotAdoption,
     StageCommit,
 )
 from stagewise.protocol.status import WorkerState
@@ -160,6 +161,13 @@ class Poll(Message, frozen=True):
     """Why the run does not advance, for the volunteers. Empty while it trains."""
 
 
+class OpenRelay(Message, frozen=True):
+    """The coordinator forwards the receiver's messages on this connection to `peer_name`."""
+
+    peer_name: str
+    channel: str
+
+
 class Probe(Message, frozen=True):
     """A verifier's periodic check of its link to another verifier. The reply is `Done`."""
 
@@ -199,6 +207,8 @@ class StageReport(msgspec.Struct, frozen=True):
     """The `model.checkpoint` from which `initial` was read."""
     tokenizer_fingerprint: str = ""
     """For stage 0, that of `checkpoint`, if it has a tokenizer."""
+    adoption: SnapshotAdoption | None = None
+    """A new snapshot that both holders have just confirmed."""
 
 
 class Capacity(msgspec.Struct, frozen=True):
@@ -246,3 +256,5 @@ class VerifierReport(Message, frozen=True):
     failure: str | None = None
     """The local error with which the verifier has repeatedly failed."""
     lost_owners: list[LostOwner] = msgspec.field(default_factory=list)
+    admitted_worker_ids: list[int] = msgspec.field(default_factory=list)
+    """The connected workers, including those that have not sent `Ready`."""

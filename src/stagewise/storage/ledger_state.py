@@ -33,6 +33,7 @@ from stagewise.protocol.records import (
     Revocation,
     Rollback,
     Settings,
+    SnapshotAdoption,
     StageCommit,
     Strikes,
     Unpinning,
@@ -257,6 +258,8 @@ class LedgerState(msgspec.Struct):
                 self.placements = record.placements
             case Initialization():
                 self._apply_initialization(record)
+            case SnapshotAdoption():
+                self._apply_adoption(record)
             case Pause():
                 self.is_paused = record.is_paused
             case InvitationBinding():
@@ -314,6 +317,17 @@ class LedgerState(msgspec.Struct):
         self.holders = [stage.holders for stage in record.stages]
         self.checkpoint_fingerprint = record.stages[0].checkpoint_fingerprint
         self.checkpoint_metadata = record.stages[0].checkpoint_metadata
+
+    def _apply_adoption(self, record: SnapshotAdoption) -> None:
+        stage = self.stages[record.stage_index]
+        assert stage is not None
+        self.stages[record.stage_index] = msgspec.structs.replace(
+            stage,
+            snapshot=record.snapshot,
+            snapshot_version=record.snapshot_version,
+            updates=stage.updates[record.snapshot_version - stage.snapshot_version :],
+        )
+        self.adopted_snapshots.append(record.snapshot)
 
     def _store_worker(self, worker: WorkerIdentity) -> None:
         self.workers[worker.worker_id] = self.workers_by_key[worker.public_key] = worker

@@ -24,6 +24,7 @@ from stagewise.protocol.records import (
     Refusal,
     Rollback,
     Settings,
+    SnapshotAdoption,
     StageCommit,
     Strikes,
     Unpinning,
@@ -51,6 +52,8 @@ def validate_record(state: LedgerState, record: Record) -> None:
             raise RecordError(f"epoch {record.epoch} removes one of {state.verifiers}")
         case Initialization():
             _validate_initialization(state, record)
+        case SnapshotAdoption():
+            _validate_adoption(state, record)
         case Rollback():
             _validate_rollback(state, record)
         case Settings():
@@ -131,6 +134,17 @@ def _validate_initialization(state: LedgerState, record: Initialization) -> None
     for stage in record.stages:
         for blob_id in filter(None, (stage.snapshot, stage.checkpoint_metadata)):
             _validate_new_blob(state, blob_id)
+
+
+def _validate_adoption(state: LedgerState, record: SnapshotAdoption) -> None:
+    if not 0 <= record.stage_index < len(state.placements):
+        raise RecordError(f"stage_index {record.stage_index} does not exist")
+    stage, placement = state.stages[record.stage_index], state.placements[record.stage_index]
+    if stage is None or not stage.snapshot_version < record.snapshot_version <= stage.version:
+        raise RecordError(f"snapshot_version {record.snapshot_version} is not a stored update's")
+    if record.holders != placement.holders:
+        raise RecordError(f"holders {record.holders} are not {placement}")
+    _validate_new_blob(state, record.snapshot)
 
 
 def _validate_rollback(state: LedgerState, record: Rollback) -> None:

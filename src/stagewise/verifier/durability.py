@@ -1,8 +1,8 @@
 """The durable state of one stage: a snapshot, the updates since, and the detector state.
 
 A verifier trusts only what the ledger's hashes confirm, so an old, empty or damaged disk is a
-cache miss. Snapshots are written in the background, and a later commit adopts them. The first one
-is of the initial state, and an `Initialization` record adopts it before the first attempt.
+cache miss. Snapshots are written in the background, and a later commit adopts them, or in a
+stall a `SnapshotAdoption`. An `Initialization` adopts the first one, which is of the initial state.
 """
 
 import asyncio
@@ -20,14 +20,21 @@ from stagewise.model.huggingface import compute_checkpoint_fingerprint
 from stagewise.model.layout import StageLayout
 from stagewise.model.metadata import encode_checkpoint_metadata, read_checkpoint_metadata
 from stagewise.protocol.base import RequestError
-from stagewise.protocol.records import AttemptId, BlobId, InitialStage, Placement, StageCommit
+from stagewise.protocol.records import (
+    AttemptId,
+    BlobId,
+    InitialStage,
+    Placement,
+    SnapshotAdoption,
+    StageCommit,
+)
 from stagewise.protocol.settings import hash_config
 from stagewise.storage.blob_id import get_blob_expiry
 from stagewise.storage.blobs import BlobStore, create_blob_id
 from stagewise.storage.errors import BlobUnavailableError
 from stagewise.storage.ledger_state import LedgerState, StoredStage
 from stagewise.training.snapshot import StateBuilder, encode_snapshot
-from stagewise.training.state import StageState, StateUpdate, create_initial_state
+from stagewise.training.state import StageState, StateError, StateUpdate, create_initial_state
 from stagewise.transport.host import Host
 from stagewise.transport.peers import get_verifier_addresses
 
@@ -55,6 +62,10 @@ class StageStorage:
         self._written_snapshot: _Snapshot | None = None
         self._new_snapshot: _Snapshot | None = None
         """`_written_snapshot`, once the backup has it too."""
+        self._lifetime_attempts = SNAPSHOT_LIFETIME_ATTEMPTS
+        self._last_expiry: int | None = None
+        self.adoption: SnapshotAdoption | None = None
+        """For `_new_snapshot`, if the last `repair_copies` found it on both holders."""
         self._initial_stage: InitialStage | None = None
         self._checkpoint_fingerprint = self.tokenizer_fingerprint = ""
         self._checkpoint_metadata: bytes | None = None
@@ -70,8 +81,7 @@ class StageStorage:
             await run_blocking(builder.replay_log, await self._blobs.fetch_blob(blob_id))
         state = await run_blocking(builder.get_state)
         if not is_same_version(state, stored):
-            raise RequestError(
-                "hash_mismatch",
+            raise StateError(
                 f"the stored state rebuilds to weights {state.weights_hash}, and the ledger "
                 f"names {stored.weights_hash} for version {stored.version}",
             )
@@ -152,7 +162,7 @@ class StageStorage:
         """`get_state` returns the committed state. A retry does not write another file."""
         stage_index, snapshot = self._layout.stage_index, self._written_snapshot
         if not _is_adoptable(snapshot, ledger.stages[stage_index], ledger.attempt_count):
-            expiry = ledger.attempt_count + SNAPSHOT_LIFETIME_ATTEMPTS
+            expiry = self._last_expiry = self._choose_expiry(ledger)
             snapshot = self._written_snapshot = await self._write_snapshot(get_state, expiry)
         return snapshot
 
@@ -184,7 +194,7 @@ class StageStorage:
     async def repair_copies(self, ledger: LedgerState) -> None:
         """Give the owner and the backup every live blob of the stage that they lack."""
         stage_index = self._layout.stage_index
-        backup = ledger.placements[stage_index].backup
+        backup, self.adoption = ledger.placements[stage_index].backup, None
         try:
             await self._blobs.replicate_blobs({}, ledger.get_stage_blobs(stage_index), backup)
         except BlobUnavailableError:
@@ -197,6 +207,32 @@ class StageStorage:
                 except BlobUnavailableError as error:
                     logger.debug("stage %d cannot repair a blob: %s", stage_index, error)
                 await asyncio.sleep(0)
+        await self._confirm_new_snapshot(ledger)
+
+    async def _confirm_new_snapshot(self, ledger: LedgerState) -> None:
+        stage_index, snapshot = self._layout.stage_index, self._new_snapshot
+        if not _is_adoptable(snapshot, ledger.stages[stage_index], ledger.attempt_count):
+            return
+        placement = ledger.placements[stage_index]
+        try:
+            await self._blobs.replicate_blobs({}, [snapshot.blob_id], placement.backup)
+        except BlobUnavailableError:
+            self._new_snapshot = None
+        else:
+            self.adoption = SnapshotAdoption(
+                stage_index, snapshot.blob_id, snapshot.version, placement.holders
+            )
+
+    def _choose_expiry(self, ledger: LedgerState) -> int:
+        """Double the lifetime if the last snapshot expired before its adoption."""
+        stored, last_expiry = ledger.stages[self._layout.stage_index], self._last_expiry
+        has_expired = last_expiry is not None and last_expiry < ledger.attempt_count
+        if has_expired and stored and get_blob_expiry(stored.snapshot) != last_expiry:
+            self._lifetime_attempts *= 2
+        # After a rollback, equal content must not get the ID of a replaced snapshot.
+        used = set(map(get_blob_expiry, ledger.adopted_snapshots))
+        expiries = itertools.count(ledger.attempt_count + self._lifetime_attempts)
+        return next(expiry for expiry in expiries if expiry not in used)
 
     def _create_initial_state(self) -> StageState:
         if (checkpoint := self._layout.model.checkpoint) is None:

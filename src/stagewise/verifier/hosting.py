@@ -126,7 +126,7 @@ class HostedStage:
                 checkpoint=self._layout.model.checkpoint,
                 tokenizer_fingerprint=self._storage.tokenizer_fingerprint,
             )
-        return report
+        return msgspec.structs.replace(report, adoption=self._storage.adoption)
 
     def export_pending_strikes(self) -> dict[int, bytes]:
         return self.stage.workers.pool.export_pending_strikes() if self.stage else {}

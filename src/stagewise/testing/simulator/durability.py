@@ -6,7 +6,7 @@ import msgspec
 from blake3 import blake3
 
 from stagewise.model.layout import create_layout
-from stagewise.protocol.records import BlobId, Commit, Record, Refusal
+from stagewise.protocol.records import BlobId, Commit, Record, Refusal, Rollback, SnapshotAdoption
 from stagewise.storage.blob_id import get_blob_path
 from stagewise.testing.history.timeline import Timeline
 from stagewise.testing.simulator.cluster import Cluster
@@ -24,6 +24,7 @@ class DurabilityChecker:
         self._cluster = cluster
         self._timeline = timeline
         self._commits: list[Commit] = []
+        self._adoptions: dict[int, SnapshotAdoption] = {}
         self._encoded_records: list[bytes] = []
         self._lost_machines: tuple[Machine, ...] = ()
         self._loss_commit_count = 0
@@ -39,7 +40,11 @@ class DurabilityChecker:
     def add_record(self, record: Record) -> None:
         """Check a record at the time of its first report."""
         self._encoded_records.append(msgspec.msgpack.encode(record))
-        if isinstance(record, Commit):
+        if isinstance(record, Commit | Rollback):
+            self._adoptions.clear()
+        if isinstance(record, SnapshotAdoption):
+            self._adoptions[record.stage_index] = record
+        elif isinstance(record, Commit):
             self._commits.append(record)
             self.detector_ids = [stage.detector for stage in record.stages]
         elif isinstance(record, Refusal):
@@ -82,7 +87,7 @@ class DurabilityChecker:
     def _list_state_blobs(self, stage_index: int) -> list[BlobId]:
         if not (stages := [step.commit.stages[stage_index] for step in self._timeline.steps]):
             return []
-        stage = stages[-1]
+        stage = self._adoptions.get(stage_index) or stages[-1]
         updates = [item.update for item in stages[stage.snapshot_version :]]
         return [stage.snapshot, *filter(None, updates)]
 
