@@ -176,6 +176,8 @@ class WeightsDelta(Message, frozen=True):
     offset: int = 0
     """The bytes before this one came as `DeltaPart` requests, and `delta` holds the rest."""
     pinned_count: int = 0
+    archived_hashes: list[str] = msgspec.field(default_factory=list)
+    """Older replicas that the worker keeps in system memory, for the audits of late shares."""
 
     def get_payload_size(self) -> int:
         return len(self.delta)

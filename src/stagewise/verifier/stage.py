@@ -243,8 +243,9 @@ class Stage:
     def _start_shadow_shares(self, attempt: OpenAttempt) -> None:
         tasks = attempt.tasks
 
-        async def run_share(link: WorkerLink) -> None:
-            await ShadowShares(tasks, self._shadow_sources).run_share(link)
+        async def run_share(link: WorkerLink, attempt_id: AttemptId) -> None:
+            shares = ShadowShares(tasks.copy_for_attempt(attempt_id), self._shadow_sources)
+            await shares.run_share(link)
 
         if self._shadow_sources.work_items:
             self.workers.maintenance.begin_attempt(

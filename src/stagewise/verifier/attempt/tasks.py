@@ -1,6 +1,7 @@
 """The tasks that a verifier gives a worker, and the statistical checks of their results."""
 
 import asyncio
+import copy
 import mmap
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
@@ -102,6 +103,8 @@ class StageTasks:
             attempt.number, replica.version, replica.values
         )
         self._table_copy: asyncio.Future[None] | None = None
+        self._checksums: list[UploadChecksum] = []
+        """Gets its one item from `_copy_tables`, which may end after `copy_for_attempt`."""
         arguments = replica.values, host.random.getrandbits(63)
         if codecs.layout.parameter_count <= MAX_INLINE_COPY_PARAMETERS:
             self._copy_tables(*arguments)
@@ -120,6 +123,15 @@ class StageTasks:
         element_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
         self.inspection_batch_size = max(1, INSPECTION_BATCH_ELEMENTS // element_count)
         self.hand_off_host = select_compute_host(host, MULTIPLICATIONS_PER_VALUE * element_count)
+
+    def copy_for_attempt(self, attempt: AttemptId) -> "StageTasks":
+        """Return tasks on the same weights and baselines whose results count for `attempt`."""
+        if attempt == self.attempt:
+            return self
+        tasks = copy.copy(self)
+        tasks.attempt, tasks.blame = attempt, Blame(self.pool, attempt)
+        tasks._summed, tasks._trained = defaultdict(set), defaultdict(set)
+        return tasks
 
     def get_compression_ratio(self) -> float:
         """Return the relative size of the compressed results so far, or 1 if there were none."""
@@ -306,7 +318,7 @@ class StageTasks:
 
     def _copy_tables(self, replica: Tensor, checksum_seed: int) -> None:
         self.inspector.load_sketcher()
-        self._checksum = UploadChecksum(self.codecs, replica, checksum_seed)
+        self._checksums.append(UploadChecksum(self.codecs, replica, checksum_seed))
 
     async def _wait_for_tables(self) -> None:
         if self._table_copy is not None:
@@ -315,7 +327,7 @@ class StageTasks:
     def _evaluate_checksum(
         self, share: Sequence[WorkItem], encoded: EncodedGradient
     ) -> Flag | None:
-        return self._checksum.evaluate_upload(
+        return self._checksums[0].evaluate_upload(
             [work.input for work in share],
             [work.output for work in share],
             [work.output_gradient for work in share],

@@ -32,7 +32,7 @@ class ShadowAttempt(NamedTuple):
     id: AttemptId
     active: ActiveWorkers
     replica_hash: str
-    run_share: Callable[[WorkerLink], Awaitable[None]]
+    run_share: Callable[[WorkerLink, AttemptId], Awaitable[None]]
 
 
 class WorkerMaintenance:
@@ -159,7 +159,7 @@ class WorkerMaintenance:
             self._running_shares[link] = attempt.replica_hash
             try:
                 with link.ignore_delays(is_busy=False):
-                    await attempt.run_share(link)
+                    await attempt.run_share(link, attempt.id)
             except Exception as error:  # One worker's results must not end the whole stage.
                 context = {"message": "A shadow share failed", "exception": error}
                 asyncio.get_running_loop().call_exception_handler(context)
