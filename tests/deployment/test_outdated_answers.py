@@ -14,6 +14,7 @@ from stagewise.coordinator.status import create_run_status
 from stagewise.deployment.control import NoLeaderError, _call_coordinators, call_leader
 from stagewise.deployment.quorum_read import LedgerView, open_ledger
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.launcher.resources import reserve_addresses
 from stagewise.protocol.base import Done
 from stagewise.protocol.status import GetStatus, RunStatus, SetPaused
 from stagewise.protocol.storage import CoordinatorStatus, LedgerPosition
@@ -67,31 +68,37 @@ def test_copied_directories_are_a_lower_bound(tmp_path):
             shutil.copytree(tmp_path / name / "nodes" / name, machines.operator / "nodes" / name)
         status = machines.get_status()
         assert not status["is_current"] and "were copied" in str(status["warnings"])
-        invoke_command("backup", machines.operator, "-o", tmp_path / "first")
-        machines.start_nodes()
-        machines.wait_for_status(lambda status: status["leader_unix_time"])
-        invoke_command("init", machines.operator)
-        machines.kill_nodes()
-        arguments = ("backup", machines.operator, "-o", tmp_path / "second")
-        assert "later records" in invoke_command(*arguments, expected_status=1)
-        invoke_command(*arguments, "--allow-outdated")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing in the directory shows the later records"
-)
-def test_backup_refuses_copies_that_no_command_has_seen_become_outdated(tmp_path):
-    with Machines(tmp_path, 2) as machines:
-        machines.start_run()
-        machines.wait_for_status(lambda status: status["settings"])
-        machines.kill_nodes()
-        for name in machines.names:
-            shutil.copytree(tmp_path / name / "nodes" / name, machines.operator / "nodes" / name)
         archive = shutil.copytree(machines.operator, tmp_path / "archive")
         machines.start_nodes()
         machines.wait_for_status(lambda status: status["leader_unix_time"])
+        invoke_command("backup", machines.operator, "-o", tmp_path / "current")
+        for command in ("status", "pause", "invitations"):
+            assert "is a backup" in invoke_command(command, tmp_path / "current", expected_status=1)
+        invoke_command("init", machines.operator)
         machines.kill_nodes()
-        invoke_command("backup", archive, "-o", tmp_path / "backup", expected_status=1)
+        for directory in (machines.operator, archive):
+            for arguments in (("backup", "-o", f"{directory}-backup"), ("invitations",)):
+                assert "were copied" in invoke_command(*arguments, directory, expected_status=1)
+                invoke_command(*arguments, directory, "--allow-outdated")
+
+
+def test_coordinator_shows_that_the_running_verifiers_are_outdated(tmp_path):
+    with Machines(tmp_path, 2) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"])
+        archive = shutil.copytree(machines.operator, tmp_path / "archive")
+        machines.kill_nodes("coordinator-0", "verifier-0")
+        (tmp_path / "verifier-1").rename(tmp_path / "replaced")
+        addresses = machines.verifier_addresses[0], *reserve_addresses([], 1, machines)
+        invoke_command("init", machines.operator, "--verifier", ",".join(addresses))
+        for name in machines.names:
+            bundle = machines.operator / "bundles" / name
+            shutil.copytree(bundle, tmp_path / name, dirs_exist_ok=True)
+        machines.start_nodes()
+        machines.wait_for_status(lambda status: status["leader_unix_time"])
+        invoke_command("pause", machines.operator)
+        machines.kill_nodes("verifier-0")
+        assert "later records" in invoke_command("invitations", archive, expected_status=1)
 
 
 def test_commands_on_a_copy_of_a_local_run_do_not_reach_the_original(tmp_path):

@@ -102,3 +102,18 @@ def test_old_disks_of_one_machine_hide_no_reported_record(hosts):
         for reachable in itertools.product(*((copy, None) for copy in copies)):
             ledger = LedgerView(runner, cluster, list(filter(None, reachable)), {})
             assert ledger.describe_uncertainty() or ledger.state.length == len(RECORDS)
+
+
+@pytest.mark.parametrize(("promised_epoch", "is_certain"), [(2, True), (3, False)])
+def test_entry_that_a_silent_log_can_outrank_is_not_read_as_confirmed(promised_epoch, is_certain):
+    """verifier-2 may have epoch 2 in place of the entry, which the leader of epoch 3 copied."""
+    cluster = ClusterConfig(coordinators=("e:1", "f:1"), verifiers=("a:1", "b:1", "c:1"))
+    fields = {"promised_epoch": promised_epoch, "is_current": True}
+    copies = [
+        dataclasses.replace(create_copy(RECORDS, name, 4, 5), **fields)
+        for name in ("verifier-0", "verifier-1")
+    ]
+    with asyncio.Runner() as runner:
+        ledger = LedgerView(runner, cluster, copies, {})
+        assert ledger.state.length == 4 + is_certain
+        assert (ledger.describe_uncertainty() is None) == is_certain

@@ -1,14 +1,18 @@
 """A restored run is a new history, which keeps the bans of the lost one and cannot touch it."""
 
 import asyncio
+import json
 import shutil
 
 import pytest
 
+from stagewise.deployment.exclusions import read_exclusions
 from stagewise.deployment.quorum_read import read_current_state
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.launcher.resources import reserve_addresses
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.files import read_state
+from stagewise.storage.sqlite_log import LedgerFile
 from stagewise.transport.peers import get_node_addresses
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines, wait_until
@@ -84,6 +88,31 @@ def test_event_log_gives_the_evictions_of_known_workers(lost_run, hidden_operato
     assert "worker 2, 'newcomer', joined after the backup and was evicted" in output
 
 
+def test_ledger_that_was_set_aside_gives_its_bans(lost_run, hidden_operator, tmp_path):
+    root = lost_run[0].root
+    survivor = shutil.copytree(root / "old-coordinator/nodes/coordinator-0", tmp_path / "survivor")
+    LedgerFile(survivor).quarantine_file()
+    invoke_command("restore", root / "first/backup", tmp_path / "run", "--evictions-from", survivor)
+    assert list(read_state(tmp_path / "run/nodes/verifier-0").evictions) == [1]
+
+
+@pytest.mark.parametrize("is_identifiable", [False, True])
+def test_rotated_event_log_counts_only_if_it_is_of_the_run(
+    lost_run, hidden_operator, tmp_path, is_identifiable
+):
+    root, survivor = lost_run[0].root, tmp_path / "survivor"
+    lines = (root / "old-coordinator/logs/coordinator-0/events.jsonl").read_text().splitlines()
+    events = ("eviction", "commit") if is_identifiable else ("eviction",)
+    survivor.mkdir()
+    (survivor / "events.jsonl").write_text(
+        "\n".join(line for line in lines if json.loads(line)["event"] in events)
+    )
+    options = "--evictions-from", survivor
+    output = invoke_command("restore", root / "first/backup", tmp_path / "run", *options)
+    assert bool(read_state(tmp_path / "run/nodes/verifier-0").evictions) == is_identifiable
+    assert ("does not name its run" in output) != is_identifiable
+
+
 def test_later_backup_is_found_but_that_of_a_trial_is_not(lost_run, hidden_operator, tmp_path):
     root = lost_run[0].root
     backup = shutil.copytree(root / "first/backup", tmp_path / "backups/monday")
@@ -109,6 +138,9 @@ def test_trial_shares_no_address_or_external_name_with_the_original(lost_run, tm
     assert clusters[0].etcd_endpoints and not clusters[1].etcd_endpoints
     assert not set.intersection(*(set(get_node_addresses(item).values()) for item in clusters))
     assert trial.read_external_id() != original.read_external_id()
+    shutil.rmtree(trial.path / "nodes")
+    invoke_command("init", trial.path)
+    assert trial.get_bundle("coordinator-0").read_external_id() == trial.read_external_id()
 
 
 def test_two_restores_of_one_backup_repeat_no_id_and_start_paused(lost_run):
@@ -127,6 +159,21 @@ def test_two_restores_of_one_backup_repeat_no_id_and_start_paused(lost_run):
         state = read_current_state(RunDirectory(machines.operator))
         assert state.eligible_worker_ids == [{0}] and not state.worker_records
     assert len(epochs) == len(worker_ids) == 3
+
+
+def test_bans_need_no_reachable_verifier_and_no_intact_earlier_file(tmp_path):
+    with Machines(tmp_path, 1) as machines:
+        machines.start_run()
+        worker_id = start_worker(machines, "worker", machines.create_invitation())
+        operator = RunDirectory(machines.operator)
+        addresses = machines.verifier_addresses[0], *reserve_addresses([], 1, machines)
+        operator.run_file.write_text(operator.run_file.read_text().replace(*addresses))
+        operator.exclusions_directory.mkdir()
+        (damaged_path := operator.exclusions_directory / "damaged.json").touch()
+        invoke_command("evict", worker_id, operator.path)
+        (path,) = set(operator.exclusions_directory.iterdir()) - {damaged_path}
+        assert len(read_exclusions(path).invitations) == 1
+        invoke_command("resume", operator.path)
 
 
 def test_backup_outlasts_its_first_connections(tmp_path, monkeypatch):

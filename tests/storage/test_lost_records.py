@@ -142,7 +142,6 @@ async def test_standby_with_later_records_is_asked_even_if_no_mirror_is_empty():
     await cluster.check_convergence()
 
 
-@pytest.mark.xfail(strict=True, reason="a receipt of the abandoned branch also proves a loss")
 @use_virtual_time
 async def test_latest_disks_repair_a_run_after_an_outdated_leader_issued_a_receipt():
     cluster, _, latest_disk = await lose_both_holders()

@@ -5,12 +5,13 @@ from itertools import pairwise
 import msgspec
 import pytest
 
-from stagewise.config import RunConfig
+from stagewise.config import RunConfig, TrainingConfig
 from stagewise.protocol.records import Enrolment, Rollback, Settings
 from stagewise.protocol.settings import REVISION_KEY, get_shared_settings, hash_config
 from stagewise.storage.checkpoints import select_retained_versions
 from stagewise.storage.errors import RecordError
 from stagewise.storage.ledger_state import LedgerState
+from stagewise.storage.settings import identify_settings, select_latest_config
 from tests.storage.records import (
     GENESIS,
     create_commit,
@@ -78,3 +79,9 @@ def test_rollback_restores_the_cursor_and_keeps_workers():
     for step_count in (1, 2, 4):
         with pytest.raises(RecordError, match="retained"):
             state.apply(Rollback(step_count, 0.0))
+
+
+def test_run_file_applies_to_a_restored_ledger_from_before_its_history():
+    history = tuple(identify_settings(VALUES | {REVISION_KEY: revision}) for revision in (2, 3))
+    config = RunConfig(training=TrainingConfig(settings_revision=3, settings_history=history))
+    assert select_latest_config(VALUES | {REVISION_KEY: 1}, config) == config

@@ -7,8 +7,8 @@ from itertools import groupby
 import click
 
 from stagewise.cli.formatting import escape_text
-from stagewise.cli.options import pass_run_directory
-from stagewise.deployment.quorum_read import open_ledger
+from stagewise.cli.options import outdated_option, pass_run_directory
+from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.eviction_text import describe_eviction
 from stagewise.protocol.records import Commit
@@ -18,11 +18,14 @@ from stagewise.storage.checkpoints import summarize_steps
 @click.command("contributions")
 @click.argument("worker_id", type=int)
 @click.option("--json", "is_json", is_flag=True, help="Print one JSON object.")
+@outdated_option
 @pass_run_directory
-def command(run_directory: RunDirectory, worker_id: int, is_json: bool) -> None:
+def command(
+    run_directory: RunDirectory, worker_id: int, is_json: bool, allows_outdated: bool
+) -> None:
     """List the committed steps that a worker contributed to. `status` lists the worker IDs."""
     with open_ledger(run_directory) as ledger:
-        state = ledger.get_current_state()
+        state = ledger.get_current_state(OUTDATED_ALTERNATIVE, allows_outdated)
         if worker_id not in state.workers:
             raise click.ClickException(f"worker {worker_id} is not enrolled in this run")
         stage_index = state.workers[worker_id].stage_index

@@ -3,9 +3,8 @@
 import click
 
 from stagewise.cli.options import pass_run_directory
-from stagewise.deployment.control import call_leader
+from stagewise.deployment.control import call_leader, request_leader_state
 from stagewise.deployment.exclusions import store_exclusions
-from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.base import Done
 from stagewise.protocol.status import EvictWorker
@@ -27,8 +26,11 @@ def command(run_directory: RunDirectory, worker_id: int, reason: str) -> None:
     """
     call_leader(run_directory, EvictWorker(worker_id, reason), Done)
     click.echo(f"Worker {worker_id} is evicted.")
-    with open_ledger(run_directory) as ledger:
-        store_exclusions(run_directory, ledger.state)
-        worker = ledger.state.workers.get(worker_id)
-    if worker is not None:
-        click.echo(f"Its name is {worker.name!r}, and its invitation {worker.invitation_id}.")
+    state = request_leader_state(run_directory)
+    if worker_id not in state.evictions:
+        raise click.ClickException(
+            "a replaced leader answered. Repeat the command to store the ban."
+        )
+    store_exclusions(run_directory, state)
+    worker = state.workers[worker_id]
+    click.echo(f"Its name is {worker.name!r}, and its invitation {worker.invitation_id}.")

@@ -11,7 +11,12 @@ from rich.filesize import decimal as format_bytes
 from rich.table import Table
 
 from stagewise.cli.formatting import create_console
-from stagewise.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, override_option
+from stagewise.cli.options import (
+    EXISTING_DIRECTORY,
+    EXISTING_FILE,
+    outdated_option,
+    override_option,
+)
 from stagewise.config import RunConfig
 from stagewise.deployment.checkpoint_metadata import (
     find_checkpoint_metadata,
@@ -79,6 +84,7 @@ Next:
     type=click.IntRange(min=1),
     help="A step count that --from-run retains. Default: its last committed step.",
 )
+@outdated_option
 def command(
     directory_argument: Path | None,
     directory_option: Path | None,
@@ -87,6 +93,7 @@ def command(
     overrides: tuple[str, ...],
     from_run: Path | None,
     from_step: int | None,
+    allows_outdated: bool,
     added_verifiers: tuple[str, ...],
     **hosts: tuple[str, ...],
 ) -> None:
@@ -108,7 +115,9 @@ def command(
     base = _read_base_config(run_directory)
     is_started = has_started(run_directory)
     if from_run:
-        base, required = _export_initial_weights(RunDirectory(from_run), from_step, run_directory)
+        base, required = _export_initial_weights(
+            RunDirectory(from_run), from_step, run_directory, allows_outdated
+        )
         overrides = (*required, *overrides)
         if run_directory.run_file.exists():
             base = load_config(run_directory.run_file, overrides=required, base=base)
@@ -203,7 +212,7 @@ def _complete_addresses(arguments: Sequence[str], first_port: int) -> list[str]:
 
 
 def _export_initial_weights(
-    source: RunDirectory, step: int | None, run_directory: RunDirectory
+    source: RunDirectory, step: int | None, run_directory: RunDirectory, allows_outdated: bool
 ) -> tuple[RunConfig, list[str]]:
     """Return the settings of `source` for the export, and the overrides that outrank a run file."""
     from stagewise.deployment.committed_model import open_committed_model
@@ -219,9 +228,9 @@ def _export_initial_weights(
             shutil.rmtree(checkpoint, ignore_errors=True)
 
     click.get_current_context().call_on_close(remove_unused_export)
-    with open_committed_model(source, step) as model:
+    with open_committed_model(source, step, allows_outdated) as model:
         model.export(checkpoint)
-    config = read_current_state(source).resolve_config(source.read_config())
+    config = read_current_state(source, allows_outdated).resolve_config(source.read_config())
     config = replace_history(restore_quorum(source, config), ())
     # With the same seed, the new run would repeat the samples of the first steps.
     overrides = [

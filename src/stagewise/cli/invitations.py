@@ -4,10 +4,10 @@ import click
 import msgspec
 
 from stagewise.cli.formatting import escape_text
-from stagewise.cli.options import pass_run_directory
+from stagewise.cli.options import outdated_option, pass_run_directory
 from stagewise.deployment.control import detect_start
 from stagewise.deployment.invitations import InvitationStatus, list_invitations
-from stagewise.deployment.quorum_read import open_ledger
+from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.eviction_text import format_time
 
@@ -16,15 +16,17 @@ ROW_FORMAT = "{:<24}  {:<7}  {:>6}  {:<23}  {:>5}  {}"
 
 @click.command("invitations")
 @click.option("--json", "is_json", is_flag=True, help="Print one JSON array.")
+@outdated_option
 @pass_run_directory
-def command(run_directory: RunDirectory, is_json: bool) -> None:
+def command(run_directory: RunDirectory, is_json: bool, allows_outdated: bool) -> None:
     """List the invitations that DIR created, and all used or revoked ones.
 
     `line` is an invitation's line in the output of `stagewise invite`.
     """
     with open_ledger(run_directory) as ledger:
-        state = ledger.get_current_state() if detect_start(run_directory) else ledger.state
-    statuses = list_invitations(run_directory, state)
+        if detect_start(run_directory):
+            ledger.get_current_state(OUTDATED_ALTERNATIVE, allows_outdated)
+    statuses = list_invitations(run_directory, ledger.state)
     if is_json:
         click.echo(msgspec.json.encode(statuses))
         return

@@ -41,7 +41,7 @@ from stagewise.protocol.status import (
     StartRun,
     VerifiersAdded,
 )
-from stagewise.protocol.storage import GetCoordinatorStatus
+from stagewise.protocol.storage import GetCoordinatorStatus, GetLedgerState
 from stagewise.storage.election import RecordsLostError
 from stagewise.storage.errors import LeadershipLostError, RecordError, StorageError
 from stagewise.storage.ledger import Ledger
@@ -184,6 +184,8 @@ class Coordinator:
             return self._start_run(message.run_id)
         if self._leader is None:
             raise RequestError("not_leader", f"{self._name} does not lead the run")
+        if isinstance(message, GetLedgerState):
+            return self._ledger.handle_request(message)
         if isinstance(message, SetPaused):
             return self._append_record(Pause(message.is_paused))
         if isinstance(message, ChangeSettings):

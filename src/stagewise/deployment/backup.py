@@ -32,7 +32,12 @@ from stagewise.deployment.exclusions import list_missing_evictions, split_invita
 from stagewise.deployment.provisioning import update_run_files
 from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
 from stagewise.deployment.rendering import update_run_file
-from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, OPERATOR_NAME, RunDirectory
+from stagewise.deployment.run_directory import (
+    FIRST_COORDINATOR_NAME,
+    MANIFEST_FILE_NAME,
+    OPERATOR_NAME,
+    RunDirectory,
+)
 from stagewise.deployment.survivors import SurvivingExclusions
 from stagewise.files import (
     create_directory,
@@ -53,7 +58,6 @@ from stagewise.storage.settings import select_latest_config
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
 from stagewise.transport.peers import extend_cluster, get_node_addresses, parse_address
 
-MANIFEST_FILE_NAME = "backup.json"
 COPY_ATTEMPT_COUNT = 5
 COPY_RETRY_SECONDS = 2.0
 

@@ -8,7 +8,6 @@ from typing import cast
 import msgspec
 
 from stagewise.config import RunConfig
-from stagewise.deployment.copied_nodes import record_position
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.deployment.stored_status import read_stored_status
@@ -23,6 +22,8 @@ from stagewise.protocol.status import (
     Stall,
     StartRun,
 )
+from stagewise.protocol.storage import EncodedLedgerState, GetLedgerState
+from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.connection import Reply
 from stagewise.transport.peers import Peers, get_coordinator_addresses
 from stagewise.transport.system import create_host
@@ -57,6 +58,7 @@ def call_leader(
     config: RunConfig | None = None,
 ) -> Reply:
     """Send `request` to all coordinators at once, and return the reply of the one that leads."""
+    run_directory.refuse_backup()
     cluster = (config or run_directory.read_config()).cluster
     host = create_host(run_directory.path, run_directory.load_credentials(OPERATOR_NAME))
     names = list(get_coordinator_addresses(cluster))
@@ -72,11 +74,16 @@ def call_leader(
     has_epoch = not isinstance(request, StartRun)
     if isinstance(reply, RunStatus):
         has_epoch = reply.epoch > 0
-        record_position(run_directory, reply.epoch, reply.ledger_length)
     if has_epoch and run_directory.new_run_marker.exists():
         with contextlib.suppress(OSError):  # The directory may be a read-only archive.
             run_directory.mark_started()
     return reply
+
+
+def request_leader_state(run_directory: RunDirectory) -> LedgerState:
+    """Return a state that has every record that the leader has confirmed. It needs no verifier."""
+    reply = call_leader(run_directory, GetLedgerState(), EncodedLedgerState)
+    return msgspec.msgpack.decode(reply.data, type=LedgerState)
 
 
 def request_change(run_directory: RunDirectory, request: Message, reply_type: type[Reply]) -> Reply:
@@ -190,7 +197,7 @@ async def _call_coordinators(
         await asyncio.sleep(0.005)
     if uncertain_statuses:
         return cast(Reply, max(uncertain_statuses, key=_rank_status))
-    advice = "" if isinstance(request, GetStatus | StartRun) else UNKNOWN_OUTCOME
+    advice = "" if isinstance(request, GetStatus | GetLedgerState | StartRun) else UNKNOWN_OUTCOME
     raise NoLeaderError(causes, len(unreachable_names) == len(names), advice)
 
 

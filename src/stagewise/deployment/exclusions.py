@@ -9,9 +9,8 @@ from typing import Literal
 
 import msgspec
 
-from stagewise.deployment.control import call_leader
+from stagewise.deployment.control import call_leader, request_leader_state
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
 from stagewise.protocol.base import Done
@@ -70,7 +69,7 @@ def read_exclusions(path: Path) -> Exclusions:
 
 def store_exclusions(run_directory: RunDirectory, state: LedgerState) -> None:
     """Add the bans of `state` to the operator's directory."""
-    exclusions, stored = get_exclusions(state), _read_stored_invitations(run_directory)
+    exclusions, (stored, _) = get_exclusions(state), _read_stored_invitations(run_directory)
     if added := {key: item for key, item in exclusions.invitations.items() if key not in stored}:
         path = run_directory.exclusions_directory / f"{secrets.token_hex(12)}.json"
         write_json(path, msgspec.structs.replace(exclusions, invitations=added))
@@ -78,22 +77,35 @@ def store_exclusions(run_directory: RunDirectory, state: LedgerState) -> None:
 
 def repeat_exclusions(run_directory: RunDirectory) -> tuple[int, int]:
     """Apply the stored bans that a restored run lacks. Return (evictions, revocations)."""
-    if not (invitations := _read_stored_invitations(run_directory)):
+    invitations, errors = _read_stored_invitations(run_directory)
+    if (
+        not (invitations or errors)
+        or not (state := request_leader_state(run_directory)).is_restored
+    ):
         return 0, 0
-    with open_ledger(run_directory) as ledger:
-        if ledger.state.length and not ledger.state.is_restored:
-            return 0, 0
-        unused_ids = sorted(invitations.keys() - ledger.state.used_invitation_ids)
+    if errors:
+        raise DeploymentError(
+            f"{'; '.join(errors)}. The restored run may lack its evictions and revocations. "
+            "Repeat those, delete the file, and resume again."
+        )
+    unused_ids = sorted(invitations.keys() - state.used_invitation_ids)
     for invitation_ids in split_invitation_ids(unused_ids):
         call_leader(run_directory, RevokeInvitations(invitation_ids), Done)
     # Read after the revocations, so that no worker joins unnoticed in between.
-    with open_ledger(run_directory) as ledger:
-        decisions = list_missing_evictions(ledger.get_current_state(), invitations)
+    decisions = list_missing_evictions(request_leader_state(run_directory), invitations)
     for decision in decisions:
         call_leader(run_directory, EvictWorker(decision.worker_id, decision.evidence.detail), Done)
     return len(decisions), len(unused_ids)
 
 
-def _read_stored_invitations(run_directory: RunDirectory) -> dict[str, Evidence | None]:
-    paths = sorted(run_directory.exclusions_directory.glob("*.json"))
-    return {key: item for path in paths for key, item in read_exclusions(path).invitations.items()}
+def _read_stored_invitations(
+    run_directory: RunDirectory,
+) -> tuple[dict[str, Evidence | None], list[str]]:
+    """Return the bans of the intact files, and an error for each other one."""
+    invitations, errors = {}, []
+    for path in sorted(run_directory.exclusions_directory.glob("*.json")):
+        try:
+            invitations.update(read_exclusions(path).invitations)
+        except DeploymentError as error:
+            errors.append(str(error))
+    return invitations, errors

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import msgspec
 
-from stagewise.deployment.copied_nodes import list_copied_nodes
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.storage import (
@@ -23,15 +22,16 @@ from stagewise.protocol.storage import (
     ReadEntries,
 )
 from stagewise.protocol.topology import NodeLocation
-from stagewise.storage.entry import Entry, parse_entries
+from stagewise.storage.entry import Entry, decode_checked, parse_entries
 from stagewise.storage.errors import LogDamagedError
 from stagewise.storage.files import iterate_entries, read_state
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import MAX_BATCH_COUNT
+from stagewise.storage.mirror import PROMISE_KEY, Promise
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
 from stagewise.storage.witnesses import COLOCATED_KEY, decode_colocated
 from stagewise.transport.connection import MIN_BYTES_PER_TICK, Reply
-from stagewise.transport.peers import Peers
+from stagewise.transport.peers import Peers, get_coordinator_addresses
 
 REPLY_TIMEOUT_SECONDS = 5.0
 TRANSFER_TIMEOUT_SECONDS = 30.0
@@ -61,6 +61,8 @@ class LedgerCopy:
     """Of a running verifier. See `MirrorStatus`."""
     is_copied: bool = False
     """The files are not the node's own, so the node may have continued since they were copied."""
+    promised_epoch: int = 0
+    has_live_leader: bool = False
 
     def get_position(self) -> tuple[int, int]:
         """Return (last epoch, length), by which an election ranks logs."""
@@ -83,7 +85,7 @@ async def collect_copies(
 
     if not run_directory.is_stopped_local_run():
         await asyncio.gather(*map(request_copy, verifier_names))
-    copied_names = list_copied_nodes(run_directory)
+    copied_names = run_directory.list_copied_nodes()
     for role in ("verifier", "coordinator"):
         for directory in run_directory.list_node_directories(role):
             if directory.name not in copies and (directory / LEDGER_FILE_NAME).exists():
@@ -108,9 +110,21 @@ async def request_leader_status(peers: Peers, copies: list[LedgerCopy]) -> Coord
     if not any(copy.is_running and copy.tail for copy in copies):
         return None
     name = max(copies, key=lambda copy: copy.state.length).state.leader
+    return await _request_coordinator_status(peers, name or "")
+
+
+async def request_confirmed_position(peers: Peers) -> tuple[int, int]:
+    """Return the highest (epoch, length) that a reachable coordinator has confirmed."""
+    names = get_coordinator_addresses(peers.cluster)
+    statuses = await asyncio.gather(*(_request_coordinator_status(peers, name) for name in names))
+    positions = ((item.confirmed_epoch, item.confirmed_length) for item in statuses if item)
+    return max(positions, default=(0, 0))
+
+
+async def _request_coordinator_status(peers: Peers, name: str) -> CoordinatorStatus | None:
     try:
         async with asyncio.timeout(LEADER_TIMEOUT_SECONDS):
-            return await peers.call(name or "", GetCoordinatorStatus(), CoordinatorStatus)
+            return await peers.call(name, GetCoordinatorStatus(), CoordinatorStatus)
     except (OSError, RequestError):
         return None
 
@@ -163,6 +177,8 @@ async def _download_summary(peers: Peers, name: str) -> LedgerCopy:
         is_current=status.is_current,
         location=status.location,
         receipts=_select_stable_receipts(status),
+        promised_epoch=status.promised_epoch,
+        has_live_leader=status.is_current and status.live_leader is not None,
     )
 
 
@@ -190,6 +206,14 @@ def _read_copy(directory: Path, is_copied: bool) -> LedgerCopy:
     with closing(LedgerFile(directory, is_read_only=True)) as file:
         tail = list(iterate_entries(file, state.length, file.get_length()))
         colocated = decode_colocated(file.read_metadata(COLOCATED_KEY))
+        data = file.read_metadata(PROMISE_KEY)
+    promise = decode_checked(data, Promise, "the epoch promise") if data else Promise()
     return LedgerCopy(
-        directory.name, state, tail, read_batch, colocated_verifiers=colocated, is_copied=is_copied
+        directory.name,
+        state,
+        tail,
+        read_batch,
+        colocated_verifiers=colocated,
+        is_copied=is_copied,
+        promised_epoch=promise.epoch,
     )

@@ -22,6 +22,8 @@ def provision_bundles(run_directory: RunDirectory, config: RunConfig) -> Credent
     for name in get_node_addresses(config.cluster):
         bundle = run_directory.get_bundle(name)
         _write_run_file(bundle, config)
+        if copy_id := run_directory.read_copy_id():
+            replace_file(bundle.copy_id_file, copy_id.encode())
         operator.issue_credentials(name).save(bundle.get_credentials_directory(name))
         if name in get_coordinator_addresses(config.cluster):
             operator.save(bundle.get_credentials_directory(OPERATOR_NAME))

@@ -16,9 +16,13 @@ from contextlib import contextmanager
 from itertools import pairwise
 
 from stagewise.config import ClusterConfig
-from stagewise.deployment.copied_nodes import read_latest_position, record_position
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.ledger_copies import LedgerCopy, collect_copies, request_leader_status
+from stagewise.deployment.ledger_copies import (
+    LedgerCopy,
+    collect_copies,
+    request_confirmed_position,
+    request_leader_status,
+)
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.storage import CoordinatorStatus, LedgerPosition
 from stagewise.storage.entry import Entry, parse_entries
@@ -49,7 +53,7 @@ class LedgerView:
         leader: CoordinatorStatus | None = None,
         min_position: tuple[int, int] = (0, 0),
     ) -> None:
-        """`min_position` is an (epoch, length) that an earlier command has seen confirmed."""
+        """`min_position` is an (epoch, length) that a coordinator has confirmed."""
         self._leader = leader
         self._min_position = min_position
         self._runner = runner
@@ -76,7 +80,7 @@ class LedgerView:
         if self.conflict or (
             self.is_tail_decided and self._include_holder(self._copies) and not is_outdated
         ):
-            return self.conflict
+            return self.conflict or self._describe_copied_sources()
         names = ", ".join(sorted(copy.name for copy in self._copies if copy.state.length))
         finding = (
             f"the ledger on {names} has {self.state.committed_step_count:,} committed steps, but "
@@ -91,8 +95,8 @@ class LedgerView:
         causes = "; ".join(f"{name}: {cause}" for name, cause in self._errors.items())
         return f"the last committed step is unknown: {finding}" + (causes and f" ({causes})")
 
-    def describe_copied_sources(self) -> str | None:
-        """Return a warning if `state` is the latest only as of the copying of node directories."""
+    def _describe_copied_sources(self) -> str | None:
+        """Nothing in a copy of a node's directory shows whether the run has continued since."""
         if self._include_holder([copy for copy in self._copies if not copy.is_copied]):
             return None
         names = ", ".join(sorted(copy.name for copy in self._copies if copy.is_copied))
@@ -113,10 +117,12 @@ class LedgerView:
         uncertainty = self.describe_uncertainty()
         if uncertainty is not None and not (allows_outdated and self.state.length):
             remedy = "Start the verifiers, or copy their nodes/ directories into the run directory."
+            if any(copy.is_copied for copy in self._copies):
+                remedy = "Start the verifiers."
             alternative = alternative if self.state.length else ""
             raise DeploymentError(f"{uncertainty}. {remedy} {alternative}".rstrip())
-        if (warning := uncertainty or self.describe_copied_sources()) is not None:
-            logger.warning("Warning: %s.", warning)
+        if uncertainty is not None:
+            logger.warning("Warning: %s.", uncertainty)
         return self.state
 
     def iterate_entries(self) -> Iterator[Entry]:
@@ -137,12 +143,11 @@ class LedgerView:
         return entries
 
     def _is_outdated(self) -> bool:
-        """Return whether a worker or an earlier command has seen records after `state`."""
+        """Return whether a worker or a coordinator has seen records after `state`."""
         state = self.state
         receipts = (receipt for copy in self._copies for receipt in copy.receipts)
         return any(map(self._lacks_position, receipts)) or (
-            (state.epoch, state.length) < self._min_position
-            and self.describe_copied_sources() is not None
+            (state.epoch, state.length) < self._min_position and not state.needs_unused_epoch
         )
 
     def _lacks_position(self, position: LedgerPosition) -> bool:
@@ -172,17 +177,32 @@ class LedgerView:
         tail = max(self._copies, key=LedgerCopy.get_position).tail if self._copies else []
         # A leader appends an entry only after it has confirmed its previous one.
         inferred_length = max((b.index for a, b in pairwise(tail) if a.epoch == b.epoch), default=0)
+        decided_length = max([inferred_length, *(e.index + 1 for e in tail if self._is_final(e))])
         for entry in tail:
             if entry.previous_hash != self.state.head_hash:
                 continue
             if self._is_awaited_by_leader(entry):
                 return True
-            holders = {copy.name for copy in self._copies if entry in copy.tail}
-            if entry.index >= inferred_length and not self._quorum.can_confirm(holders):
-                return self._is_unreported(entry, holders)
+            if entry.index >= decided_length:
+                return self._is_unreported(entry)
             self.state.apply(entry.decode_record(), entry.hash)
             self._confirmed_tail.append(entry)
         return True
+
+    def _is_final(self, entry: Entry) -> bool:
+        """Return whether a quorum holds `entry`, and every later leader must adopt it.
+
+        A mirror with a later promise may have got it from a later leader. If there is an epoch in
+        between, a silent node can have a log that outranks it.
+        """
+        names = {copy.name for copy in self._copies}
+        has_all_logs = names >= self._coordinator_names.union(self._quorum.names)
+        holders = {
+            copy.name
+            for copy in self._copies
+            if entry in copy.tail and (has_all_logs or copy.promised_epoch <= entry.epoch + 1)
+        }
+        return self._quorum.can_confirm(holders)
 
     def _is_awaited_by_leader(self, entry: Entry) -> bool:
         """A quorum can hold the last entry while its leader still waits for etcd or its disk."""
@@ -195,12 +215,12 @@ class LedgerView:
             and all(copy.get_position() <= position for copy in self._copies)
         )
 
-    def _is_unreported(self, entry: Entry, holders: set[str]) -> bool:
+    def _is_unreported(self, entry: Entry) -> bool:
         """A coordinator stores a confirmation before it reports it, and none has this one."""
         witnesses = [
             copy
             for copy in self._copies
-            if copy.name in self._coordinator_names or copy.name not in holders
+            if copy.name in self._coordinator_names or entry not in copy.tail
         ]
         return self._include_holder(witnesses)
 
@@ -236,15 +256,16 @@ class LedgerView:
         )
 
 
-def read_current_state(run_directory: RunDirectory) -> LedgerState:
+def read_current_state(run_directory: RunDirectory, allows_outdated: bool = False) -> LedgerState:
     with open_ledger(run_directory) as ledger:
-        return ledger.get_current_state()
+        return ledger.get_current_state(allows_outdated=allows_outdated)
 
 
 @contextmanager
 def open_ledger(run_directory: RunDirectory) -> Iterator[LedgerView]:
     """Read the running verifiers, and the files in `run_directory` of all other nodes."""
-    cluster = run_directory.read_config().cluster
+    run_directory.refuse_backup()
+    cluster, min_position = run_directory.read_config().cluster, None
     peers = Peers(create_host(run_directory.path, run_directory.load_any_credentials()), cluster)
 
     async def close_peers() -> None:
@@ -257,15 +278,18 @@ def open_ledger(run_directory: RunDirectory) -> Iterator[LedgerView]:
                 names = Quorum(peers.cluster).names
                 copies, errors = runner.run(collect_copies(run_directory, peers, names))
                 leader = runner.run(request_leader_status(peers, copies))
-                min_position = read_latest_position(run_directory)
-                ledger = LedgerView(runner, cluster, copies, errors, leader, min_position)
+                ledger = LedgerView(runner, cluster, copies, errors, leader, min_position or (0, 0))
+                # A running verifier without a leader may have been replaced, or have an old disk.
+                is_leaderless = not any(copy.has_live_leader for copy in copies)
+                if min_position is None and ledger.running_names and is_leaderless:
+                    min_position = runner.run(request_confirmed_position(peers))
+                    if min_position > (ledger.state.epoch, ledger.state.length):
+                        continue
                 if len(ledger.state.verifiers) > len(names):
                     peers.add_verifiers(ledger.state.verifiers)
                 elif ledger.is_tail_decided or not ledger.running_names:
                     break
                 runner.run(asyncio.sleep(RETRY_SECONDS))
-            if ledger.running_names and ledger.conflict is None:
-                record_position(run_directory, ledger.state.epoch, ledger.state.length)
             yield ledger
         finally:
             runner.run(close_peers())

@@ -26,6 +26,7 @@ from stagewise.transport.identity import Credentials, CredentialsError
 
 OPERATOR_NAME = "operator"
 FIRST_COORDINATOR_NAME = "coordinator-0"
+MANIFEST_FILE_NAME = "backup.json"
 
 
 def format_external_id(run_id: str, copy_id: str) -> str:
@@ -72,6 +73,11 @@ class RunDirectory:
         return self.path / "copy-id"
 
     @property
+    def manifest_file(self) -> Path:
+        """Present in a backup."""
+        return self.path / MANIFEST_FILE_NAME
+
+    @property
     def bundles_directory(self) -> Path:
         return self.path / "bundles"
 
@@ -101,6 +107,19 @@ class RunDirectory:
 
     def list_credential_names(self) -> list[str]:
         return sorted(directory.name for directory in self.path.glob("credentials/*"))
+
+    def list_copied_nodes(self) -> list[str]:
+        """Return the nodes that have a ledger in this directory, and cannot run from it."""
+        names = {path.parent.name for path in self.path.glob(f"nodes/*/{LEDGER_FILE_NAME}")}
+        return sorted(names.difference(self.list_credential_names()))
+
+    def refuse_backup(self) -> None:
+        """A backup has the run's addresses and secret, so a command on it would act on the run."""
+        if self.manifest_file.exists() and not self.bundles_directory.exists():
+            raise DeploymentError(
+                f"{self.path} is a backup. To use its step, run `stagewise restore` with it and a "
+                "new directory."
+            )
 
     def load_credentials(self, name: str) -> Credentials:
         try:

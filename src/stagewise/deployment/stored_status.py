@@ -40,7 +40,7 @@ def read_stored_status(run_directory: RunDirectory) -> RunStatus:
     config = run_directory.read_config()
     with open_ledger(run_directory) as ledger:
         state = ledger.state
-        uncertainty = ledger.describe_uncertainty() or ledger.describe_copied_sources()
+        uncertainty = ledger.describe_uncertainty()
     config = select_latest_config(state.settings, config)
     if state.length == 0:
         state.apply(Genesis(run_directory.load_any_credentials().run_id, config.model))

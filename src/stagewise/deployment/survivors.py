@@ -12,6 +12,7 @@ import msgspec
 from stagewise.config import ClusterConfig
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.exclusions import Exclusions, get_exclusions, read_exclusions
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Evidence
 from stagewise.storage.entry import Entry, parse_entries
 from stagewise.storage.errors import StorageError
@@ -19,7 +20,7 @@ from stagewise.storage.etcd_log import open_shared_log
 from stagewise.storage.files import iterate_entries, read_checkpoint
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import MAX_BATCH_COUNT, Log
-from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
+from stagewise.storage.sqlite_log import DAMAGED_FILE_NAME, LEDGER_FILE_NAME, LedgerFile
 
 
 class SurvivingExclusions:
@@ -59,7 +60,8 @@ class SurvivingExclusions:
         Unless `accepts_copies`, those of a trial in another directory are ignored.
         """
         files = list(_iterate_files(directory))
-        found = [self._read_ledger(path) for path in files if path.name == LEDGER_FILE_NAME]
+        ledger_names = LEDGER_FILE_NAME, DAMAGED_FILE_NAME
+        found = [self._read_ledger(path) for path in files if path.name in ledger_names]
         for path in (path for path in files if path.match("exclusions/*.json")):
             with self._report_error(path):
                 found.append(read_exclusions(path))
@@ -99,7 +101,7 @@ class SurvivingExclusions:
     def _read_ledger(self, path: Path) -> Exclusions:
         """Entries beyond the confirmed length count, because a node learns that length late."""
         state = LedgerState()
-        with contextlib.closing(LedgerFile(path.parent, is_read_only=True)) as file:
+        with contextlib.closing(LedgerFile(path.parent, True, path.name)) as file:
             with contextlib.suppress(OSError, StorageError):
                 state = read_checkpoint(file)
             with self._report_error(path):
@@ -108,13 +110,20 @@ class SurvivingExclusions:
 
     def _read_event_logs(self, directory: Path) -> Exclusions:
         """Events omit invitations, so they identify only the workers that the backup has."""
-        run_id, copy_id = self._state.run_id, self._state.copy_id
+        run_id, copy_id = self._identify_first_events(directory)
         names = {worker.worker_id: worker.name for worker in self._state.workers.values()}
         invitations: dict[str, Evidence | None] = {}
         for event in _iterate_events(directory):
             match event:
-                case {"event": "genesis", "run_id": run_id} if run_id != self._state.run_id:
-                    break
+                case {"event": "genesis"}:
+                    run_id = event.get("run_id")
+                case {"event": "eviction", "worker_id": worker_id} if run_id is None:
+                    self._errors.append(
+                        f"{directory} has the eviction of worker {worker_id}, and does not name "
+                        "its run. If it is of this one, repeat the eviction."
+                    )
+                case _ if run_id != self._state.run_id:
+                    pass
                 case {"event": "restore"}:
                     copy_id = event.get("copy_id", "")
                 case {"event": "enrolment", "worker_id": worker_id, "name": name}:
@@ -125,7 +134,21 @@ class SurvivingExclusions:
                         invitations[worker.invitation_id] = msgspec.convert(evidence, Evidence)
                     else:
                         self._unknown_workers[worker_id] = names.get(worker_id, "")
-        return Exclusions(run_id, copy_id, invitations)
+        return Exclusions(self._state.run_id, copy_id, invitations)
+
+    def _identify_first_events(self, directory: Path) -> tuple[str | None, str]:
+        """Return the run ID, if it is known, and the copy ID. Rotation deletes their events."""
+        commit_times = {step.unix_time for step in self._state.recent_steps}
+        run_id = None
+        for event in _iterate_events(directory):
+            if event.get("event") == "genesis":  # Any earlier events are of an earlier run.
+                return "", self._state.copy_id
+            if event.get("event") == "commit" and event.get("unix_time") in commit_times:
+                run_id = self._state.run_id
+        with contextlib.suppress(DeploymentError):
+            owner = RunDirectory(directory.absolute().parent.parent)
+            return owner.load_any_credentials().run_id, owner.read_copy_id()
+        return run_id, self._state.copy_id
 
     @contextlib.contextmanager
     def _report_error(self, source: Path | str) -> Iterator[None]:

@@ -13,6 +13,7 @@ import asyncio
 import logging
 from collections.abc import Callable, Sequence
 
+import msgspec
 from msgspec.structs import replace
 
 from stagewise.config import RunConfig
@@ -20,7 +21,7 @@ from stagewise.data.errors import DataError
 from stagewise.data.version import check_data_version
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.records import AnyRecord, DataVersion, Epoch, Genesis, Record
-from stagewise.protocol.storage import GetCoordinatorStatus
+from stagewise.protocol.storage import EncodedLedgerState, GetCoordinatorStatus, GetLedgerState
 from stagewise.protocol.topology import NodeLocation, Topology
 from stagewise.storage.chain import Chain
 from stagewise.storage.election import (
@@ -114,12 +115,14 @@ class Ledger:
         return self._replicator.list_conflicts() if self._replicator else ()
 
     async def handle_request(self, message: Message) -> Message:
-        """Return the reply to another coordinator's `message`, or raise `RequestError`."""
+        """Return the reply to a coordinator's or a command's `message`, or raise `RequestError`."""
         if isinstance(message, GetCoordinatorStatus):
             delay = self._log.describe_delay(
                 HUNG_DISK_FACTOR * self._config.cluster.failover_seconds
             )
             return replace(self._witnesses.get_status(), disk_error=delay)
+        if isinstance(message, GetLedgerState):
+            return EncodedLedgerState(msgspec.msgpack.encode(self.state))
         raise RequestError("unexpected_message", f"a ledger cannot handle {type(message).__name__}")
 
     async def acquire_leadership(self) -> None:

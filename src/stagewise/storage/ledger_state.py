@@ -50,6 +50,8 @@ from stagewise.storage.record_rules import validate_record
 
 RECENT_STEP_COUNT = 200
 MAX_VALIDATION_COUNT = 512
+SCHEDULING_RECORDS = (Epoch, Assignment, Rebalance, Unpinning, Refusal, Pause)
+"""A branch of the ledger that has only these can be abandoned without a loss."""
 
 
 class EvictedWorker(msgspec.Struct, frozen=True):
@@ -107,6 +109,8 @@ class LedgerState(msgspec.Struct):
     """The first epoch after the last `Restore`, or 0 without one."""
     copy_id: str = ""
     """Of the last `Restore`."""
+    receipt_head: tuple[int, int, str] = (0, 0, "")
+    """`epoch`, `length` and `head_hash` after the last record whose loss must stop the run."""
     placements: tuple[Placement, ...] = ()
     workers: dict[int, WorkerIdentity] = {}
     workers_by_key: dict[bytes, WorkerIdentity] = {}
@@ -229,6 +233,7 @@ class LedgerState(msgspec.Struct):
     def apply(self, record: Record, entry_hash: str = "") -> None:
         """Validate and apply `record`. After a `RecordError` the state is unchanged."""
         validate_record(self, record)
+        begins_history = not self.epoch or self.needs_unused_epoch
         match record:
             case Commit():
                 self._apply_commit(record)
@@ -282,6 +287,8 @@ class LedgerState(msgspec.Struct):
             self.resumed_step = self.committed_step_count
         self.length += 1
         self.head_hash = entry_hash
+        if begins_history or not isinstance(record, SCHEDULING_RECORDS):
+            self.receipt_head = self.epoch, self.length, entry_hash
 
     def _apply_genesis(self, record: Genesis) -> None:
         self.run_id, self.model = record.run_id, record.model

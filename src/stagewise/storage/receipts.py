@@ -19,13 +19,9 @@ TAG_BYTES = 16
 
 
 def get_position(state: LedgerState) -> LedgerPosition:
+    epoch, length, head_hash = state.receipt_head
     return LedgerPosition(
-        state.history_id,
-        state.epoch,
-        state.length,
-        state.committed_step_count,
-        state.head_hash,
-        state.copy_id,
+        state.history_id, epoch, length, state.committed_step_count, head_hash, state.copy_id
     )
 
 

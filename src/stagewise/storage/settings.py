@@ -41,13 +41,16 @@ def is_based_on(file_config: RunConfig, recorded: SettingValues) -> bool:
     """Return whether the author of `file_config` knew `recorded`.
 
     A revision that differs from that of the history was entered by the operator, who says so.
+    Only a restored ledger has a revision from before the history.
     """
     history, revision = (
         file_config.training.settings_history,
         file_config.training.settings_revision,
     )
     if history and history[-1].startswith(f"{revision}:"):
-        return identify_settings(recorded) in history
+        first_revision, _, _ = history[0].partition(":")
+        is_restored = first_revision.isdecimal() and recorded[REVISION_KEY] < int(first_revision)
+        return is_restored or identify_settings(recorded) in history
     return revision >= recorded[REVISION_KEY]
 
 

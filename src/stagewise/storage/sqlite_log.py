@@ -18,6 +18,7 @@ from stagewise.files import create_directory
 from stagewise.storage.errors import LogDamagedError
 
 LEDGER_FILE_NAME = "ledger.sqlite"
+DAMAGED_FILE_NAME = f"{LEDGER_FILE_NAME}.damaged"
 
 # SQLITE_ERROR is the code for a missing table or column.
 _DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
@@ -46,8 +47,10 @@ Result = TypeVar("Result")
 class LedgerFile:
     """Blocking access to the ledger file of a node's directory. See `LocalLog`."""
 
-    def __init__(self, directory: Path, is_read_only: bool = False) -> None:
-        self.path = Path(directory).absolute() / LEDGER_FILE_NAME
+    def __init__(
+        self, directory: Path, is_read_only: bool = False, file_name: str = LEDGER_FILE_NAME
+    ) -> None:
+        self.path = Path(directory).absolute() / file_name
         self._is_read_only = is_read_only
         self._connection: sqlite3.Connection | None = None
         self._descriptors: dict[Path, int] = {}
@@ -119,7 +122,7 @@ class LedgerFile:
         for suffix in ("-wal", "-shm", ""):
             path = Path(f"{self.path}{suffix}")
             if path.exists():
-                path.replace(f"{self.path}.damaged{suffix}")
+                path.replace(path.with_name(DAMAGED_FILE_NAME + suffix))
 
     def close(self) -> None:
         if self._connection is not None:
