@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from stagewise.data.sampler import Sampler
-from stagewise.protocol.records import Epoch, Rollback
+from stagewise.protocol.records import DataVersion, Epoch, Rollback
 from tests.data.corpora import create_config, write_nanogpt_file
 from tests.storage.records import create_commit, create_first_records, create_state
 
@@ -35,3 +35,18 @@ def test_unchanged_source_continues_across_changes_and_a_rollback(tmp_path):
     del steps[2:]
     commit_step(sampler)
     assert_order_of_web()
+
+
+def test_source_that_is_added_together_with_an_upgrade_repeats_no_sample(tmp_path):
+    web = write_nanogpt_file(tmp_path / "web.bin", range(30_000))
+    config = create_config(web, write_nanogpt_file(tmp_path / "code.bin", range(30_000, 60_000)))
+    old, state = Sampler(create_config(web)), create_state(create_first_records())
+    new = Sampler(replace(config, data=replace(config.data, revision=1)))
+    recorded = DataVersion(0, old.version.fingerprint, old.version.token_count)
+    state.apply(Epoch(2, "coordinator-0", data=recorded))
+    trained_tokens = set(old.get_samples(state.plan_samples(256))[:, 0])
+    state.apply(create_commit(state))
+    state.apply(Epoch(3, "coordinator-0", data=new.version))
+    new.follow_periods(state.data_periods)
+    assert trained_tokens.isdisjoint(new.get_samples(state.plan_samples(256))[:, 0])
+    assert len(new.get_samples([0])) == 1

@@ -4,9 +4,16 @@ import shutil
 
 import pytest
 
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.provisioning import provision_run
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.run_file import load_config
+from stagewise.launcher.cluster import read_existing_config
+from stagewise.protocol.records import Epoch, Genesis, Settings
+from stagewise.protocol.settings import REVISION_KEY, get_shared_settings
 from tests.cluster import create_overrides, invoke_command, run_command, start_cluster
 from tests.deployment.machines import Machines
+from tests.storage.records import write_ledger
 
 RATE_KEY = "optimizer.learning_rate"
 
@@ -119,3 +126,43 @@ def test_derived_quorum_does_not_reach_a_deployment(tmp_path):
         cluster.wait_until_finished()
     invoke_command("init", tmp_path / "run", "--run-file", cluster.run_directory.run_file)
     assert RunDirectory(tmp_path / "run").read_config().verification.min_live_workers == "auto"
+
+
+def write_local_run(path, revisions, file_revision):
+    """`revisions` has the overrides of each `Settings` record."""
+    configs = [
+        load_config(preset="tiny", overrides=[*overrides, f"{REVISION_KEY}={revision}"])
+        for revision, overrides in enumerate(revisions)
+    ]
+    provision_run(directory := RunDirectory(path), configs[file_revision])
+    directory.launcher_directory.mkdir()
+    records = [Genesis("run", configs[0].model), Epoch(1, "coordinator-0")]
+    records += [Settings(get_shared_settings(config)) for config in configs]
+    write_ledger(directory.get_node_directory("coordinator-0"), records)
+    return directory
+
+
+@pytest.mark.parametrize(
+    ("launches", "expected"),
+    [
+        ([(1, 1), (4, 1)], "auto"),
+        ([(9, "auto"), (3, 2), (9, 2)], "auto"),
+        ([(4, "auto"), (4, 1)], 1),
+    ],
+)
+def test_quorum_that_an_earlier_release_lowered_is_restored(tmp_path, launches, expected):
+    keys = "scheduling.min_workers_per_stage", "local.workers_per_stage"
+    revisions = [
+        [*(f"{key}={count}" for key in keys), f"verification.min_live_workers={quorum}"]
+        for count, quorum in launches
+    ]
+    config = read_existing_config(write_local_run(tmp_path, revisions, -1))
+    assert config.verification.min_live_workers == expected
+
+
+def test_local_refuses_the_edits_of_an_outdated_run_file(tmp_path):
+    directory = write_local_run(tmp_path, [[f"{RATE_KEY}=0.02"], [f"{RATE_KEY}=0.001"]], 0)
+    assert read_existing_config(directory).optimizer.learning_rate == 0.001
+    edit_run_file(tmp_path, "learning_rate = 0.02", "learning_rate = 0.03")
+    with pytest.raises(DeploymentError, match="is older than"):
+        read_existing_config(directory)

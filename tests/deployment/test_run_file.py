@@ -172,3 +172,8 @@ def test_stage_that_exceeds_the_snapshot_or_frame_limit_is_refused(overrides, ex
     load_config(preset="7b", overrides=["model.stage_count=8"])
     with pytest.raises(DeploymentError, match=f"{expected_key} = .* parameters"):
         load_config(preset="7b", overrides=overrides)
+
+
+def test_failover_timeout_below_the_health_check_interval_is_refused():
+    with pytest.raises(DeploymentError, match="use at least"):
+        load_config(overrides=["cluster.failover_seconds=0.15"])

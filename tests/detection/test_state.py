@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from stagewise.detection.eviction_policy import decide_eviction
+from stagewise.detection.eviction_policy import count_extra_auditors, decide_eviction
 from stagewise.detection.hand_offs.features import Feature
 from stagewise.detection.hand_offs.losses import LossFeature
 from stagewise.detection.state import decode_state, encode_state
@@ -47,6 +47,13 @@ def test_migration_keeps_strikes_and_pending_evictions(released_state):
     assert records[7].strikes.value == 2
     assert decide_eviction(7, records[7]) is None
     assert decide_eviction(8, records[8]).evidence == evidence
+
+
+def test_migration_makes_no_strike_of_a_small_score(released_state):
+    old = msgspec.msgpack.decode(released_state)
+    old["forward"][2][0] = [{7: [[0.0, 1.0], [2, 1]]}, {}]
+    record = decode_state(msgspec.msgpack.encode(old)).records[7]
+    assert [count_extra_auditors(record, number) for number in (2, 100)] == [1, 0]
 
 
 def test_state_round_trips(released_state):

@@ -16,7 +16,8 @@ class MixtureHistory:
         self._first_ids = [period.first_sample_id for period in periods]
         self._mixtures = [Mixture([weight for _, weight in item.sources]) for item in periods]
         self._indices = {key: index for index, (key, _) in enumerate(periods[-1].sources)}
-        self._offsets: list[Counter[str]] = [Counter()]
+        # Release 0.4.0 recorded no sources, so any one may have given all the earlier samples.
+        self._offsets = [Counter({key: self._first_ids[0] for key, _ in periods[0].sources})]
         for period, mixture, end in zip(periods, self._mixtures, self._first_ids[1:], strict=False):
             counts = mixture.count_samples(end - period.first_sample_id)
             used = {key: count for (key, _), count in zip(period.sources, counts, strict=True)}
@@ -30,10 +31,12 @@ class MixtureHistory:
     def locate_sample(self, sample_id: int) -> tuple[int, int]:
         """Returns the index of the source, and the number of its samples with a lower ID."""
         number = bisect.bisect_right(self._first_ids, sample_id) - 1
-        index, position = self._mixtures[number].locate_sample(sample_id - self._first_ids[number])
-        key = self.periods[number].sources[index][0]
-        if key in self._indices:
-            return self._indices[key], self._offsets[number][key] + position
-        # A requeued sample of a removed source. No other sample has a negative position.
+        if number >= 0:
+            offset = sample_id - self._first_ids[number]
+            index, position = self._mixtures[number].locate_sample(offset)
+            key = self.periods[number].sources[index][0]
+            if key in self._indices:
+                return self._indices[key], self._offsets[number][key] + position
+        # A requeued sample of a removed or unknown source. No other has a negative position.
         index, position = self._mixtures[-1].locate_sample(sample_id)
         return index, -1 - position

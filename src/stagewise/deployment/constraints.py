@@ -1,6 +1,7 @@
 """Checks the relations between settings, and the changes that an existing run allows."""
 
 from stagewise.config import ClusterConfig, ModelConfig, RunConfig
+from stagewise.coordinator.health import POLL_SECONDS
 from stagewise.deployment.limits import check_limits
 from stagewise.deployment.settings import SettingError, format_value
 from stagewise.model.layout import create_layout
@@ -112,6 +113,12 @@ def _check_stage_size(config: RunConfig) -> None:
 
 
 def _check_cluster(cluster: ClusterConfig) -> None:
+    if cluster.failover_seconds < 2 * POLL_SECONDS:
+        raise SettingError(
+            "cluster.failover_seconds",
+            cluster.failover_seconds,
+            f"use at least {2 * POLL_SECONDS:g}, twice the interval of the health checks.",
+        )
     keys_by_address: dict[str, str] = {}
     for role in ("coordinators", "verifiers"):
         for index, address in enumerate(getattr(cluster, role)):

@@ -22,6 +22,7 @@ from stagewise.protocol.settings import (
 from stagewise.storage.files import read_records
 
 QUORUM_KEY = "verification.min_live_workers"
+WORKER_COUNT_KEY = "scheduling.min_workers_per_stage"
 
 
 class LaunchSettings(msgspec.Struct, frozen=True):
@@ -45,10 +46,29 @@ def read_launch_settings(run_directory: RunDirectory) -> LaunchSettings:
     if not (run_directory.launcher_directory.exists() and run_directory.has_ledger()):
         return LaunchSettings()
     worker_count = run_directory.read_config().local.workers_per_stage
+    history = list_recorded_settings(run_directory)
+    settings = LaunchSettings(
+        worker_count, 1 if worker_count == 1 else None, launched=history[0] if history else {}
+    )
+    # Release 0.4.0 lowered the value for a launch with one worker, or with fewer than before.
+    previous: SettingValues = {QUORUM_KEY: "auto", WORKER_COUNT_KEY: 2}
+    for values in history:
+        count, quorum = values[WORKER_COUNT_KEY], values[QUORUM_KEY]
+        settings = replace(settings, max_worker_count=max(settings.max_worker_count, count))
+        if (
+            quorum != previous[QUORUM_KEY]
+            and quorum != "auto"
+            and count < previous[WORKER_COUNT_KEY]
+        ):
+            settings = replace(settings, lowered_quorum=quorum)
+        previous = values
+    return settings
+
+
+def list_recorded_settings(run_directory: RunDirectory) -> list[SettingValues]:
     directory, _ = read_longest_ledger(run_directory)
     records = read_records(directory) if directory else ()
-    first = next((item.values for item in records if isinstance(item, Settings)), {})
-    return LaunchSettings(worker_count, 1 if worker_count == 1 else None, launched=first)
+    return [item.values for item in records if isinstance(item, Settings)]
 
 
 def write_launch_settings(run_directory: RunDirectory, settings: LaunchSettings) -> None:

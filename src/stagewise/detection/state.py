@@ -96,7 +96,9 @@ def _migrate_version_3(data: bytes) -> DetectorState:
     for worker_id, values, steps in sorted(entries, key=lambda entry: max(entry[1])):
         score = VERSION_3_STRIKE_SCORE * min(max(values) / VERSION_3_THRESHOLD, 1)
         evidence = Evidence("violation", min(steps), max(steps), score, VERSION_3_STRIKE_SCORE, "")
-        state.records[worker_id] = WorkerRecord(DecayingScore(score, max(steps)), evidence)
+        # Evidence is permanent, and honest workers have had scores below one strike.
+        strike_score = DecayingScore(score, max(steps))
+        state.records[worker_id] = WorkerRecord(strike_score, evidence if score >= 1 else None)
     # Honest workers have scores in the other tests too, so only their decisions carry over.
     others = [item.ranks.scores for item in directions]
     others.append(msgspec.msgpack.decode(old.uploads, type=_Version3Uploads).evidence)

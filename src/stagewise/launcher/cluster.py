@@ -36,6 +36,7 @@ from stagewise.deployment.control import NoLeaderError, call_leader
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.launch_settings import (
     find_superseded_values,
+    list_recorded_settings,
     lower_quorum,
     read_launch_settings,
     restore_quorum,
@@ -43,7 +44,11 @@ from stagewise.deployment.launch_settings import (
 )
 from stagewise.deployment.provisioning import provision_run
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.run_update import check_verifier_addition, replace_history
+from stagewise.deployment.run_update import (
+    check_file_is_current,
+    check_verifier_addition,
+    replace_history,
+)
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.file_limit import raise_open_file_limit
 from stagewise.launcher.attackers import extend_attack_plan, read_attack_plan, write_attack_plan
@@ -55,7 +60,7 @@ from stagewise.model.huggingface import check_checkpoint_weights
 from stagewise.protocol.settings import apply_stored_settings, get_shared_settings
 from stagewise.protocol.status import GetStatus, RunStatus
 from stagewise.storage.files import flush_ledger
-from stagewise.storage.settings import assign_revision, is_based_on
+from stagewise.storage.settings import assign_revision, identify_settings, is_based_on
 
 POLL_INTERVAL_SECONDS = 0.2
 STATUS_TIMEOUT_SECONDS = 10.0
@@ -71,6 +76,9 @@ def read_existing_config(run_directory: RunDirectory) -> RunConfig | None:
             read_longest_ledger(run_directory)[1].settings,
         )
         if recorded and not is_based_on(config, recorded):  # A `configure` lost its reply.
+            known = map(identify_settings, list_recorded_settings(run_directory))
+            if identify_settings(get_shared_settings(config)) not in known:  # The file has edits.
+                check_file_is_current(run_directory, recorded, config)
             config = apply_stored_settings(config, recorded)
         return restore_quorum(run_directory, config)
     is_started = run_directory.list_credential_names() and not run_directory.new_run_marker.exists()

@@ -310,9 +310,9 @@ class LedgerState(msgspec.Struct):
     def _adopt_data(self, data: DataVersion) -> None:
         is_new = self.data is None or data.revision > self.data.revision
         if is_new or (self.data and not self.data_periods and data.is_same_data(self.data)):
-            self.data = data
+            is_change, self.data = is_new and self.data is not None, data
             if data.sources:
-                first_id = self.next_sample_id if self.data_periods else 0
+                first_id = self.next_sample_id if is_change else 0
                 self.data_periods.append(DataPeriod(first_id, data.sources, data.end_token_ids))
 
     def _apply_initialization(self, record: Initialization) -> None:
