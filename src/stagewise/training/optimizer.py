@@ -51,9 +51,11 @@ def compute_scalars(
     second_correction = (1 - optimizer.beta2 ** (step + 1)) ** 0.5
     return StepScalars(
         gradient_scale=clipping_scale / microbatch_count,
-        beta1=optimizer.beta1,
+        # With its bias correction in the decay, the first moment is a weighted mean of the
+        # gradients, even after `optimizer.beta1` has changed.
+        beta1=1 - (1 - optimizer.beta1) / (1 - optimizer.beta1 ** (step + 1)),
         beta2=optimizer.beta2,
-        step_size=learning_rate * second_correction / (1 - optimizer.beta1 ** (step + 1)),
+        step_size=learning_rate * second_correction,
         epsilon=optimizer.epsilon * second_correction,
         weight_scale=1 - learning_rate * optimizer.weight_decay,
         gradient_fraction=optimizer.gradient_fraction,

@@ -18,18 +18,19 @@ def run_reference_step(
     """Update `tensors` in place: the flat weights, first moment and second moment of a stage."""
     optimizer = config.optimizer
     learning_rate = compute_learning_rate(optimizer, step, compute_depth(config.training, step))
+    unbiased_rate = (1 - optimizer.beta1) / (1 - optimizer.beta1 ** (step + 1))
     parameters = [layout.split(flat) for flat in tensors]
     for name, values in layout.split(gradient).items():
         weights, first_moment, second_moment = (views[name] for views in parameters)
         uses_muon = optimizer.name == "muon" and name.endswith("_proj.weight")
-        first_moment.lerp_(values, 1 - (optimizer.muon_momentum if uses_muon else optimizer.beta1))
+        first_moment.lerp_(values, 1 - optimizer.muon_momentum if uses_muon else unbiased_rate)
         second_moment.lerp_(values.square(), 1 - optimizer.beta2)
         direction = first_moment.lerp(values, optimizer.gradient_fraction)
         if uses_muon:
             direction = _orthogonalize_matrix(direction) * (0.2 * max(weights.shape) ** 0.5)
         else:
             variance = second_moment / (1 - optimizer.beta2 ** (step + 1))
-            direction /= (variance.sqrt() + optimizer.epsilon) * (1 - optimizer.beta1 ** (step + 1))
+            direction /= variance.sqrt() + optimizer.epsilon
         weights.mul_(1 - learning_rate * optimizer.weight_decay)
         weights.sub_(direction, alpha=learning_rate)
 
