@@ -10,7 +10,7 @@ Found by two independent model testers of the connectors. Each command succeeded
 | Broken links and empty `.gz` files were skipped | | Both are errors |
 | `validation/000.bin` and `test.jsonl` were trained on | Only the names of token files were checked | The relative path of every file is |
 | Text beside a `.bin` was omitted; `tokens.bin` hid `tokens/` | Token files took precedence | The first is refused, and a prefix applies only to a path that does not exist |
-| A directory of text held out its last files | It is one shard | Each file gives its share |
+| A directory of text held out its last files | It is one shard | [Evenly spaced ranges](text-directory-lost-end-tokens.md) |
 | Rows kept CRLF and byte-order marks | Only `open` normalized | Rows are normalized too |
 | One ID meant two added tokens | The fingerprint omits them | The metadata lists the added tokens that occur |
 | `</s>` in text ended a document with Unigram tokenizers | The model has it as a piece | The encoder renames those pieces |

@@ -52,14 +52,6 @@ None has a reproduction or a test, and a later fix may cover some.
 - An upgraded local run can keep `min_live_workers = 1` silently. A return to `"auto"` after exactly 1,000 steps may be one commit early.
 - A data revision at the first start after an upgrade may repeat samples. `local` silently discards edits of an outdated run file.
 
-## Data and export
-
-- A pattern skips matched or unreadable directories silently. A link to a sibling directory may read files twice.
-- A very short token file holds out too much, or is never read.
-- `init` with an incomplete copy of the data overwrites `expected-data.json`.
-- A tokenizer with another normalizer or start token passes. An export without a tokenizer omits the end tokens.
-- An export into an empty mount point fails at its end.
-
 ## From the later tests of receipts, audits and blobs
 
 - The ledger may still fork if a sole coordinator and a verifier are both replaced in a bare majority.

@@ -5,6 +5,7 @@ import functools
 import os
 import secrets
 import sys
+import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -13,6 +14,7 @@ import msgspec
 
 DEFAULT_MODE = 0o666
 PRIVATE_MODE = 0o600
+PRIVATE_DIRECTORY_MODE = 0o700
 
 
 def replace_file(
@@ -96,6 +98,29 @@ def rename_tree(source: Path, destination: Path) -> None:
     sync_tree(source)
     source.replace(destination)
     sync_directory(destination.parent)
+
+
+@contextlib.contextmanager
+def stage_directory(destination: Path, last_name: str, is_private: bool = False) -> Iterator[Path]:
+    """Yield a directory, and then move its contents durably to the absent or empty `destination`.
+
+    An existing `destination` may be a mount point, which no rename can replace. Its entries move
+    singly, and `last_name` appears only once the others are durable.
+    """
+    destination = destination.resolve()
+    parent = destination if destination.exists() else destination.parent
+    create_directory(parent)
+    if is_private and parent == destination:
+        destination.chmod(PRIVATE_DIRECTORY_MODE)
+    with tempfile.TemporaryDirectory(prefix=".staging-", dir=parent) as temporary_directory:
+        directory = Path(temporary_directory, "contents")
+        directory.mkdir(PRIVATE_DIRECTORY_MODE if is_private else 0o777)
+        yield directory
+        if parent != destination:
+            rename_tree(directory, destination)
+            return
+        for path in sorted(directory.iterdir(), key=lambda path: path.name == last_name):
+            rename_tree(path, destination / path.name)
 
 
 def sync_descriptor(descriptor: int) -> None:

@@ -4,6 +4,7 @@ import bz2
 import json
 import lzma
 import os
+import random
 
 import numpy as np
 import pytest
@@ -134,13 +135,30 @@ def test_directory_with_other_data(tmp_path, names, cause):
             check_data(create_config(tmp_path))
 
 
-def test_text_directory_holds_out_the_end_of_each_file(tmp_path):
+@pytest.mark.parametrize("fraction", [0.01, 0.1, 0.5])
+def test_text_directory_is_split_into_disjoint_windows_of_consecutive_tokens(tmp_path, fraction):
+    for index in range(300):
+        (tmp_path / f"{index:03}.txt").write_text(random.Random(index).randbytes(40).hex())
+    sampler = check_data(create_config(tmp_path, validation_fraction=fraction, sequence_length=16))
+    corpus, positions = sampler.sources[0].shards[0].tokens.tobytes(), []
+    for samples in (sampler.get_samples(range(1600)), sampler.get_validation_samples(1600)):
+        starts = {corpus.index(sample.astype(np.uint8).tobytes()) for sample in samples}
+        positions.append({start + offset for start in starts for offset in range(17)})
+    training, held_out = positions
+    assert training.isdisjoint(held_out)
+    assert len(training | held_out) > len(corpus) - 16
+    assert len(held_out) == pytest.approx(fraction * len(corpus), abs=17)
+    end_token_count = sum(corpus[position] == 0 for position in training)
+    assert end_token_count == pytest.approx(300 * (1 - fraction), rel=0.1)
+
+
+def test_text_directory_holds_out_a_part_of_each_file(tmp_path):
     (tmp_path / "a.txt").write_text("a" * 900 + "A" * 99)
     (tmp_path / "z.txt").write_text("z" * 900 + "Z" * 99)
     config = create_config(tmp_path)
     sampler = Sampler(config)
-    assert set(sampler.get_validation_samples(50).flat) == set(b"AZ\0")
-    assert set(sampler.get_samples(range(500)).flat) == set(b"az")
+    held_out = sampler.get_validation_samples(220).astype(np.uint8).tobytes().lower()
+    assert held_out.count(b"a") == pytest.approx(held_out.count(b"z"), rel=0.2)
     stored = Sampler(replace(config, data=replace(config.data, reader_version=1)))
     assert set(stored.get_validation_samples(50).flat) == set(b"zZ")
     assert stored.version.fingerprint != sampler.version.fingerprint
@@ -236,3 +254,44 @@ def test_revision_neither_holds_out_trained_tokens_nor_changes_to_bytes(tmp_path
     ]:
         with pytest.raises(DataError, match=cause):
             check_data_version(recorded, replace(Sampler(config).version, revision=1))
+
+
+@pytest.mark.parametrize("pattern", ["*", "*.jsonl"])
+def test_pattern_omits_no_matched_directory_silently(tmp_path, pattern):
+    (tmp_path / "b.jsonl").mkdir()
+    for name in ("a.jsonl", "b.jsonl/part-0.jsonl"):
+        (tmp_path / name).write_bytes(LINE * 50)
+    assert "part-0.jsonl" in prepare_tokens(tmp_path / pattern, expected_status=1)
+    with pytest.raises(DataError, match="part-0"):
+        check_data(create_config(tmp_path / pattern))
+    sampler = check_data(create_config(tmp_path / "**" / pattern))
+    assert sampler.version.token_count == 100 * len(DOCUMENT)
+
+
+def test_pattern_omits_no_unreadable_directory_silently(tmp_path, monkeypatch):
+    for name in ("a", "b"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "c.jsonl").write_bytes(LINE * 50)
+    (tmp_path / "b/c.jsonl").unlink()  # With the next line, `chmod 0` for the superuser too.
+    monkeypatch.setattr(os, "access", lambda path, mode: path != tmp_path / "b")
+    with pytest.raises(DataError, match="cannot read"):
+        check_data(create_config(tmp_path / "*/*.jsonl"))
+    check_data(create_config(tmp_path / "a*/*.jsonl"))
+
+
+def test_link_to_a_sibling_directory_duplicates_no_file(tmp_path):
+    (tmp_path / "v2").mkdir()
+    (tmp_path / "v2/a.jsonl").write_bytes(LINE * 50)
+    (tmp_path / "latest").symlink_to("v2")
+    with pytest.raises(DataError, match="twice"):
+        check_data(create_config(tmp_path))
+
+
+@pytest.mark.parametrize("length", [7, 18], ids=["never_read", "half_held_out"])
+def test_short_token_files_are_not_omitted_silently(tmp_path, length):
+    np.save(tmp_path / "long.npy", np.arange(1000))
+    check_data(create_config(tmp_path))
+    for index in range(100):
+        np.save(tmp_path / f"{index}.npy", np.arange(length))
+    with pytest.raises(DataError, match="Concatenate"):
+        check_data(create_config(tmp_path))

@@ -1,12 +1,13 @@
 """`export` and `evaluate` describe the data that the run trained on, or refuse."""
 
 import json
+import os
 import shutil
 
 import numpy as np
 import pytest
 import transformers
-from tokenizers import pre_tokenizers
+from tokenizers import Tokenizer, normalizers, pre_tokenizers, processors
 
 from stagewise.data.errors import DataError
 from stagewise.deployment.run_directory import RunDirectory
@@ -92,3 +93,37 @@ def test_backup_keeps_the_meaning_of_a_relative_path(root):
 
 def test_evaluate_counts_no_sample_twice(root):
     assert json.loads(invoke_command("evaluate", root / "run", "--json"))["sample_count"] == 1
+
+
+@pytest.mark.parametrize(
+    ("attribute", "value"),
+    [
+        ("normalizer", normalizers.Lowercase()),
+        ("normalizer", normalizers.NFKC()),
+        ("post_processor", processors.TemplateProcessing("<s> $A", special_tokens=[("<s>", 0)])),
+    ],
+)
+def test_export_refuses_the_same_vocabulary_with_other_token_ids(root, attribute, value):
+    tokenizer = Tokenizer.from_file(path := str(root / "tokenizer/tokenizer.json"))
+    setattr(tokenizer, attribute, value)
+    tokenizer.save(path)
+    output = invoke_command("export", root / "run", "-o", root / "model", expected_status=1)
+    assert "other token IDs" in output
+
+
+def test_export_without_a_tokenizer_has_the_end_token(root):
+    shutil.rmtree(root / "tokenizer")
+    invoke_command("export", root / "run", "-o", root / "model")
+    assert json.loads((root / "model/config.json").read_text())["eos_token_id"] == 0
+
+
+@pytest.mark.parametrize(("command", "name"), [("export", "config.json")])
+def test_existing_output_directory_is_not_replaced(root, command, name):
+    """A mount point cannot be replaced, and a shell inside the directory would see no file."""
+    (root / "output").mkdir()
+    descriptor = os.open(root / "output", os.O_RDONLY)
+    invoke_command(command, root / "run", "-o", root / "output")
+    names = os.listdir(descriptor)
+    os.close(descriptor)
+    assert name in names
+    assert not [name for name in names if name.startswith(".")]

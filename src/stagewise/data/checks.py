@@ -3,7 +3,12 @@
 import contextlib
 
 from stagewise.config import RunConfig
-from stagewise.data.directory_contents import check_omitted_documents
+from stagewise.data.directory_contents import (
+    check_omitted_directories,
+    check_omitted_documents,
+    check_repeated_files,
+)
+from stagewise.data.documents import ReadOptions, find_document_files
 from stagewise.data.errors import DataError
 from stagewise.data.preparation import TokenFileMetadata, read_metadata
 from stagewise.data.sampler import Sampler, check_token_range
@@ -12,6 +17,7 @@ from stagewise.data.tokenizer import (
     BYTES_NAME,
     ByteTokenizer,
     Tokenizer,
+    hash_encoding,
     load_checkpoint_tokenizer,
     load_tokenizer,
 )
@@ -33,6 +39,11 @@ def check_data(config: RunConfig) -> Sampler:
     for source in config.data.sources if config.data.reader_version > 1 else ():
         if token_files := find_token_files(source.path, config.data.reader_version):
             check_omitted_documents(source.path, token_files)
+        files = token_files or find_document_files(source.path, ReadOptions())[0]
+        check_omitted_directories(source.path, files)
+        check_repeated_files(source.path, files)
+    if config.data.reader_version > 1:
+        sampler.check_short_files()
     for shard in shards:
         if shard.metadata is None:
             for start in range(0, len(shard.tokens), SCAN_TOKEN_COUNT):
@@ -79,6 +90,12 @@ def match_data_tokenizer(
     ):
         raise DataError(
             f"the tokenizer {tokenizer.name} has another vocabulary than the one that encoded the "
+            "training data. Give the original one with --tokenizer."
+        )
+    hashes = {item.encoding_hash for item in metadata if item.tokenizer_fingerprint in fingerprints}
+    if hashes and hashes.isdisjoint({None, hash_encoding(tokenizer)}):
+        raise DataError(
+            f"the tokenizer {tokenizer.name} gives other token IDs than the one that encoded the "
             "training data. Give the original one with --tokenizer."
         )
     return end_token_ids or (tokenizer.end_token_id,)

@@ -1,12 +1,18 @@
 """Refuses a source directory with files that a run would wrongly train on, or silently omit."""
 
+import itertools
 import os
 import re
 from pathlib import Path
 
 from stagewise.data.documents import is_document_file
 from stagewise.data.errors import DataError
-from stagewise.data.paths import expand_path, get_format_suffix
+from stagewise.data.paths import (
+    check_directory_access,
+    expand_path,
+    get_format_suffix,
+    match_pattern,
+)
 
 _SPLIT_NAMES = "val|valid|validation|test|eval|evaluation|held[-_]?out|hold[-_]?out"
 HELD_OUT_FILE_PATTERN = re.compile(rf"(?<![a-z])({_SPLIT_NAMES})(?![a-z])")
@@ -37,6 +43,35 @@ def check_omitted_documents(path: str, token_files: list[Path]) -> None:
             raise DataError(
                 f"{path} names both {token_files[0].name} and {file.name}. Select one format with "
                 f"a pattern that ends in *{token_files[0].suffix} or *{file.suffix}."
+            )
+
+
+def check_omitted_directories(path: str, files: list[Path]) -> None:
+    """A pattern neither enters the directories that it matches, nor reports unreadable ones."""
+    location = Path(os.path.expanduser(path))
+    if location.exists():
+        return
+    for parent in itertools.filterfalse(os.path.isdir, location.parents):
+        for match in match_pattern(parent):
+            check_directory_access(match)
+    suffixes, selected = set(map(get_format_suffix, files)), set(map(Path.resolve, files))
+    for directory in filter(os.path.isdir, match_pattern(location)):
+        for file in filter(os.path.isfile, match_pattern(directory)):
+            if get_format_suffix(file) in suffixes and file.resolve() not in selected:
+                raise DataError(
+                    f"{path} matches the directory {directory}, but not its file {file.name}. "
+                    "Include the directory's files with **, or exclude the directory."
+                )
+
+
+def check_repeated_files(path: str, files: list[Path]) -> None:
+    """A link to a directory repeats its files. Links to single files may share their content."""
+    first_names: dict[Path, Path] = {}
+    for file in files:
+        if (first_name := first_names.setdefault(file.parent.resolve() / file.name, file)) != file:
+            raise DataError(
+                f"{path} contains one file twice, as {first_name} and {file}. Remove the "
+                "symbolic link, or select one of them with a pattern."
             )
 
 

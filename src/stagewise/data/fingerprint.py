@@ -31,7 +31,7 @@ def compute_data_version(config: RunConfig, sources: list[Source]) -> DataVersio
         list(zip(weights, shard_descriptions, strict=True)),
     ]
     shards = [shard for source in sources for shard in source.shards]
-    description += [shard.file_lengths for shard in shards if shard.file_lengths]
+    description += [index for index, shard in enumerate(shards) if shard.is_concatenation]
     metadata = [shard.metadata for shard in shards if shard.metadata]
     return DataVersion(
         config.data.revision,

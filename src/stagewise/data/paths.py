@@ -26,18 +26,27 @@ def expand_path(path: str) -> list[Path]:
     location = Path(os.path.expanduser(path))
     if location.is_file():
         return [_select_link_name(location)]
-    # The name of an existing directory is no pattern, even if it has brackets.
-    root = next(filter(os.path.isdir, (location, *location.parents)))
-    pattern = "**" if root == location else str(location.relative_to(root))
-    files = [root / name for name in sorted(glob.glob(pattern, root_dir=root, recursive=True))]
+    files = match_pattern(location)
     for file in files:
-        if not file.exists() and (root != location or _has_known_suffix(file)):
+        if not file.exists() and (not location.is_dir() or _has_known_suffix(file)):
             raise DataError(f"{file} is a broken symbolic link. Repair it, or remove it.")
-        if file.is_dir() and not os.access(file, os.R_OK | os.X_OK):
-            raise DataError(f"{file} is a directory that this user cannot read.")
+        check_directory_access(file)
     if files := [_select_link_name(file) for file in files if file.is_file()]:
         return files
     raise DataError(f"{path} does not exist or matches no files")
+
+
+def match_pattern(location: Path) -> list[Path]:
+    """Returns the files and directories that match a pattern, or that are below a directory."""
+    # The name of an existing directory is no pattern, even if it has brackets.
+    root = next(filter(os.path.isdir, (location, *location.parents)))
+    pattern = "**" if root == location else str(location.relative_to(root))
+    return [root / name for name in sorted(glob.glob(pattern, root_dir=root, recursive=True))]
+
+
+def check_directory_access(path: Path) -> None:
+    if path.is_dir() and not os.access(path, os.R_OK | os.X_OK):
+        raise DataError(f"{path} is a directory that this user cannot read.")
 
 
 def get_format_suffix(path: Path) -> str:

@@ -7,7 +7,7 @@ native thread pool, a bounded number ahead of the writer. The output depends onl
 import collections
 import tempfile
 from array import array
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
@@ -18,7 +18,7 @@ from blake3 import blake3
 from stagewise.data.documents import Fragment, ReadOptions, read_fragments
 from stagewise.data.errors import DataError
 from stagewise.data.token_files import write_megatron_index
-from stagewise.data.tokenizer import EncodedBatch, Tokenizer
+from stagewise.data.tokenizer import EncodedBatch, Tokenizer, hash_encoding
 from stagewise.files import create_directory, rename_tree, sync_tree
 
 BATCH_CHARACTER_COUNT = 1 << 21
@@ -43,10 +43,8 @@ class TokenFileMetadata(msgspec.Struct, frozen=True):
     """The BLAKE3 hash of `NAME.bin`."""
     added_tokens: dict[int, str] = {}
     """Those that occur in the file, by ID. `tokenizer_fingerprint` does not cover them."""
-
-
-FileBatch = tuple[Sequence[Path], Sequence[Fragment], EncodedBatch]
-"""The file of each fragment, the fragments, and their tokens."""
+    encoding_hash: str | None = None
+    """The result of `hash_encoding`. Releases before 0.5.0 did not record it."""
 
 
 def read_metadata(token_file: Path) -> TokenFileMetadata | None:
@@ -65,26 +63,22 @@ def read_metadata(token_file: Path) -> TokenFileMetadata | None:
 
 def encode_files(
     paths: Iterable[Path], options: ReadOptions, tokenizer: Tokenizer
-) -> Iterator[FileBatch]:
+) -> Iterator[tuple[list[Fragment], EncodedBatch]]:
     """Yields the fragments of `paths` with their tokens, in order."""
     fragments = (
-        (path, fragment)
+        fragment
         for path in paths
         for fragment in read_fragments(path, options, tokenizer.find_boundary)
     )
-    pending: collections.deque[Future[FileBatch]] = collections.deque()
-
-    def encode_batch(batch: list[tuple[Path, Fragment]]) -> FileBatch:
-        files, batch_fragments = zip(*batch, strict=True)
-        return files, batch_fragments, tokenizer.encode_fragments(batch_fragments)
-
+    pending: collections.deque[tuple[list[Fragment], Future[EncodedBatch]]] = collections.deque()
     with ThreadPoolExecutor(PENDING_BATCH_COUNT - 1) as executor:
         for batch in _batch_fragments(fragments):
-            pending.append(executor.submit(encode_batch, batch))
+            pending.append((batch, executor.submit(tokenizer.encode_fragments, batch)))
             if len(pending) == PENDING_BATCH_COUNT:
-                yield pending.popleft().result()
-        for future in pending:
-            yield future.result()
+                oldest, future = pending.popleft()
+                yield oldest, future.result()
+        for batch, future in pending:
+            yield batch, future.result()
 
 
 def prepare_token_file(
@@ -114,7 +108,7 @@ def prepare_token_file(
 
 
 def _write_tokens(
-    batches: Iterable[FileBatch],
+    batches: Iterable[tuple[list[Fragment], EncodedBatch]],
     tokenizer: Tokenizer,
     token_file: Path,
     on_progress: Callable[[int], None],
@@ -126,7 +120,7 @@ def _write_tokens(
         np.zeros(max(tokenizer.vocabulary_size, tokenizer.end_token_id + 1), bool),
     )
     with token_file.open("wb") as file:
-        for _, fragments, (tokens, lengths) in batches:
+        for fragments, (tokens, lengths) in batches:
             if tokenizer.added_tokens:
                 is_used[tokens] = True
             file.write(tokens.data)
@@ -153,16 +147,15 @@ def _write_tokens(
         document_count=document_count,
         content_hash=hasher.hexdigest(),
         added_tokens={key: text for key, text in tokenizer.added_tokens.items() if is_used[key]},
+        encoding_hash=hash_encoding(tokenizer),
     )
 
 
-def _batch_fragments(
-    fragments: Iterable[tuple[Path, Fragment]],
-) -> Iterator[list[tuple[Path, Fragment]]]:
-    batch: list[tuple[Path, Fragment]] = []
+def _batch_fragments(fragments: Iterable[Fragment]) -> Iterator[list[Fragment]]:
+    batch: list[Fragment] = []
     character_count = 0
-    for path, fragment in fragments:
-        batch.append((path, fragment))
+    for fragment in fragments:
+        batch.append(fragment)
         character_count += len(fragment.text)
         if character_count >= BATCH_CHARACTER_COUNT or len(batch) >= BATCH_FRAGMENT_COUNT:
             yield batch

@@ -4,7 +4,7 @@ The ledger's data cursor is therefore one integer, and a requeued sample, a stan
 a single-process reference run all read the same tokens.
 
 A sample is a window of `sequence_length + 1` tokens: the inputs and, shifted by one, the labels.
-Consecutive windows share one token, so each token is a label once in a pass. The last
+Consecutive windows share one token, so each token is a label once in a pass. A
 `validation_fraction` of every shard is held out, and no training window touches it.
 """
 
@@ -26,6 +26,8 @@ from stagewise.protocol.records import DataPeriod
 
 STARTUP_CHECK_TOKEN_COUNT = 1 << 16
 """Checked in each shard on construction. This detects a wrong tokenizer without a full scan."""
+MIN_USED_FRACTION = 0.9
+MAX_HELD_OUT_RANGE_COUNT = 1024
 
 
 class Sampler:
@@ -74,6 +76,20 @@ class Sampler:
             for source, split in zip(self.sources, self._training, strict=True)
         ]
 
+    def check_short_files(self) -> None:
+        """Raises `DataError` if the ends of a source's files keep much of it from training."""
+        length = self._config.model.sequence_length
+        for source, split in zip(self.sources, self._training, strict=True):
+            token_count = sum(len(shard.tokens) for shard in source.shards)
+            expected_count = token_count * (1 - self._config.data.validation_fraction) / length
+            # Even a single file holds out one window, and ends in part of another.
+            if split.window_count + 2 < expected_count * MIN_USED_FRACTION:
+                raise DataError(
+                    f"the files of {source.name} are so short that only "
+                    f"{split.window_count * length / token_count:.0%} of their tokens would be "
+                    f"trained on at model.sequence_length = {length}. Concatenate them."
+                )
+
     def _add_source(self, name: str, shards: list[Shard]) -> None:
         model, fraction = self._config.model, self._config.data.validation_fraction
         window_length = model.sequence_length + 1
@@ -83,9 +99,9 @@ class Sampler:
             held_out_count = round(len(shard.tokens) * fraction)
             if fraction > 0 and len(shard.tokens) >= 2 * window_length:
                 held_out_count = max(held_out_count, window_length)
-            head, tail = _split_tokens(shard, held_out_count)
-            training.append(replace(shard, tokens=head))
-            validation.append(replace(shard, tokens=tail))
+            parts = _split_tokens(shard, held_out_count, model.sequence_length)
+            training += [replace(shard, tokens=part) for part in parts[::2]]
+            validation += [replace(shard, tokens=part) for part in parts[1::2]]
         seed = self._config.training.seed
         self._training.append(_Split(training, self._config, f"training/{seed}"))
         self._validation.append(_Split(validation, self._config, "validation"))
@@ -140,17 +156,16 @@ class _Split:
         return self._shards[index], (window_index - self._first_windows[index]) * self._stride
 
 
-def _split_tokens(shard: Shard, held_out_count: int) -> tuple[np.ndarray, np.ndarray]:
-    """Returns the training and the held-out tokens. Each file gives its share from its end."""
-    token_count = len(shard.tokens)
-    if not shard.file_lengths or not token_count:
-        boundary = token_count - held_out_count
-        return shard.tokens[:boundary], shard.tokens[boundary:]
-    is_held_out, ends = np.zeros(token_count, bool), np.cumsum(shard.file_lengths)
-    counts = np.diff(ends * held_out_count // token_count, prepend=0)
-    for end, count in zip(ends, counts, strict=True):
-        is_held_out[end - count : end] = True
-    return shard.tokens[~is_held_out], shard.tokens[is_held_out]
+def _split_tokens(shard: Shard, held_out_count: int, stride: int) -> list[np.ndarray]:
+    """Returns the ranges of training and of held-out tokens, alternately."""
+    token_count, held_out_window_count = len(shard.tokens), held_out_count // (stride + 1)
+    range_count = min(held_out_window_count, MAX_HELD_OUT_RANGE_COUNT)
+    if not shard.is_concatenation or range_count <= 1:
+        return np.split(shard.tokens, [token_count - held_out_count])
+    window_count = max((token_count - 2 * range_count) // stride - held_out_window_count, 0)
+    ends = np.outer(range(range_count + 1), (window_count, held_out_window_count)) // range_count
+    lengths = np.diff(ends, axis=0) * stride + 1
+    return np.split(shard.tokens, lengths.cumsum()[:-1])
 
 
 def check_token_range(tokens: np.ndarray, shard_name: str, vocabulary_size: int) -> None:

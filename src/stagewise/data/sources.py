@@ -9,7 +9,6 @@ import os
 import re
 import sysconfig
 import zlib
-from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -81,8 +80,8 @@ class Shard:
     metadata: TokenFileMetadata | None
     """None for a token file from another tool, whose tokenizer is unknown."""
     file: MappedFile | None = None
-    file_lengths: tuple[int, ...] = ()
-    """The token count of each text file, if the end of each is held out separately."""
+    is_concatenation: bool = False
+    """Whether it joins text files in sorted order, so that its end is no sample of the whole."""
 
 
 @dataclass(frozen=True)
@@ -155,7 +154,7 @@ def _open_shards(
         raise_open_file_limit()  # Each memory map holds a file descriptor.
         return list(map(_open_token_shard, token_files))
     shard = _tokenize_files(path, files, get_tokenizer() or ByteTokenizer(), options)
-    return [shard if reader_version > 1 and len(files) > 1 else replace(shard, file_lengths=())]
+    return [replace(shard, is_concatenation=reader_version > 1 and len(files) > 1)]
 
 
 def _open_token_shard(file: Path) -> Shard:
@@ -166,12 +165,9 @@ def _open_token_shard(file: Path) -> Shard:
 def _tokenize_files(
     name: str, files: list[Path], tokenizer: Tokenizer, options: ReadOptions
 ) -> Shard:
-    file_lengths: Counter[Path] = Counter()
     parts = [np.empty(0, tokenizer.dtype)]
     character_count = document_count = 0
-    for paths, fragments, batch in encode_files(files, options, tokenizer):
-        for path, length in zip(paths, batch.lengths, strict=True):
-            file_lengths[path] += length
+    for fragments, batch in encode_files(files, options, tokenizer):
         character_count += sum(len(fragment.text) for fragment in fragments)
         document_count += sum(fragment.is_last for fragment in fragments)
         if character_count > MAX_IN_MEMORY_CHARACTER_COUNT:
@@ -180,8 +176,7 @@ def _tokenize_files(
                 "text that is read directly. Tokenize it with `stagewise prepare-data`."
             )
         parts.append(batch.tokens)
-    shard = _create_text_shard(name, np.concatenate(parts), document_count, tokenizer)
-    return replace(shard, file_lengths=tuple(file_lengths.values()))
+    return _create_text_shard(name, np.concatenate(parts), document_count, tokenizer)
 
 
 def _create_text_shard(
@@ -218,6 +213,6 @@ def _load_default_corpus(checkpoint: str | None) -> Shard:
     name = f"the default corpus ({root})"
     tokenizer = load_checkpoint_tokenizer(checkpoint)
     if tokenizer is not None and tokenizer.fingerprint != BYTES_NAME:
-        return replace(_tokenize_files(name, files, tokenizer, ReadOptions()), file_lengths=())
+        return _tokenize_files(name, files, tokenizer, ReadOptions())
     tokens = np.frombuffer(b"".join(file.read_bytes() for file in files), np.uint8)
     return _create_text_shard(name, tokens, len(files), ByteTokenizer())

@@ -38,6 +38,11 @@ WORD_END_PATTERN = re.compile(r"[^\W_](?=[\W_])|\S(?=\s)")
 no window of `BOUNDARY_WINDOW_LENGTH` characters shows. So only the ends of words are candidates."""
 BOUNDARY_WINDOW_LENGTH = 64
 BOUNDARY_CANDIDATE_COUNT = 64
+PROBE_TEXT = (
+    "The quick brown FOX doesn't pay $1234567.89 for internationalization!\n\n\tif x_1 >= y:   f() "
+    "caf\u00e9 cafe\u0301 \ufb01 \uff21 \u0416\u0443\u043a \u4e2d\u6587 \U0001f642 "
+)
+"""Has the characters that normalizers and pre-tokenizers treat differently."""
 
 
 class EncodedBatch(NamedTuple):
@@ -92,6 +97,12 @@ def load_checkpoint_tokenizer(checkpoint: str | None) -> Tokenizer | None:
     if checkpoint is None or find_model_file(checkpoint, TOKENIZER_FILE_NAME) is None:
         return None
     return load_tokenizer(checkpoint)
+
+
+def hash_encoding(tokenizer: Tokenizer) -> str:
+    """Distinguishes tokenizers that share a vocabulary, but encode text differently."""
+    tokens = tokenizer.encode_fragments([Fragment(PROBE_TEXT, True, False)]).tokens
+    return hashlib.sha256(tokens.astype("<i4").tobytes()).hexdigest()
 
 
 class ByteTokenizer:

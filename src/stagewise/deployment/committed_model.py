@@ -128,7 +128,7 @@ class CommittedModel:
                 f"model.vocabulary_size = {model.vocabulary_size}"
             )
         tokenizer = tokenizer or self._find_tokenizer()
-        overrides = self._read_inherited_config()
+        overrides = add_end_tokens(self._read_inherited_config(), self._end_token_ids)
         files = {}
         if tokenizer is not None:
             end_token_ids = match_data_tokenizer(self.config, self._data, tokenizer)

@@ -25,6 +25,6 @@ def add_end_tokens(settings: dict[str, Any], end_token_ids: Sequence[int]) -> di
     token_ids = [
         item for item in dict.fromkeys((*declared_ids, *end_token_ids)) if item is not None
     ]
-    if token_ids == declared_ids:
+    if token_ids in ([], declared_ids):
         return settings
     return settings | {"eos_token_id": token_ids if len(token_ids) > 1 else token_ids[0]}

@@ -1,12 +1,11 @@
 """Writes stage weights as a directory that `transformers.AutoModelForCausalLM` loads.
 
-Each stage becomes one safetensors shard, so only one stage is in memory at a time. The directory is
-built beside its destination and renamed, so an interrupted export leaves no partial model.
+Each stage becomes one safetensors shard, so only one stage is in memory at a time. The files are
+staged and then renamed, so an interrupted export leaves no partial model.
 """
 
 import json
 import shutil
-import tempfile
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
@@ -16,7 +15,7 @@ import torch
 from torch import Tensor
 
 from stagewise.config import ModelConfig
-from stagewise.files import create_directory, rename_tree, replace_file
+from stagewise.files import replace_file, stage_directory
 from stagewise.model.errors import CheckpointError
 from stagewise.model.huggingface import (
     CONFIG_KEYS,
@@ -48,20 +47,12 @@ def export_model(
     extra_files: Mapping[str, bytes] | None = None,
 ) -> None:
     """Creates `output_directory`, which must be absent or empty."""
-    output_directory = output_directory.resolve()
     check_output_directory(output_directory)
-    create_directory(output_directory.parent)
-    with tempfile.TemporaryDirectory(prefix=".export-", dir=output_directory.parent) as temporary:
-        directory = Path(temporary, "model")
-        directory.mkdir()
+    with stage_directory(output_directory, last_name="config.json") as directory:
         _write_json(directory / "config.json", _create_config(model, dtype, config_overrides or {}))
         _write_shards(model, stage_weights, directory, dtype)
         for name, content in (extra_files or {}).items():
             replace_file(directory / name, content, is_durable=False)
-        if output_directory.exists():
-            shutil.copymode(output_directory, directory)
-            output_directory.rmdir()
-        rename_tree(directory, output_directory)
 
 
 def check_output_directory(path: Path) -> None:
