@@ -18,7 +18,7 @@ demo: .venv/.installed
 # If etcd or Chromium cannot be installed, the other tests run, and the summary names what is missing.
 test: .venv/.installed-dev
 	-tests/install-programs
-	OMP_NUM_THREADS=1 $(BIN)/pytest --numprocesses $(CORE_COUNT) --maxprocesses 8 --dist loadgroup
+	OMP_NUM_THREADS=1 $(BIN)/pytest --numprocesses $(CORE_COUNT) --maxprocesses 14 --dist loadgroup
 
 lint: .venv/.installed-dev
 	$(BIN)/ruff check .

@@ -118,7 +118,7 @@ sends a shadow upload has no deadline, because no step waits for it. But it may 
 just before, and every shadow share now has an upload.
 
 An unanswered audit now keeps the deadline (`efe1236`). The p99 step fell from 9.8 and 5.9 s to 3.7 and 3.4 s.
-[Performance](../docs/performance.md#failures) has the goodput, which is still below 164. Reduce takes 2.6 to 3.1 s
+[Performance](performance-of-0.4.0.md) has the goodput, which is still below 164. Reduce takes 2.6 to 3.1 s
 in these runs, against 1.6 s without the faults, and that was not traced. The tables above precede this change.
 
 ## Open: attackers on the fastest links of few stages

@@ -26,6 +26,7 @@ def command(run_directory: RunDirectory, step_count: int | None, is_confirmed: b
 
     The weights, the optimizer, the schedule and the data cursor become those of that step.
     Settings, enrolments, evictions and strikes stay as they are now.
+    The verifiers' baselines restart, because they describe the later weights.
     """
     status, leader_context = _find_run(run_directory)
     retained = (0, *status.retained_steps) if status.retains_initial_step else status.retained_steps
