@@ -17,6 +17,7 @@ from stagewise.transport.link import LinkProfile
 from stagewise.transport.peers import Peers, parse_address
 from stagewise.transport.system import create_host, run_event_loop
 from stagewise.transport.tls import _SO_MAX_PACING_RATE, TlsNetwork, create_tls_context
+from stagewise.transport.token_bucket import TokenBucket
 
 OPERATOR = Credentials("operator", bytes(32))
 OTHER_RUN = Credentials("operator", bytes(range(32)))
@@ -157,6 +158,37 @@ def test_idle_anonymous_connections_do_not_lock_out_new_ones(run_with_server):
             await connection.call(Hello(1), Challenge)
         for _, writer in sockets:
             writer.close()
+
+    run_with_server(run_test)
+
+
+def test_handshakes_beyond_the_rate_wait_without_blocking_another_source(run_with_server):
+    async def run_test(server):
+        def start_client(source):
+            return asyncio.create_task(
+                asyncio.open_connection(
+                    *address, ssl=context, server_hostname="verifier-0", local_addr=(source, 0)
+                )
+            )
+
+        async def wait_for_sockets(count):
+            while len(server.listener._channels) < count:
+                await asyncio.sleep(0.01)
+
+        address = parse_address(server.listener.address)
+        context = create_tls_context(OPERATOR.authority_certificate, is_server=False)
+        server.listener._handshakes._bucket = TokenBucket(5, 1e-9)
+        clients = [start_client("127.0.0.1") for _ in range(30)]
+        await wait_for_sockets(30)
+        clients.append(start_client("127.0.0.2"))
+        await wait_for_sockets(31)
+        server.listener._handshakes._bucket = TokenBucket(2, 1e-9)
+        await clients[-1]
+        await asyncio.sleep(0.2)
+        assert len(server.connections) <= 7
+        for client in clients:
+            if not client.cancel():
+                client.result()[1].transport.abort()
 
     run_with_server(run_test)
 

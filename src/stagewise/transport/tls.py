@@ -23,6 +23,7 @@ from aiohappyeyeballs import start_connection
 
 from stagewise.file_limit import raise_open_file_limit
 from stagewise.transport.connection import Connection
+from stagewise.transport.handshake_queue import HandshakeQueue
 from stagewise.transport.identity import Credentials
 from stagewise.transport.link import ClosedTransport, Link, ShapedStream
 from stagewise.transport.peers import parse_address
@@ -231,6 +232,7 @@ class TlsListener:
         self._loop = asyncio.get_running_loop()
         self._channels: dict[_Channel, asyncio.Task[object]] = {}
         self._anonymous_sources: dict[_Channel, str] = {}
+        self._handshakes = HandshakeQueue()
         self._task = asyncio.create_task(self._accept_sockets())
         self._task.add_done_callback(lambda _: self._socket.close())
 
@@ -254,15 +256,23 @@ class TlsListener:
 
     def _start_handshake(self, accepted: socket.socket, source: str) -> None:
         channel = _Channel(self._link, self._accept, self._release_channel)
-        handshake = self._loop.connect_accepted_socket(
+        handshake = self._run_handshake(channel, accepted, source)
+        self._anonymous_sources[channel] = source
+        self._channels[channel] = task = asyncio.create_task(handshake)
+        task.add_done_callback(functools.partial(self._finish_handshake, channel))
+
+    async def _run_handshake(self, channel: _Channel, accepted: socket.socket, source: str) -> None:
+        try:
+            await self._handshakes.wait_for_turn(source)
+        except asyncio.CancelledError:
+            accepted.close()
+            raise
+        await self._loop.connect_accepted_socket(
             lambda: channel,
             accepted,
             ssl=self._context,
             ssl_handshake_timeout=CONNECT_TIMEOUT_SECONDS,
         )
-        self._anonymous_sources[channel] = source
-        self._channels[channel] = task = asyncio.create_task(handshake)
-        task.add_done_callback(functools.partial(self._finish_handshake, channel))
 
     def _finish_handshake(self, channel: _Channel, task: asyncio.Task[object]) -> None:
         if task.cancelled() or task.exception() is not None:
