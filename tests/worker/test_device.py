@@ -71,3 +71,9 @@ def test_unusable_gpu_is_explained(monkeypatch, cuda_version, visible_devices, e
     assert explain_unusable_gpu() is None
     monkeypatch.setattr(shutil, "which", lambda name: name)
     assert expected_remedy in explain_unusable_gpu()
+
+
+def test_memory_error_at_an_end_stage_names_a_smaller_stage(monkeypatch):
+    monkeypatch.setattr("stagewise.transport.memory._read_cgroup_limits", lambda: [1000])
+    with pytest.raises(WorkerError, match="invitation with `--stage 1`"):
+        create_tested_executor(create_layout(ModelConfig(), 0), "cpu")

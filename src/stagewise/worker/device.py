@@ -7,7 +7,7 @@ import shutil
 import torch
 
 from stagewise.model.executor import StageExecutor
-from stagewise.model.layout import StageLayout
+from stagewise.model.layout import StageLayout, create_layout
 from stagewise.model.warm_up import warm_up_cpu_kernels
 from stagewise.numerics.devices import set_current_device
 from stagewise.transport.memory import measure_machine_memory, measure_usable_memory
@@ -83,6 +83,18 @@ def _measure_program_bytes() -> int:
     return measure_machine_memory()[0]
 
 
+def _describe_smaller_stage(layout: StageLayout) -> str:
+    """The run does not move a worker on request, because attackers could then select a stage."""
+    layouts = [create_layout(layout.model, index) for index in range(layout.model.stage_count)]
+    smallest = min(layouts, key=estimate_device_bytes)
+    if estimate_device_bytes(smallest) >= estimate_device_bytes(layout):
+        return ""
+    return (
+        f" Stage {smallest.stage_index} needs less: ask the operator for an invitation with "
+        f"`--stage {smallest.stage_index}`, and use it with a new state directory."
+    )
+
+
 def _check_memory(layout: StageLayout, device: torch.device) -> None:
     checks = []
     if is_cuda := device.type == "cuda":
@@ -95,5 +107,5 @@ def _check_memory(layout: StageLayout, device: torch.device) -> None:
             raise WorkerError(
                 f"Stage {layout.stage_index} needs {required / GIBIBYTE:.1f} GiB {location}, and "
                 f"{available / GIBIBYTE:.1f} GiB is free. {MEMORY_REMEDY} The invitation stays "
-                "valid for this state directory."
+                f"valid for this state directory.{_describe_smaller_stage(layout)}"
             )
