@@ -43,7 +43,8 @@ class RunChecker:
                 yield
         finally:
             if violations := find_violations(self.get_history()):
-                raise ViolationError(*violations[0])
+                # An evicted auditor also breaks P1, which would hide the cause.
+                raise ViolationError(*min(violations, key=lambda item: item.guarantee != "P3"))
 
     def get_history(self) -> History:
         cluster, records = self._cluster, self.timeline.records
