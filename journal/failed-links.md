@@ -22,7 +22,7 @@ the coordinator notices, and again just after it returns. A link therefore count
 have answered the coordinator for a whole timeout, without a gap of half of one.
 
 Two verifiers are never excluded, since a stage needs two copies. With only two healthy verifiers, the
-stall is named as before.
+coordinator [relays their link](failed-link-without-a-substitute.md).
 
 ## Evidence
 

@@ -53,3 +53,21 @@ async def test_verifier_that_fails_and_returns_does_not_exclude_its_neighbour():
             assert monitor.find_fault("verifier-0") is None
     assert "link between verifier-1 and verifier-0" in monitor.find_fault("verifier-1")
     task.cancel()
+
+
+@use_virtual_time
+async def test_failover_seconds_below_the_poll_interval_fail_no_healthy_verifier():
+    class SlowPeers(FakePeers):
+        async def call(self, *arguments, channel):
+            await asyncio.sleep(0.003)
+            return await super().call(*arguments, channel)
+
+    monitor = HealthMonitor(SlowPeers(float("inf")), NAMES, failover_seconds=0.15)
+    task = asyncio.create_task(monitor.run())
+    try:
+        async with asyncio.timeout(5):
+            await monitor.wait_until(lambda: monitor.get_healthy() != NAMES)
+    except TimeoutError:
+        pass
+    assert monitor.get_healthy() == NAMES
+    task.cancel()

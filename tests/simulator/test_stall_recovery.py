@@ -9,8 +9,10 @@ from stagewise.coordinator.registry import WorkerRegistry
 from stagewise.storage.blobs import BlobStore
 from stagewise.testing.simulator.capacity import compute_required_memory
 from stagewise.testing.simulator.loop import get_current_process
+from stagewise.testing.simulator.network import Socket
 from stagewise.verifier import durability
 from stagewise.verifier.reachability import LinkProber
+from stagewise.worker.session import Session
 from tests.simulator.test_verifier_faults import (
     change_settings,
     exceed_quota,
@@ -135,5 +137,65 @@ def test_exception_in_a_periodic_task_does_not_end_its_node(monkeypatch, owner_t
         simulation.injector.cut_verifier_link(owner)
         await simulation.require_commits(3)
         assert len(contexts) == 1
+
+    run_episode(run)
+
+
+@pytest.mark.parametrize("spare_index", [0, 1, 2, None])
+def test_response_to_a_failed_link_respects_the_memory(spare_index):
+    async def run(simulation, owner):
+        cluster, worker_count = simulation.cluster, simulation.scenario.workers_per_stage
+        for index, machine in enumerate(cluster.verifiers):
+            if index != spare_index:
+                machine.memory_bytes = compute_required_memory(cluster, [index], worker_count)
+        await asyncio.sleep(1.5)
+        routes = [("verifier-0", "verifier-1"), ("verifier-1", "verifier-0")]
+        cluster.network.blocked_routes.update(routes)
+        await simulation.require_commits(3)
+        assert ("relays" in str(get_status(simulation).warnings)) == (spare_index is None)
+        cluster.network.blocked_routes.subtract(routes)
+        assert await simulation._wait_until(
+            lambda: "link" not in str(get_status(simulation).warnings), 10
+        )
+        await simulation.require_commits(2)
+
+    run_episode(run, lambda cluster: len(cluster.verifiers) == len(cluster.stage_workers) == 3)
+
+
+def test_stage_leaves_a_verifier_whose_large_frames_reach_no_worker(monkeypatch):
+    send_segment, hung_sockets = Socket._send_segment, set()
+
+    async def run(simulation, owner):
+        def drop_after_large_segment(socket, segment):
+            is_to_worker = socket.process is owner.process and socket.connection.peer_name is None
+            if is_to_worker and len(segment or b"") > 1400:
+                hung_sockets.add(socket)
+            if socket not in hung_sockets:
+                send_segment(socket, segment)
+
+        await change_settings(simulation, {"scheduling.task_timeout_seconds": 60.0})
+        monkeypatch.setattr(Socket, "_send_segment", drop_after_large_segment)
+        await simulation.require_commits(6)
+        assert "cannot reach verifier-1" in str(get_status(simulation).warnings)
+
+    run_episode(run)
+
+
+def test_verifier_is_not_blamed_for_workers_that_are_slow_to_get_ready(monkeypatch):
+    run_session = Session.run
+
+    async def run_session_late(*arguments):
+        await asyncio.sleep(20)
+        return await run_session(*arguments)
+
+    async def run(simulation, owner):
+        routes = [(worker.name, owner.name) for worker in simulation.cluster.workers]
+        simulation.cluster.network.blocked_routes.update(routes)
+        simulation.injector.kill_process(owner)()
+        monkeypatch.setattr(Session, "run", run_session_late)
+        await asyncio.sleep(6)
+        simulation.cluster.network.blocked_routes.subtract(routes)
+        await simulation.require_commits(2)
+        assert "cannot reach" not in str(get_status(simulation).warnings)
 
     run_episode(run)

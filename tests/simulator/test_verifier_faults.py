@@ -12,7 +12,6 @@ from stagewise.storage.blobs import BlobStore
 from stagewise.storage.mirror import LedgerMirror
 from stagewise.testing.simulator.capacity import compute_required_memory
 from stagewise.testing.simulator.disk import FakeFiles
-from stagewise.testing.simulator.world import ViolationError
 from stagewise.training.snapshot import FORMAT_VERSION
 from stagewise.transport.peers import Peers
 from stagewise.verifier.durability import StageStorage
@@ -112,7 +111,6 @@ def test_stage_leaves_a_verifier_that_only_workers_cannot_reach():
     run_episode(run)
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="no node relays between verifiers")
 def test_steps_commit_without_the_link_between_the_only_two_verifiers():
     async def run(simulation, owner):
         simulation.injector.cut_verifier_link(owner)

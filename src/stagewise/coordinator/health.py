@@ -4,11 +4,12 @@ import asyncio
 import math
 import statistics
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from typing import TypeVar
 
 from stagewise.coordinator.placement import ClusterView, choose_excluded_verifiers
+from stagewise.coordinator.relay import LinkRelay
 from stagewise.coordinator.worker_access import WorkerAccessMonitor
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.trusted import Capacity, Poll, VerifierReport
@@ -17,6 +18,8 @@ from stagewise.transport.peers import Peers
 Result = TypeVar("Result")
 
 POLL_SECONDS = 0.2
+MIN_FAILOVER_SECONDS = 5 * POLL_SECONDS
+"""A healthy verifier can be silent for two poll intervals, which must be under half of this."""
 LATENCY_SAMPLE_COUNT = 50
 # On an overloaded cluster every verifier answers slowly, and the timeout grows with the median.
 LATENCY_RATIO = 4
@@ -57,6 +60,7 @@ class HealthMonitor:
         failover_seconds: float,
         machines: Mapping[str, str] | None = None,
     ) -> None:
+        failover_seconds = max(failover_seconds, MIN_FAILOVER_SECONDS)
         self._machines = machines
         self._peers = peers
         self._failover_seconds = failover_seconds
@@ -64,6 +68,10 @@ class HealthMonitor:
         self._verifiers = {name: _VerifierHealth() for name in verifiers}
         self._unreachable_peers: dict[str, str] = {}
         """By verifier that is excluded for a failed link, the other end of that link."""
+        self.relayed_links: list[tuple[str, str]] = []
+        """The failed links of which the run needs both ends."""
+        self.can_exclude: Callable[[Collection[str]], bool] = lambda names: True
+        """Whether all stages can leave these verifiers."""
         self._worker_access = WorkerAccessMonitor(WORKER_ACCESS_TIMEOUT_COUNT * failover_seconds)
         self._changed = asyncio.Event()
         self.last_capacities: dict[str, Capacity] = {}
@@ -76,9 +84,11 @@ class HealthMonitor:
         async with asyncio.TaskGroup() as group:
             for name in self._verifiers:
                 group.create_task(self._poll_verifier(name))
+            relay = LinkRelay(self._peers, group)
             while True:
                 await asyncio.sleep(POLL_SECONDS)
                 self._advance_timers()
+                relay.set_links(self.relayed_links)
                 self.notify()
 
     def notify(self) -> None:
@@ -199,8 +209,25 @@ class HealthMonitor:
             if (report := self.get_report(name)) and report.capacity and report.is_current:
                 for stage_index in report.capacity.loadable_stages:
                     sources.setdefault(stage_index, []).append(name)
-        self._unreachable_peers = choose_excluded_verifiers(
-            failed_links, candidates, self._machines, sources.values()
+        self._unreachable_peers = {}  # `can_exclude` reads the view without exclusions.
+        excluded = choose_excluded_verifiers(
+            failed_links, candidates, self._machines, sources.values(), self.can_exclude
+        )
+        # One late poll must not end a relay, because that refuses the open attempts.
+        failed_links += filter(self._is_link_silent, self.relayed_links)
+        self.relayed_links = [
+            link
+            for link in sorted({(min(link), max(link)) for link in failed_links})
+            if all(name in candidates and name not in excluded for name in link)
+            if not any(self.can_exclude([*excluded, name]) for name in link)
+        ]
+        self._unreachable_peers = excluded
+
+    def _is_link_silent(self, link: tuple[str, str]) -> bool:
+        return any(
+            report.peer_silent_seconds.get(peer, 0.0) > self._failover_seconds
+            for name, peer in (link, link[::-1])
+            if (report := self.get_report(name))
         )
 
     def _adopt_reported_silence(self) -> None:

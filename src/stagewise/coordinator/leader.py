@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
+from collections.abc import Collection
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.attempt import Attempt
@@ -15,6 +16,7 @@ from stagewise.coordinator.initialization import create_initialization, find_che
 from stagewise.coordinator.placement import (
     PlacementPlan,
     can_keep_two_copies,
+    can_place_without,
     find_machine_shortage,
     place_stages,
 )
@@ -75,6 +77,7 @@ class Leader:
         self._health = HealthMonitor(
             peers, list(self._machines), config.cluster.failover_seconds, self._machines
         )
+        self._health.can_exclude = self._can_exclude
         self._refusal: Stall | None = None
         self._registry = WorkerRegistry(ledger, host.random, self._list_stage_reports)
         self._refusal_count = 0
@@ -128,7 +131,11 @@ class Leader:
         """Return the faults of the verifiers, also after their stages moved, and missing copies."""
         faults = filter(None, map(self._health.find_warning, self._machines))
         reports = {name: self._health.get_report(name) for name in self._machines}
-        return [*faults, *list_missing_copies(self._ledger.state, reports.get)]
+        relays = [
+            f"the link between {first} and {second} has failed, and the coordinator relays it"
+            for first, second in self._health.relayed_links
+        ]
+        return [*faults, *relays, *list_missing_copies(self._ledger.state, reports.get)]
 
     def check_settings(self, values: SettingValues) -> None:
         """Raise `RecordError` if `values` are invalid, or exceed a verifier's memory or disk."""
@@ -210,6 +217,11 @@ class Leader:
         state = self._ledger.state
         footprints = estimate_current_footprints(self._config, state)
         return place_stages(state.placements, footprints, self._health.get_view(self._machines))
+
+    def _can_exclude(self, names: Collection[str]) -> bool:
+        state, cluster = self._ledger.state, self._health.get_view(self._machines)
+        footprints = estimate_current_footprints(self._config, state)
+        return can_place_without(names, state.placements, footprints, cluster)
 
     def _find_new_placements(self) -> tuple[Placement, ...] | None:
         placements = self._plan_placements().placements

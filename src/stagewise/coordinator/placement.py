@@ -71,6 +71,22 @@ def place_stages(
     return _Planner(previous, footprints, cluster).create_plan(default_owners)
 
 
+def can_place_without(
+    names: Collection[str],
+    current: Sequence[Placement],
+    footprints: Sequence[Footprint],
+    cluster: ClusterView,
+) -> bool:
+    """Return whether all stages can leave the verifiers `names`."""
+    cluster = replace(
+        cluster,
+        capacities={name: item for name, item in cluster.capacities.items() if name not in names},
+        stable=[name for name in cluster.stable if name not in names],
+    )
+    placements = place_stages(current, footprints, cluster).placements
+    return not any(name in names for placement in placements for name in placement.holders)
+
+
 def can_keep_two_copies(names: Collection[str], machines: Mapping[str, str]) -> bool:
     """Two copies need two machines, unless all verifiers of the run share one."""
     if len(set(machines.values())) > 1:
@@ -206,12 +222,14 @@ def choose_excluded_verifiers(
     candidates: Sequence[str],
     machines: Mapping[str, str] | None = None,
     sources: Collection[Collection[str]] = (),
+    can_exclude: Callable[[Collection[str]], bool] = lambda names: True,
 ) -> dict[str, str]:
     """Return the verifiers to leave out so that no failed link is used, each with one peer.
 
     The verifier with the most failed links goes first, and a tie goes to the earlier of
     `candidates`. Two candidates on different `machines` remain, because a stage needs two copies.
     If possible, so does one of each of `sources`: the verifiers from which a stage can be loaded.
+    `can_exclude` tells whether the other verifiers have the capacity for all stages.
     """
     excluded: dict[str, str] = {}
     while len(remaining := [name for name in candidates if name not in excluded]) > 2:
@@ -223,6 +241,7 @@ def choose_excluded_verifiers(
             name
             for name in remaining
             if link_counts[name] and can_keep_two_copies({*remaining} - {name}, machines or {})
+            if can_exclude([*excluded, name])
         ]
         if not removable:
             break

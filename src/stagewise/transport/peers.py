@@ -98,6 +98,17 @@ class Peers:
         self._dials[key][1].append(waiter)
         return await waiter
 
+    def adopt_connection(self, name: str, channel: str, connection: Connection) -> None:
+        """Use `connection` for a channel until it closes. Another node forwards it to `name`."""
+        key = (name, channel)
+        if (previous := self._connections.get(key)) is not None:
+            previous.close(f"the link to {name} has failed")
+        self._connections[key] = connection
+        if key in self._dials:
+            task, waiters = self._dials.pop(key)
+            task.cancel()
+            _resolve_waiters(waiters, connection)
+
     def disconnect(self, name: str) -> None:
         """Close all channels to `name`. Their calls fail, and the next call dials again."""
         reason = f"the connection to {name} was dropped"
@@ -129,9 +140,13 @@ class Peers:
             if name == key[0]:
                 connection.send_keepalive()
         self._connections[key] = task.result()
-        for waiter in waiters:
-            if not waiter.done():
-                waiter.set_result(task.result())
+        _resolve_waiters(waiters, task.result())
+
+
+def _resolve_waiters(waiters: _Waiters, connection: Connection) -> None:
+    for waiter in waiters:
+        if not waiter.done():
+            waiter.set_result(connection)
 
 
 def _fail_waiters(waiters: _Waiters, reason: str) -> None:

@@ -79,6 +79,9 @@ class Admissions:
         self.applications: dict[str, Application] = {}
         """By invitation ID. The coordinator collects these when it polls."""
 
+    def list_admitted_workers(self) -> list[int]:
+        return [key for key, connection in self._admitted.items() if not connection.is_closed]
+
     def list_lost_owners(self) -> list[LostOwner]:
         now = asyncio.get_running_loop().time()
         return [

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 from collections import deque
 from collections.abc import Awaitable
@@ -19,6 +20,7 @@ from stagewise.protocol.trusted import (
     Abort,
     Capacity,
     HandOff,
+    OpenRelay,
     Plan,
     Poll,
     Prepare,
@@ -150,9 +152,11 @@ class Verifier:
         if connection.peer_name is None:
             self._admissions.accept_connection(connection)
         else:
-            connection.handler = self._handle_trusted
+            connection.handler = functools.partial(self._handle_trusted, connection)
 
-    def _handle_trusted(self, message: Message) -> Message | Awaitable[Message] | None:
+    def _handle_trusted(
+        self, connection: Connection, message: Message
+    ) -> Message | Awaitable[Message] | None:
         if isinstance(message, HandOff | Seal):
             self._deliver_to_inbox(message)
             return None
@@ -163,6 +167,9 @@ class Verifier:
         if isinstance(message, WatchStrikes):
             return self._watch_strikes(message)
         if isinstance(message, Probe):
+            return Done()
+        if isinstance(message, OpenRelay):
+            self._peers.adopt_connection(message.peer_name, message.channel, connection)
             return Done()
         if isinstance(message, MIRROR_REQUESTS):
             return self._mirror.handle_request(message)
@@ -287,6 +294,7 @@ class Verifier:
             declined_stages=self._declined_stages,
             failure=self._failures.get_fault(asyncio.get_running_loop().time()),
             lost_owners=self._admissions.list_lost_owners(),
+            admitted_worker_ids=self._admissions.list_admitted_workers(),
         )
 
     async def _watch_strikes(self, request: WatchStrikes) -> PendingStrikes:

@@ -1,0 +1,9 @@
+# A short `failover_seconds` failed healthy verifiers
+
+Seen once by an independent model tester of the ledger, at 0.15.
+
+**Cause.** The leader counts silence in ticks of 0.2 s, so each tick exceeded the timeout.
+
+**Fix.** A verifier's timeout is at least five ticks. Refusing the value was rejected, because stored runs and backups may have it.
+
+**Test.** `test_failover_seconds_below_the_poll_interval_fail_no_healthy_verifier`.
