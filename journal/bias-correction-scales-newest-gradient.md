@@ -26,4 +26,7 @@ continues with a slightly low momentum, which decays.
 
 A warm-up of 5 or 10 steps in place of 20 returned Muon to 1.541 and 1.544 on four seeds, which is within the seeds' spread, so the default stays.
 
+With compression and four steps in flight, the loss did not change. `convergence.py` with 2 layers of hidden size 128, 32 microbatches and three `int1` uploads
+gave 1.479 both before and after, as the mean of three seeds. Dense Muon went from 1.397 to 1.395, so the gap of that shape went from 5.8% to 6.0%. Seeds differ by 1%.
+
 **Test.** `tests/training/test_bias_correction.py`.
