@@ -22,6 +22,7 @@ from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.transport.identity import WorkerKey
 from stagewise.transport.invitation import create_invitation
 from stagewise.transport.system import create_host
+from stagewise.worker.audits import AuditAssembler
 from stagewise.worker.joining import Joiner
 
 WORKERS_PER_PROCESS = 10
@@ -55,6 +56,7 @@ class Replies:
             self._input_gradients = [b""]
         self._uploads: dict[int, memoryview] = {}
         self._projection_count = 0
+        self._audit_assembler = AuditAssembler()
         self._get_upload = functools.cache(self._encode_upload)
 
     def create_reply(self, request: Message) -> Message | None:
@@ -78,6 +80,9 @@ class Replies:
                 self._projection_count = count_projections(value_count) or self._projection_count
                 projections = draw_floats(self._projection_count * len(request.groups))
                 return messages.Claims(values, projections, bytes(peak_count))
+            case messages.AuditPart():
+                audit = self._audit_assembler.append_part(request)
+                return audit and self.create_reply(audit)
             case messages.Audit():
                 return messages.Measurements(draw_floats(self._count_measurements(request)))
             case messages.MeasureLink():
@@ -98,7 +103,8 @@ class Replies:
             token_counts.append(hand_off_count)
         row_size = sum(count * model.sequence_length + 2 for count in token_counts)
         value_count = len(get_sample_units(sample)) if (sample := request.gradient_sample) else 0
-        return len(operands.inputs) * row_size + count_projections(value_count)
+        gradient_count = count_projections(value_count) + (request.upload is not None)
+        return len(operands.inputs) * row_size + gradient_count
 
 
 async def run_worker(joiner: Joiner, replies: Replies, downloads_weights: bool) -> None:

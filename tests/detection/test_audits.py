@@ -106,7 +106,7 @@ def test_infinite_outliers_do_not_widen_the_other_cells():
         assert claim.compute_deviation(measurements) > 0.1
 
 
-def decide_dispute(claimed, reviewed, quorum, rounding_error=1e-6, is_violation=False):
+def decide_dispute(claimed, reviewed, quorum, rounding_error=1e-6, is_violation=False, **options):
     """Reviewer `i + 1` measures `reviewed[i]`."""
     columns = np.array([[claimed], [0.0], [1.0]])
     claim = Claim(CLAIMANT_ID, "activation", np.arange(1), *columns, is_violation)
@@ -114,7 +114,7 @@ def decide_dispute(claimed, reviewed, quorum, rounding_error=1e-6, is_violation=
         worker_id: Review(np.array([value]), np.array([[value], [value + rounding_error]]))
         for worker_id, value in enumerate(reviewed, 1)
     }
-    return evaluate_dispute(claim, reviews, quorum)
+    return evaluate_dispute(claim, reviews, quorum, **options)
 
 
 @pytest.mark.parametrize(
@@ -154,8 +154,10 @@ def test_dispute_costs_an_imprecise_party(
 
 
 def test_violation_decides_between_two_workers_unless_it_is_reproduced():
-    assert decide_dispute(1, [0], 2, is_violation=True).outvoted.keys() == {CLAIMANT_ID}
-    assert decide_dispute(1, [1], 2, is_violation=True).outvoted == {}
+    assert decide_dispute(1, [0], 2, is_violation=True, has_one_peer=True).outvoted.keys() == {
+        CLAIMANT_ID
+    }
+    assert decide_dispute(1, [1], 2, is_violation=True, has_one_peer=True).outvoted == {}
 
 
 @pytest.mark.parametrize(("rounding_error", "is_confirmed"), [(0.003, True), (0.3, False)])

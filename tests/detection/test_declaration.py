@@ -17,7 +17,8 @@ from stagewise.detection.audits.measurements import (
     derive_projection_key,
     project_coordinates,
 )
-from stagewise.detection.audits.sampling import draw_upload_sample
+from stagewise.detection.audits.sampling import STAGE_RMS_FRACTION, draw_upload_sample
+from stagewise.detection.uploads.comparison import measure_upload_error
 from stagewise.detection.uploads.declaration import InconsistentUploadError, declare_values
 from stagewise.model.executor import StageExecutor
 from stagewise.model.layout import create_layout
@@ -152,6 +153,9 @@ def test_honest_upload_is_confirmed(codec_name, hidden_size, stage_index, width)
         upload = draw_upload(codecs, codec, codec.encode(gradient, seed), seed)
         assert is_declaration_confirmed(codecs, upload, gradient, gradient), name
         assert is_payload_confirmed(codecs, upload, gradient * (1 + TOLERANCE / 100)), name
+        errors = torch.from_numpy(generator.standard_normal(len(gradient), np.float32))
+        repeated = gradient * (1 + TOLERANCE / 2 * errors)
+        assert measure_upload_error(codec, upload.payload, seed, repeated) <= TOLERANCE, name
 
 
 @pytest.mark.parametrize("stage_index", [0, 1, 15])
@@ -191,13 +195,45 @@ def test_forged_embedding_row_of_a_rare_token_is_rejected():
         assert not is_declaration_confirmed(codecs, upload, gradient, gradient)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Ordinary blocks are only sampled.")
-def test_one_forged_block_of_a_large_upload_is_rejected():
+@CODEC_CASES
+@pytest.mark.parametrize("factor", [-1, 0, 0.7, 1.4, 1e6])
+def test_one_forged_block_of_a_large_upload_is_rejected(codec_name, factor):
     codecs = create_codecs(hidden_size=256, intermediate_size=1024)
-    codec, generator = codecs.get_gradient_codec("int1"), torch.Generator().manual_seed(0)
+    codec, generator = codecs.get_gradient_codec(codec_name), torch.Generator().manual_seed(0)
     gradient = torch.randn(codecs.layout.parameter_count, generator=generator)
-    forged = gradient.clone()
-    forged[2560:2688] *= -1
-    for seed in range(5):
-        upload = draw_upload(codecs, codec, codec.encode(forged, seed), seed)
-        assert not is_declaration_confirmed(codecs, upload, gradient, gradient)
+    for seed, block in enumerate([20, 1024, codec.block_count - 1]):
+        forged = gradient.clone()
+        forged.view(-1, codec.block_size)[block] *= factor
+        assert measure_upload_error(codec, codec.encode(forged, seed), seed, gradient) > TOLERANCE
+
+
+@CODEC_CASES
+def test_block_of_zeros_cannot_be_replaced(codec_name):
+    codec = create_codecs().get_gradient_codec(codec_name)
+    gradient = torch.ones(codec.block_count * codec.block_size)
+    payload = codec.encode(gradient, 0)
+    gradient[: codec.block_size] = 0
+    assert measure_upload_error(codec, payload, 0, gradient) > TOLERANCE
+
+
+@CODEC_CASES
+def test_accepted_payload_is_close_to_the_honest_one_in_every_block(codec_name):
+    """Values within the tolerance can change a scale by one code, and a few levels by one."""
+    codec, generator = create_codecs().get_gradient_codec(codec_name), np.random.default_rng(0)
+    rejected_count = 0
+    for seed in range(FORGERY_COUNT):
+        gradient = draw_gradient(codec, generator)
+        payload = bytearray(codec.encode(gradient, seed))
+        honest = codec.decode(payload, seed).view(-1, codec.block_size)
+        if seed % 2:
+            payload[generator.integers(len(payload))] = generator.integers(256)
+        else:
+            payload, _ = forge_payload(codec, gradient, generator, seed)
+        if measure_upload_error(codec, payload, seed, gradient) <= TOLERANCE:
+            errors = (codec.decode(payload, seed).view_as(honest) - honest).norm(dim=1)
+            norms = honest.norm(dim=1)
+            units = norms + STAGE_RMS_FRACTION * norms.square().mean().sqrt()
+            assert (errors / units).max() <= 0.01 + codec.relative_error / 2
+        else:
+            rejected_count += 1
+    assert rejected_count > FORGERY_COUNT / 2

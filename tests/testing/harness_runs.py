@@ -9,6 +9,7 @@ from stagewise.testing.harness.matrix import run_forked_cases
 from stagewise.testing.harness.options import create_settings
 from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario
+from stagewise.verifier.attempt.auditors import Auditors
 
 SMALL_RUN = (
     *("model.stage_count=3", "model.layer_count=3"),
@@ -38,6 +39,17 @@ def run_attacks(attacks, *overrides, attempt_limit=20, start_step=20, **fields):
     [result] = run_forked_cases(harness, [Case("", tuple(attacks), attempt_limit, **fields)])
     assert (result.false_evictions, result.false_strikes, result.stall) == ([], [], None)
     return result
+
+
+def prefer_hostile_auditors(monkeypatch, harness):
+    """Make every draw of auditors the worst one possible."""
+    worker_ids = harness.totals.state.get_invitation_workers()
+    hostile_ids = {worker_ids[item.name] for item in harness.get_worker_records() if item.attack}
+
+    def weigh_auditors(auditors, links, cost):
+        return {link: 1.0 if link.worker_id in hostile_ids else 1e-9 for link in links}
+
+    monkeypatch.setattr(Auditors, "_weigh_auditors", weigh_auditors)
 
 
 def assert_evicted_without_damage(result, attempt_limit=20):

@@ -1,11 +1,16 @@
 """Attacks on the logic of the audit. See journal/independent-attacks.md."""
 
 import collections
+from unittest import mock
 
 import pytest
+import torch
 
 from stagewise.detection.detector import StageDetector
-from stagewise.verifier.attempt.auditors import ROUTINE_AUDITOR_COUNT, Auditors
+from stagewise.protocol.worker import MAX_TASK_SIZE
+from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.worker import engine
+from stagewise.worker.audits import AuditAssembler
 from tests.testing.harness_runs import assert_evicted_without_damage, create_harness, run_attacks
 
 TWO_STAGES = ("model.stage_count=2", "model.layer_count=2")
@@ -69,6 +74,57 @@ def test_one_wrong_value_of_a_hand_off_is_never_committed(target):
     )
 
 
+class NegatedBlock:
+    """Forges one block of median size, and declares the forged values."""
+
+    reviewer = "honest"
+
+    def corrupt_weight_gradient(self, gradients, context):
+        blocks = max(gradients.values(), key=torch.numel).view(-1, 64)
+        blocks[blocks.norm(dim=1).argsort()[len(blocks) // 2]] *= -1
+        return gradients
+
+
+def test_one_forged_block_is_never_committed():
+    attack = f"{__name__}:NegatedBlock,stage=1,count=2"
+    result = run_attacks(
+        [attack],
+        "model.intermediate_size=1024",
+        "compression.weight_gradient=int1",
+        "training.microbatch_count=8",
+        start_step=2,
+    )
+    assert_evicted_without_damage(result)
+
+
+def test_one_wrong_value_of_a_large_share_is_never_committed():
+    overrides = ("local.workers_per_stage=3", "training.microbatch_count=128")
+    with create_harness(*TWO_STAGES, *overrides) as harness:
+        harness.add_attacks(["sparse_error,target=activation,reviewer=honest,stage=0"])
+        with mock.patch.object(engine, "run_audit", wraps=engine.run_audit) as run_audit:
+            harness.run_steps(1)
+    requests = [call.args[-1] for call in run_audit.call_args_list]
+    assert max(len(request.results[0]) for request in requests) > MAX_TASK_SIZE
+    assert not any(item.corrupted_microbatch_count for item in harness.get_worker_records())
+
+
+def test_audits_above_the_size_limit_arrive_in_parts(monkeypatch):
+    monkeypatch.setattr("stagewise.verifier.attempt.audit_requests.MAX_PART_BYTES", 20_000)
+    sizes, append_part = [], AuditAssembler.append_part
+
+    def record_part(assembler, part):
+        sizes.append(part.get_payload_size())
+        return append_part(assembler, part)
+
+    monkeypatch.setattr(AuditAssembler, "append_part", record_part)
+    with create_harness(*TWO_STAGES) as harness:
+        harness.add_attacks(["upload_poisoning,size=0.01,stage=0"])
+        harness.run_steps(4, max_refusal_count=1)
+    assert (max(sizes), harness.totals.step_count) == (20_000, 4)
+    assert len(harness.totals.state.worker_records) == 1
+    assert not any(item.false_strike for item in harness.get_worker_records())
+
+
 def test_true_payload_without_claims_gives_no_strike():
     with create_harness(*TWO_STAGES) as harness:
         harness.add_attacks(["unanswered_challenge,kind=true_values,count=2"])
@@ -118,7 +174,7 @@ def test_errors_within_the_tolerance_cannot_start_disputes_indefinitely(audit_re
 
 
 def test_large_input_gradient_gets_more_auditors(monkeypatch):
-    auditor_counts = []
+    auditor_counts, routine_count = [], 2
 
     async def confirm_claims(auditors, case, auditor_count):
         if any(claim.result_name == "input gradient" for claim in case.claims):
@@ -128,10 +184,10 @@ def test_large_input_gradient_gets_more_auditors(monkeypatch):
     monkeypatch.setattr(Auditors, "find_unconfirmed", confirm_claims)
     with create_harness(*TWO_STAGES) as harness:
         harness.run_steps(4)
-        assert max(auditor_counts) <= ROUTINE_AUDITOR_COUNT + 2
+        assert max(auditor_counts) <= routine_count + 2
         harness.add_attacks(["token_scale,factor=1e4,target=input_gradient,stage=1"])
         harness.run_steps(9)
-    assert max(auditor_counts) == ROUTINE_AUDITOR_COUNT + 5
+    assert max(auditor_counts) == routine_count + 5
 
 
 def test_shadow_shares_of_a_suspect_get_no_extra_auditors(audit_requests):

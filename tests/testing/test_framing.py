@@ -11,7 +11,7 @@ from stagewise.verifier.attempt.shadow_shares import ShadowShares
 from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.stage import Stage
 from stagewise.worker.attempt import WorkerAttempt
-from tests.testing.harness_runs import create_harness
+from tests.testing.harness_runs import create_harness, prefer_hostile_auditors
 
 SIX_WORKERS = ("local.workers_per_stage=6", "training.microbatch_count=16")
 MARKER = 1e5
@@ -137,6 +137,59 @@ def test_refuted_microbatches_enter_no_shadow_share_and_no_baseline(monkeypatch)
         "shadow share": {0},
         "baseline": {0},
     }
+
+
+class ConfirmedMarkers(MarkedTensors):
+    reviewer = "confirm"
+
+
+@pytest.mark.usefixtures("without_statistics")
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_operand_that_only_colluders_confirm_penalizes_no_other_stage(
+    monkeypatch, penalized_stages, is_committed
+):
+    """A committed operand could do so in shadow shares."""
+    source_counts, set_sources = [], Stage._set_shadow_sources
+
+    def record_sources(stage, sources):
+        if sources and sources.has_whole_paths and stage._layout.is_first:
+            payloads = [work.output_gradient for work in sources.work_items]
+            source_counts.append(
+                int(find_marked_rows(stage._codecs.hand_off.decode(payloads)).sum())
+            )
+        set_sources(stage, sources)
+
+    monkeypatch.setattr(Stage, "_set_shadow_sources", record_sources)
+    monkeypatch.setattr(StageTasks, "_evaluate_checksum", lambda *arguments: None)
+    monkeypatch.setattr("stagewise.detection.audits.sampling.MAX_NORM_AUDITOR_COUNT", 0)
+    if not is_committed:
+        make_marked_operands_irreproducible(monkeypatch, 0, Direction.BACKWARD)
+    overrides = ("model.stage_count=2", "model.layer_count=2", "local.workers_per_stage=15")
+    with create_harness(*overrides, "training.microbatch_count=16") as harness:
+        harness.run_steps(2)
+        harness.add_attacks([f"{__name__}:ConfirmedMarkers,stage=1,target=input_gradient,count=5"])
+        prefer_hostile_auditors(monkeypatch, harness)
+        harness.run_steps(4)
+        assert 0 not in penalized_stages
+        assert is_committed or 1 in penalized_stages
+    assert set(source_counts) == {0}
+
+
+@pytest.mark.usefixtures("without_statistics")
+def test_upload_on_refuted_operands_does_not_raise_the_usual_gradient_norm(monkeypatch):
+    log_norms, end_attempt = [], StageDetector.end_attempt
+
+    def record_norms(detector, *arguments):
+        if detector._layout.is_first:
+            log_norms.extend(arguments[-1])
+        end_attempt(detector, *arguments)
+
+    monkeypatch.setattr(StageDetector, "end_attempt", record_norms)
+    with create_harness(*SIX_WORKERS, "training.min_admitted_fraction=1") as harness:
+        harness.add_attacks(["scale,factor=1000,stage=2,target=input_gradient,reviewer=honest"])
+        harness.run_steps(2)
+    assert harness.totals.attempt_count > harness.totals.step_count
+    assert max(log_norms) - min(log_norms) < 3
 
 
 def test_stage_whose_workers_are_all_suspects_commits(monkeypatch):

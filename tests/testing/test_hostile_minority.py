@@ -6,13 +6,15 @@ import pytest
 
 from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.attempt.reduction import Reduction
-from tests.testing.harness_runs import create_harness
+from tests.testing.harness_runs import create_harness, prefer_hostile_auditors
 
 TWO_STAGES = ("model.stage_count=2", "model.layer_count=2", "training.microbatch_count=16")
 
 
-@pytest.mark.parametrize(("worker_count", "expected_count"), [(2, 1), (5, 1), (6, 2), (12, 2)])
-def test_committed_claim_has_two_auditors_or_a_quorum(monkeypatch, worker_count, expected_count):
+@pytest.mark.parametrize(
+    ("worker_count", "expected_count"), [(2, 1), (5, 1), (6, 2), (9, 3), (15, 4)]
+)
+def test_committed_claim_has_four_auditors_or_a_quorum(monkeypatch, worker_count, expected_count):
     review_counts, compute_sums = [], Reduction._compute_sums
 
     def count_reviews(reduction):
@@ -78,20 +80,19 @@ def count_corrupted_microbatches(harness):
     return sum(record.corrupted_microbatch_count for record in harness.get_worker_records())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two auditors are no quorum")
-def test_forgery_is_not_committed_if_the_draw_selects_two_colluders(monkeypatch):
-    with create_harness(*TWO_STAGES, "local.workers_per_stage=9") as harness:
+NO_QUORUM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="4 auditors are no quorum")
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "colluder_count"), [(9, 3), (15, 4), pytest.param(15, 5, marks=NO_QUORUM)]
+)
+def test_forgery_is_not_committed_if_the_draw_selects_only_colluders(
+    monkeypatch, worker_count, colluder_count
+):
+    with create_harness(*TWO_STAGES, f"local.workers_per_stage={worker_count}") as harness:
         harness.run_steps(3)
-        harness.add_attacks(["drift,size=0.005,reviewer=confirm,stage=0,count=3"])
-        worker_ids = harness.totals.state.get_invitation_workers()
-        colluder_ids = {
-            worker_ids[item.name] for item in harness.get_worker_records() if item.attack
-        }
-
-        def prefer_colluders(auditors, links, cost):
-            return {link: 1.0 if link.worker_id in colluder_ids else 1e-9 for link in links}
-
-        monkeypatch.setattr(Auditors, "_weigh_auditors", prefer_colluders)
+        harness.add_attacks([f"drift,size=0.005,reviewer=confirm,stage=0,count={colluder_count}"])
+        prefer_hostile_auditors(monkeypatch, harness)
         harness.run_steps(6)
     assert count_corrupted_microbatches(harness) == 0
 

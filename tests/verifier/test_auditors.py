@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from stagewise.detection.audits.claims import Claim
-from stagewise.detection.audits.disputes import DisputeOutcome
+from stagewise.detection.audits.disputes import DisputeOutcome, Review
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import Audit, Measurements, Operands
 from stagewise.verifier.attempt.audit_cases import AuditCase
@@ -25,7 +25,9 @@ def create_auditors(pool):
         return function(*arguments)
 
     host = mock.Mock(random=random.Random(0), run_blocking=run_blocking)
-    return Auditors(mock.Mock(pool=pool, host=host, blame=Blame(pool, ATTEMPT)))
+    return Auditors(
+        mock.Mock(pool=pool, host=host, replica_hash="replica", blame=Blame(pool, ATTEMPT))
+    )
 
 
 @pytest.mark.parametrize(
@@ -96,3 +98,29 @@ def test_worker_that_only_needs_a_retest_is_still_drawn():
         pool.detector.require_retest(worker_id)
     case = AuditCase(REQUEST, [mock.Mock(worker_id=0, indices=[0])])
     assert len(create_auditors(pool)._draw_auditors(case, 29)) == 29
+
+
+@pytest.mark.parametrize(("busy_count", "expected_count"), [(0, 4), (6, 4), (14, 6), (19, 10)])
+def test_auditor_count_rises_as_honest_workers_leave_the_draw(busy_count, expected_count):
+    pool = OpenPool(worker_count=30)
+    for worker_id in range(busy_count):
+        pool.links[worker_id].is_busy = True
+    assert create_auditors(pool).count_routine_auditors() == expected_count
+
+
+@pytest.mark.parametrize(("worker_count", "hostile_count"), [(3, 1), (30, 1), (30, 10)])
+def test_hostile_reviewers_do_not_outvote_a_violation_if_the_others_decline(
+    worker_count, hostile_count
+):
+    auditors = create_auditors(pool := OpenPool(worker_count))
+    claim = Claim(0, "weight gradient", np.arange(1), np.ones(1), np.zeros(1), np.ones(1), True)
+    case = AuditCase(
+        REQUEST,
+        [claim],
+        reviews=dict.fromkeys(range(1, 1 + hostile_count), Review(np.zeros(1), np.zeros((2, 1)))),
+        asked_ids=set(range(1, worker_count)),
+        declined_ids=set(range(1 + hostile_count, worker_count)),
+        is_contradicted=True,
+    )
+    assert asyncio.run(auditors.find_unconfirmed(case, 1)) == [claim]
+    assert pool.detector.get_record(0).evidence is None

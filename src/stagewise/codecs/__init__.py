@@ -8,6 +8,6 @@ fail on hostile bytes of that size.
   Zeros stay zeros, and a non-finite microbatch stays non-finite. It needs a case in `is_finite`,
   `decode_cells`, `decode_tile` and `project_tokens`.
 - A weight gradient codec is also unbiased and stateless. It needs a `GradientDecoder`, and a case
-  in `measure_blocks` and `decode_cells`, within `MAX_RMS_RATIO`.
+  in `compare_blocks`, `decode_cells` and `measure_blocks`, within `MAX_RMS_RATIO`.
 - A replica delta applies bit-exactly on any CPU.
 """

@@ -4,18 +4,25 @@ An integer payload is the scales of `codecs.scales`, its steps unless a code has
 packed codes of `codecs.quantizer`. A `bfloat16` payload holds the rotated coordinates, and a
 `float32` payload the gradient itself.
 
-Every payload can be checked against a sample of the exact gradient. Coordinate
+Every payload can be checked against the exact gradient, or a sample of it. Coordinate
 `block * block_size + j` is element `j` of a block in the basis of `BlockRotation`, in which a
 change to one value spreads over its block.
 """
 
 import math
+from collections.abc import Iterator
 
 import numpy as np
 import torch
 from torch import Tensor
 
-from stagewise.codecs.blocks import CHUNK_BLOCK_COUNT, GROUP_SIZE, BlockPacking, select_block_size
+from stagewise.codecs.blocks import (
+    CHUNK_BLOCK_COUNT,
+    GROUP_SIZE,
+    BlockPacking,
+    select_block_size,
+    unpack_codes,
+)
 from stagewise.codecs.errors import check_payload_size
 from stagewise.codecs.floats import (
     FLOAT_RELATIVE_ERRORS,
@@ -28,10 +35,12 @@ from stagewise.codecs.floats import (
 from stagewise.codecs.gradient_cells import (
     ROUNDING_FACTORS,
     BlockCells,
+    BlockSums,
     GradientCells,
     bound_block_rms,
     bound_levels,
     bound_scale_per_step,
+    compare_codes,
     compute_excess,
 )
 from stagewise.codecs.gradient_decoder import (
@@ -236,6 +245,76 @@ class GradientCodec:
                 )
         return None
 
+    @np.errstate(all="ignore")
+    def compare_blocks(self, payload: Buffer, seed: int, flat: Tensor) -> np.ndarray:
+        """Compare every field of a finite `payload` with the gradient `flat`, on any device.
+
+        Return [2, block_count]: how far some coordinate of each block must move for `payload` to
+        encode it, and the block's RMS. The duration does not depend on the values.
+        """
+        data, rotation = (
+            self._view_payload(payload),
+            BlockRotation(self.block_size, seed, flat.device),
+        )
+        if self.name in FLOAT_TYPES:
+            return np.hstack(list(self._compare_float_chunks(data, flat, rotation)))
+        return np.hstack(
+            list(self._compare_integer_chunks(data, seed, rotation.rotate_chunks(flat)))
+        )
+
+    def _compare_float_chunks(
+        self, data: memoryview, flat: Tensor, rotation: BlockRotation
+    ) -> Iterator[np.ndarray]:
+        is_exact, stop = self.name == "float32", 0
+        unrotated = flat.view(-1, self.block_size).split(CHUNK_BLOCK_COUNT)
+        for chunk in unrotated if is_exact else rotation.rotate_chunks(flat):
+            values = chunk.cpu().numpy().astype(np.float64)
+            start, stop = stop, stop + values.size * FLOAT_TYPES[self.name].itemsize
+            centers = decode_floats(data[start:stop], self.name).numpy().reshape(values.shape)
+            if is_exact:  # That is the RMS of the rotated differences too.
+                errors = np.sqrt(np.square(values - centers).mean(1))
+            else:
+                errors = (np.abs(values - centers) - compute_bfloat16_radii(centers)).max(1)
+            yield np.array([errors, np.sqrt(np.square(values).mean(1))])
+
+    def _compare_integer_chunks(
+        self, data: memoryview, seed: int, chunks: Iterator[Tensor]
+    ) -> Iterator[np.ndarray]:
+        size, code_count, bit_count = self.block_size, self.code_count, self._packing.bit_count
+        scales, stated_rms, stop = self._decode_scales(data), self.measure_blocks(data), 0
+        steps = self._decode_steps(data, scales)
+        packed = np.frombuffer(data[self._codes_offset :].toreadonly(), np.uint8)
+        max_underflow_norm = self._bound_norms(compute_underflow_limit(scales))
+        for chunk in chunks:
+            start, stop = stop, stop + len(chunk)
+            rows = slice(start, stop)
+            buffer = np.empty(len(chunk) * code_count + 2 * GROUP_SIZE, np.uint8)
+            codes = unpack_codes(packed, start * code_count, stop * code_count, bit_count, buffer)
+            code_errors, *columns = compare_codes(
+                chunk.cpu().contiguous().numpy(),
+                codes.reshape(-1, code_count),
+                steps[rows],
+                bit_count,
+            )
+            sums = BlockSums(*columns)
+            field_errors = sums.compute_errors(
+                size,
+                code_count,
+                self._scales.bound_scales(scales[rows], np.arange(start, stop), seed)
+                * ROUNDING_FACTORS,
+                bound_block_rms(steps[rows], bit_count) if self._has_steps else None,
+            )
+            # The error of a scale is at most the block's own size, however large the scale is.
+            size_errors = stated_rms[rows] / MAX_RMS_RATIO - sums.peaks
+            errors = np.max([code_errors, size_errors, *field_errors.values()], 0)
+            errors = np.where(scales[rows] == 0, sums.peaks - max_underflow_norm, errors)
+            yield np.array([errors, np.sqrt(sums.energies / size)])
+
+    def _bound_norms(self, scales: np.ndarray | float) -> np.ndarray | float:
+        """By the Cauchy-Schwarz inequality, a norm is at most the scale times the levels' norm."""
+        max_level = 2**self._packing.bit_count - 1
+        return scales * max_level * math.sqrt(self.code_count) + MIN_BLOCK_NORM
+
     def _decode_integer_cells(
         self,
         data: memoryview,
@@ -257,8 +336,7 @@ class GradientCodec:
         has_code &= scales[blocks] != 0
         scale_bounds = self._scales.bound_scales(scales[blocks], blocks, seed) * ROUNDING_FACTORS
         max_scales = np.where(scales[blocks] == 0, compute_underflow_limit(scales), scale_bounds[1])
-        # By the Cauchy-Schwarz inequality, a block's norm is at most its scale times its levels'.
-        max_norms = max_scales * (2**bit_count - 1) * math.sqrt(self.code_count) + MIN_BLOCK_NORM
+        max_norms = self._bound_norms(max_scales)
         bounds = bound_levels(levels, steps[blocks], bit_count)
         bounds = np.where(has_code, bounds, [[-math.inf], [math.inf]]).clip(-max_norms, max_norms)
 

@@ -224,8 +224,9 @@ class Attempt:
             raise AttemptRefusedError(None, DIVERGENCE_PREFIX + cause)
         routes = self._encode_routes(seal)
         routes_id = create_blob_id(self._id.number, routes)
+        is_confirmed = all(report.are_results_confirmed for report in reports)
         requests = [
-            Prepare(self._id, index, state.length, gradient_norm, {})
+            Prepare(self._id, index, state.length, gradient_norm, {}, is_confirmed)
             for index in self._stage_indices
         ]
         requests[-1].attachments[routes_id] = routes

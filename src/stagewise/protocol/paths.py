@@ -39,7 +39,7 @@ class PathReport(Message, frozen=True):
     """The reply to `AuditPaths`."""
 
     confirmed: dict[Direction, list[int]] = msgspec.field(default_factory=dict)
-    """All microbatches whose result at this stage peers have reproduced."""
+    """All microbatches whose result at this stage a quorum agrees on."""
     requested_prefix_lengths: dict[int, int] = msgspec.field(default_factory=dict)
     """As in `ReduceReport`."""
 

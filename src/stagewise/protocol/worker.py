@@ -373,11 +373,11 @@ class AuditPart(Message, frozen=True):
     """The bytes from `offset` of a large encoded `Audit`. The last part gets the audit's reply."""
 
     offset: int
-    content: memoryview
+    buffers: list[memoryview]
     total_size: int
 
     def get_payload_size(self) -> int:
-        return len(self.content)
+        return sum(map(len, self.buffers))
 
 
 class Measurements(Message, frozen=True):

@@ -65,6 +65,8 @@ class Stage:
         self._attempts: dict[AttemptId, OpenAttempt] = {}
         self._prepared: StateUpdate | None = None
         self._shadow_sources = ShadowSources()
+        self._has_committed_sources = False
+        """Whether the routine audits of the last step confirmed its paths."""
         previous_version = detector.state.loaded_version
         self._is_restart_repeated = (
             previous_version is not None
@@ -104,7 +106,9 @@ class Stage:
                 self._compute_audit_timeout(), only_suspects=not self._is_restart_repeated
             )
         attempt = self._get_open_attempt(request.attempt)
-        return await attempt.run_round(request.admitted, self._needs_source_audit)
+        return await attempt.run_round(
+            request.admitted, lambda: self._needs_source_audit(request.attempt.number)
+        )
 
     async def audit_paths(self, request: AuditPaths) -> PathReport:
         """Audit the requested results, and report all that are confirmed."""
@@ -136,7 +140,8 @@ class Stage:
         if divergence := await run_blocking(find_divergence, self.state, update.state):
             raise RequestError("stalled", DIVERGENCE_PREFIX + divergence)
         self._update_members(attempt, ledger)
-        if self._config.verification.audit_fraction == 1:
+        self._has_committed_sources = request.are_paths_confirmed
+        if request.are_paths_confirmed:
             path_length = get_path_length(self._layout.model.stage_count)
             attempt.path_audit.confirm_prefixes(dict.fromkeys(admitted, path_length))
         detector_state = self._update_detector(attempt, admitted)
@@ -224,14 +229,15 @@ class Stage:
         )
         return self._config.scheduling.min_workers_per_stage - evicted_count
 
-    def _needs_source_audit(self) -> bool:
-        """Below an `audit_fraction` of 1, a commit does not show that a path is confirmed."""
-        detector, sources = self._detector, self._shadow_sources
+    def _needs_source_audit(self, attempt_number: int) -> bool:
+        """A suspect gets recent sources. Each costs a quorum, so a large one draws them rarely."""
+        detector, sources, pool = self._detector, self._shadow_sources, self.workers.pool
         if not sources.has_whole_paths:
             return True
-        return self._config.verification.audit_fraction < 1 and (
+        is_recent = attempt_number < sources.attempt_number + pool.quorum.size // 2
+        return not self._has_committed_sources and (
             detector.attempt_number >= sources.attempt_number + MAX_SOURCE_AGE_ATTEMPTS
-            or any(map(detector.is_suspect, self.workers.pool.links))
+            or (not is_recent and any(map(detector.is_suspect, pool.links)))
         )
 
     def _set_shadow_sources(self, sources: ShadowSources | None) -> None:

@@ -15,12 +15,16 @@ from stagewise.detection.audits.measurements import (
     project_coordinates,
     project_rows,
 )
+from stagewise.detection.uploads.comparison import measure_upload_error
 from stagewise.detection.uploads.declaration import arrange_values
 from stagewise.model.executor import StageExecutor
 from stagewise.model.operations import BlockSelection
+from stagewise.protocol.base import Message, RequestError
+from stagewise.protocol.framing import decode_message
 from stagewise.protocol.worker import (
     PERTURBATION_SIGNS,
     Audit,
+    AuditPart,
     GradientSample,
     Measurements,
     Operands,
@@ -73,6 +77,27 @@ class GradientSampler:
 
     def _split_selection(self, gradient: Tensor) -> tuple[Tensor, ...]:
         return gradient.tensor_split([len(self._sampled_blocks) * self._block_size])
+
+
+class AuditAssembler:
+    """Joins the parts of one `Audit` at a time. A first part discards an unfinished audit."""
+
+    def __init__(self) -> None:
+        self._content = bytearray()
+
+    def append_part(self, part: AuditPart) -> Message | None:
+        """Return the request once it is complete."""
+        if part.offset == 0:
+            self._content = bytearray()
+        if part.offset != len(self._content):
+            detail = f"an audit's part has offset {part.offset}, expected {len(self._content)}"
+            raise RequestError("unexpected_message", detail)
+        for buffer in part.buffers:
+            self._content += buffer
+        if len(self._content) < part.total_size:
+            return None
+        content, self._content = self._content, bytearray()
+        return decode_message(memoryview(content))
 
 
 def run_audit(
@@ -142,7 +167,7 @@ def _measure_repetition(reviewer: StageExecutor, codecs: StageCodecs, request: A
             [_measure_hand_offs(codecs, request, rows, *item) for item in enumerate(results)]
         )
         if sampler is not None:
-            with reviewer.select_blocks(sampler.blocks):
+            with reviewer.select_blocks(sampler.blocks if request.upload is None else None):
                 reviewer.add_weight_gradient(keys[rows])
         reviewer.release_intermediates()
     parts = [part for direction in zip(*batches, strict=True) for part in direction]
@@ -153,4 +178,7 @@ def _measure_repetition(reviewer: StageExecutor, codecs: StageCodecs, request: A
         else:
             values = sampler.sample_gradient(gradient)
             parts.append(project_coordinates(values, sampler.sample, request.projection_key))
+        if request.upload is not None:
+            codec, seed = codecs.get_gradient_codec(sampler.sample.codec), sampler.sample.codec_seed
+            parts.append(np.array([measure_upload_error(codec, request.upload, seed, gradient)]))
     return np.concatenate(parts)

@@ -52,6 +52,7 @@ def _count_passes(request: Message) -> int:
             return count * len(operands.inputs)
         case Audit(operands=operands, gradient_sample=sample):
             count = 1 + (operands.output_gradients is not None) + (sample is not None)
-            count *= 1 + len(PERTURBATION_SIGNS) * (request.perturbation_seed is not None)
-            return count * len(operands.inputs)
+            count *= len(operands.inputs)
+            count += ENCODING_PASS_COUNT * (request.upload is not None)
+            return count * (1 + len(PERTURBATION_SIGNS) * (request.perturbation_seed is not None))
     return ENCODING_PASS_COUNT * isinstance(request, WeightsDelta)

@@ -14,6 +14,7 @@ from stagewise.protocol.worker import (
     MAX_SHARE_SIZE,
     AddGradient,
     Audit,
+    AuditPart,
     Backward,
     ChallengeUpload,
     DeltaPart,
@@ -30,7 +31,7 @@ from stagewise.protocol.worker import (
     WeightsDelta,
 )
 from stagewise.worker.attempt import WorkerAttempt
-from stagewise.worker.audits import run_audit
+from stagewise.worker.audits import AuditAssembler, run_audit
 from stagewise.worker.health import DeviceHealth
 from stagewise.worker.memory import MAX_GRADIENT_COUNT, MAX_MATERIALIZED_COUNT
 from stagewise.worker.replicas import ReplicaStore
@@ -87,6 +88,7 @@ class Engine:
         self.estimated_share_size = max_share_size
         """The microbatches for which the machine had memory when it was last measured."""
         self._attempts: dict[AttemptId, WorkerAttempt] = {}
+        self._audit_assembler = AuditAssembler()
 
     @property
     def max_share_size(self) -> int:
@@ -117,6 +119,9 @@ class Engine:
         Raises `WorkerError` if the device is faulty.
         """
         request = batch[0]
+        if isinstance(request, AuditPart):
+            audit = self._audit_assembler.append_part(request)
+            return [Done()] if audit is None else self.execute_batch([audit])
         try:
             set_current_device(self._executor.device)
             if self._replicas.is_large:
@@ -181,13 +186,14 @@ class Engine:
         """Make room if `request` needs a whole weight gradient, or perturbed weights."""
         is_summing = isinstance(request, Backward | TakeOver | AddGradient | Upload)
         is_perturbing = isinstance(request, Audit) and request.perturbation_seed is not None
+        is_comparing = isinstance(request, Audit) and request.upload is not None
         own_id = getattr(request, "attempt", None) if is_summing else None
         others = [
             attempt.executor
             for attempt_id, attempt in self._attempts.items()
             if attempt_id != own_id and attempt.executor.has_sum_on_device()
         ]
-        count = len(others) + (is_summing or is_perturbing)
+        count = len(others) + is_summing + is_perturbing + is_comparing
         for executor in others[: max(0, count - MAX_GRADIENT_COUNT)]:
             executor.offload_partial_sum()
         is_full = count > 1 and not self._has_spare_memory

@@ -55,18 +55,25 @@ def does_review_confirm(claim: Claim, review: Review) -> bool:
 
 
 def evaluate_dispute(
-    claim: Claim, reviews: Mapping[int, Review], quorum: int, violator_ids: Set[int] = frozenset()
+    claim: Claim,
+    reviews: Mapping[int, Review],
+    quorum: int,
+    violator_ids: Set[int] = frozenset(),
+    has_one_peer: bool = False,
 ) -> DisputeOutcome:
     """`reviews` is by worker ID, and not empty. The workers of `violator_ids` send violations.
 
     If a quorum sends or reproduces violations, the model has diverged or more than a third are
     hostile. Their agreement is then no evidence, and only a quorum of the others blames anyone.
+
+    If the claimant `has_one_peer` in its stage, a violation replaces the second reviewer. In a
+    larger stage, the only peers that answer can be the hostile ones.
     """
     if claim.is_violation:
         confirming_ids = {key for key, item in reviews.items() if does_review_confirm(claim, item)}
         violator_ids = {claim.worker_id, *confirming_ids, *violator_ids}
     if len(violator_ids) < quorum:
-        return _count_votes(claim, reviews, quorum)
+        return _count_votes(claim, reviews, quorum, has_one_peer)
     others = {key: review for key, review in reviews.items() if key not in violator_ids}
     if len(others) < quorum:
         outcome = _count_votes(claim, reviews, quorum)
@@ -75,7 +82,9 @@ def evaluate_dispute(
     return outcome._replace(is_confirmed=outcome.is_confirmed and outcome.is_final)
 
 
-def _count_votes(claim: Claim, reviews: Mapping[int, Review], quorum: int) -> DisputeOutcome:
+def _count_votes(
+    claim: Claim, reviews: Mapping[int, Review], quorum: int, has_one_peer: bool = False
+) -> DisputeOutcome:
     """The claimant has one vote too."""
     deviations = {key: claim.compute_deviation(item.measurements) for key, item in reviews.items()}
     rounding_errors = {
@@ -104,8 +113,8 @@ def _count_votes(claim: Claim, reviews: Mapping[int, Review], quorum: int) -> Di
     is_explained = rounding_error > 2 * MAX_IMPRECISION
     voters = {} if is_explained else distances | {claim.worker_id: deviations}
     imprecise_ids = _find_imprecise(voters, rounding_errors, majority)
-    if len(reviews) < quorum and claim.is_violation and vote_count == 1:
-        majority = len(reviews) // 2 + 1  # The statistics stand in for the missing reviewers.
+    if has_one_peer and len(reviews) == vote_count == 1 and claim.is_violation:
+        majority = 1
     outvoted = _find_outvoted(claim, distances, rounding_errors, majority)
     # A claim agrees with every value in its quantization cells, so the claimant's vote cannot
     # decide between two reviews there.

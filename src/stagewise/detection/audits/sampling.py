@@ -147,7 +147,7 @@ def bound_audit_size(layout: StageLayout, microbatch_count: int) -> int:
     coordinate_count = 3 * (get_coordinate_count(layout) + head_count)
     whole_count = 2 * MIN_WHOLE_BLOCK_COUNT * MAX_BLOCK_SIZE
     row_size = 4 * (
-        hand_off_count + coordinate_count + whole_count + PROJECTIONS_PER_ROW * layout.row_count
+        1 + hand_off_count + coordinate_count + whole_count + PROJECTIONS_PER_ROW * layout.row_count
     )
     return (1 + len(PERTURBATION_SIGNS)) * row_size
 

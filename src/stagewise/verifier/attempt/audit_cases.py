@@ -13,7 +13,7 @@ from stagewise.detection.audits.claims import Claim, ResultName, append_largest_
 from stagewise.detection.audits.disputes import Review
 from stagewise.detection.audits.measurements import compute_projection_unit
 from stagewise.protocol.trusted import Direction
-from stagewise.protocol.worker import MAX_TASK_SIZE, Audit, GradientSample
+from stagewise.protocol.worker import Audit, GradientSample
 from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.attempt.work_items import WorkItem, collect_operands
 
@@ -70,8 +70,6 @@ def create_audit_case(
     if operands.output_gradients is not None and not tasks.codecs.layout.is_first:
         directions.append(Direction.BACKWARD)
     results = [[work.results[direction].payload for work in group] for direction in directions]
-    if len(group) > MAX_TASK_SIZE:  # A whole share, whose hand-offs are also audited in groups.
-        results = []
     sample, key = (gradient.sample, gradient.projection_key) if gradient else (None, b"")
     request = Audit(tasks.attempt, tasks.replica_hash, operands, seed, sample, key, results=results)
     case = AuditCase(request, claims := list[Claim](), work_items=group)
@@ -98,6 +96,29 @@ def add_payload_claim(case: AuditCase, sample: GradientSample, claim: Claim) -> 
     )
     case.claims.append(replace(claim, indices=case.measurement_count + claim.indices))
     return case.claims[-1]
+
+
+def add_upload(case: AuditCase, payload: memoryview) -> None:
+    """Extend the last claim, on a whole share's weight gradient: `payload` has no error."""
+    claim = case.claims[-1]
+    case.request = msgspec.structs.replace(case.request, upload=payload)
+    case.claims[-1] = replace(
+        claim,
+        indices=np.append(claim.indices, case.measurement_count),
+        centers=np.append(claim.centers, 0),
+        radii=np.append(claim.radii, 0),
+        units=np.append(claim.units, 1),
+    )
+
+
+def copy_without_upload(case: AuditCase) -> AuditCase:
+    """Undo any `add_upload`. `case` stays unchanged, because reviews of it can still arrive."""
+    if case.request.upload is None:
+        return case
+    *claims, last = case.claims
+    columns = {name: getattr(last, name)[:-1] for name in ("indices", "centers", "radii", "units")}
+    request = msgspec.structs.replace(case.request, upload=None)
+    return replace(case, request=request, claims=[*claims, replace(last, **columns)])
 
 
 def _create_hand_off_claims(

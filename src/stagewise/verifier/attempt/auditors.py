@@ -12,6 +12,7 @@ from collections.abc import Iterable, Sequence, Set
 import msgspec
 import numpy as np
 
+from stagewise.detection.audits.auditor_count import compute_auditor_count
 from stagewise.detection.audits.claims import TOLERANCE, Claim
 from stagewise.detection.audits.disputes import (
     DisputeOutcome,
@@ -22,6 +23,7 @@ from stagewise.detection.audits.disputes import (
 from stagewise.protocol.status import REPAIR_ADVICE
 from stagewise.protocol.worker import PERTURBATION_SIGNS, Measurements
 from stagewise.verifier.attempt.audit_cases import AuditCase
+from stagewise.verifier.attempt.audit_requests import send_audit
 from stagewise.verifier.attempt.claim_operands import (
     get_case_operands,
     get_claim_operands,
@@ -32,8 +34,6 @@ from stagewise.verifier.attempt.tasks import StageTasks
 from stagewise.verifier.attempt.work_items import WorkItem
 from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
 
-ROUTINE_AUDITOR_COUNT = 2
-"""A forgery is committed if all its auditors collude. See journal/second-routine-auditor.md."""
 MAX_WEIGHT_RATIO = 1.4
 """Of an auditor's weight to the mean. Workers control their links, and with them their weights."""
 RESERVE_WEIGHT = 4
@@ -52,8 +52,6 @@ class Auditors:
         self._pool = tasks.pool
         self.quorum = tasks.pool.quorum
         """Fixed for the attempt, because later members do not get its weights."""
-        self.routine_count = min(ROUTINE_AUDITOR_COUNT, self.quorum.size - 1)
-        """The auditors of an unsuspicious claim. More than a quorum with it would add nothing."""
         self.suspects_collusion = False
         """Whether a dispute stayed undecided among so few workers that half can be hostile."""
         self.draw_count = 0
@@ -66,6 +64,16 @@ class Auditors:
         """By worker ID, the microbatches that it has repeated with a right result."""
         self.problem: str | None = None
         """Why a claim was not confirmed, unless the work itself is not reproducible."""
+
+    def count_routine_auditors(self) -> int:
+        """Attackers can keep honest workers out of the draw, by failures or by shadow shares."""
+        prompt = self._pool.select_prompt_links(
+            self._pool.list_live_links(self._tasks.replica_hash)
+        )
+        worker_ids = self._select_trusted(
+            link.worker_id for link in self._select_reliable_links(prompt)
+        )
+        return compute_auditor_count(self.quorum.size, max(0, len(worker_ids) - 1))
 
     async def find_unconfirmed(self, case: AuditCase, auditor_count: int) -> list[Claim]:
         """Return the claims that must not be used. A repeated call reuses the earlier reviews."""
@@ -80,8 +88,8 @@ class Auditors:
                     result.is_refuted = True
         else:
             unconfirmed = [] if self._accept_reviews(case, auditor_count) else case.claims
-        is_confirmed = not unconfirmed and auditor_count >= self.routine_count
-        for claim in case.claims if is_confirmed else ():
+        has_quorum = 1 + max(auditor_count, len(case.reviews)) >= self.quorum.size
+        for claim in case.claims if has_quorum and not unconfirmed else ():
             for result in list_claim_results(case, claim):
                 result.is_confirmed = True
         trusted_ids = self._select_trusted(case.reviews)
@@ -172,7 +180,7 @@ class Auditors:
             request = msgspec.structs.replace(request, perturbation_seed=seed)
         self.draw_count += link.worker_id not in case.asked_ids
         case.asked_ids.add(link.worker_id)
-        return link.send_request(request, Measurements, _compute_cost(case, row_count))
+        return send_audit(link, request, _compute_cost(case, row_count))
 
     def _add_review(self, case: AuditCase, worker_id: int, rows: np.ndarray) -> None:
         if not np.isfinite(rows).all():
@@ -224,7 +232,7 @@ class Auditors:
                 if review_count >= quorum or not pending:
                     snapshot = dataclasses.replace(case, reviews=dict(case.reviews))
                     outcomes = await self._tasks.host.run_blocking(
-                        _evaluate_claims, snapshot, quorum, self._find_violating_quorum()
+                        _evaluate_claims, snapshot, *self._describe_voters()
                     )
                     if not pending or all(map(self._is_decided, outcomes.values())):
                         break
@@ -240,6 +248,10 @@ class Auditors:
     def _is_confirmed(self, outcome: DisputeOutcome) -> bool:
         """Colluders can be a majority of the workers that answer, but not a quorum."""
         return outcome.is_confirmed and outcome.vote_count >= self.quorum.required_count
+
+    def _describe_voters(self) -> tuple[int, set[int], bool]:
+        """Return the last arguments of `evaluate_dispute`."""
+        return self.quorum.size, self._find_violating_quorum(), self.quorum.member_count <= 2
 
     def _find_violating_quorum(self) -> set[int]:
         """Return the connected workers that send violations, or none if they are no quorum."""
@@ -267,7 +279,7 @@ class Auditors:
                 f"{outcome.outvoted[worker_id]:.2g} against a quorum of workers, and the tolerance "
                 f"is {TOLERANCE:g}"
             )
-            arguments = dict(case.reviews), self.quorum.size, self._find_violating_quorum()
+            arguments = dict(case.reviews), *self._describe_voters()
 
             def is_outvoted(work_items: Sequence[WorkItem]) -> bool:
                 part = restrict_claim(case, claim, work_items)
@@ -388,7 +400,10 @@ def _find_contradicted(case: AuditCase) -> list[Claim]:
 
 
 def _evaluate_claims(
-    case: AuditCase, quorum: int, violator_ids: set[int]
+    case: AuditCase, quorum: int, violator_ids: set[int], has_one_peer: bool
 ) -> dict[Claim, DisputeOutcome]:
     claims = _find_contradicted(case)
-    return {claim: evaluate_dispute(claim, case.reviews, quorum, violator_ids) for claim in claims}
+    return {
+        claim: evaluate_dispute(claim, case.reviews, quorum, violator_ids, has_one_peer)
+        for claim in claims
+    }

@@ -53,18 +53,6 @@ def split_into_groups(share: list[WorkItem]) -> list[list[WorkItem]]:
     return [share[offset::count] for offset in range(count)]
 
 
-def draw_groups(tasks: StageTasks, share: list[WorkItem]) -> list[list[WorkItem]]:
-    """Small random groups bound what a colluding auditor or a skipped audit lets pass.
-
-    If neither can occur, consecutive groups as large as the link allows cost less processor time.
-    """
-    size = min(tasks.count_transferable(share[0].link), -(-len(share) // 2))
-    has_honest_auditors = tasks.pool.quorum.size == 2 and tasks.verification.audit_fraction == 1
-    if has_honest_auditors and size > MAX_GROUP_SIZE:
-        return [share[start : start + size] for start in range(0, len(share), size)]
-    return split_into_groups(tasks.host.random.sample(share, len(share)))
-
-
 def select_upload_host(tasks: StageTasks, encoded: EncodedGradient | SampledUpload) -> Host:
     return select_compute_host(tasks.host, MULTIPLICATIONS_PER_UPLOAD_BYTE * len(encoded.payload))
 

@@ -53,6 +53,6 @@ class HeldOutAudit:
     async def _audit_case(self, case: AuditCase) -> None:
         extra_count = max(map(self._tasks.pool.detector.count_extra_auditors, case.claimant_ids))
         extra_count += any(work.is_flagged for work in case.work_items)
-        auditor_count = self._auditors.routine_count + extra_count
+        auditor_count = self._auditors.count_routine_auditors() + extra_count
         if not await self._auditors.find_unconfirmed(case, auditor_count):
             self._cases.append(case)

@@ -86,7 +86,10 @@ class OpenAttempt:
             source_count = min(MAX_SOURCE_COUNT, max_share_size)
         report = await self.reduction.create_report(not (prefix_lengths or source_count))
         return msgspec.structs.replace(
-            report, requested_prefix_lengths=prefix_lengths, requested_source_count=source_count
+            report,
+            requested_prefix_lengths=prefix_lengths,
+            requested_source_count=source_count,
+            are_results_confirmed=self.path_audit.are_results_confirmed(admitted),
         )
 
     async def audit_paths(
@@ -138,7 +141,7 @@ class OpenAttempt:
     def release_uploads(self) -> None:
         """Call it once no further round can follow."""
         for audit in self.reduction.accepted:
-            audit.encoded = dataclasses.replace(audit.encoded, payload=memoryview(b""))
+            audit.release_upload()
         self.tasks.pool.upload_budget.release_attempt(self._plan.attempt)
 
     async def find_problem(self, timeout_seconds: float) -> str | None:
@@ -165,6 +168,8 @@ class OpenAttempt:
         if self._has_updated_baselines or not work_items:
             return
         self._has_updated_baselines = True
+        # A refusal leaves uploads accepted whose operands another stage has refuted.
+        accepted = [audit for audit in accepted if set(audit.share).issubset(work_items)]
         self.tasks.pool.detector.end_attempt(
             self.tasks.inspector,
             list_observations(work_items, Direction.FORWARD),

@@ -2,7 +2,8 @@
 
 import asyncio
 import dataclasses
-from collections.abc import Callable, Iterable, Mapping
+import itertools
+from collections.abc import Iterable, Mapping
 
 from stagewise.protocol.paths import get_path_index, get_path_length
 from stagewise.protocol.trusted import Direction
@@ -11,8 +12,6 @@ from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.attempt.share_audit import open_case
 from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.attempt.work_items import Result, WorkItem
-
-_ResultFilter = Callable[[Result, Direction], bool]
 
 
 class PathAudit:
@@ -23,7 +22,6 @@ class PathAudit:
         self._work_items = shares.work_items
         self._layout = shares.tasks.codecs.layout
         self._auditors = auditors
-        self._confirmed_by_quorum: set[Result] = set()
         self.confirmed_microbatches: set[int] = set()
         """Those whose whole path is confirmed."""
 
@@ -35,33 +33,34 @@ class PathAudit:
         return dict(sorted(items))
 
     async def audit_prefixes(self, prefix_lengths: Mapping[int, int]) -> None:
-        """Have peers repeat this stage's results within the prefixes that have no verdict.
+        """Have a quorum repeat this stage's results within the prefixes that have no verdict.
 
-        If one of a worker's results is refuted, its allies may have confirmed the others. Those
-        need a quorum. Leaving them unconfirmed would cancel the strikes of all later stages.
+        Routine auditors can all be allies of a worker that frames other stages with its result.
         """
-
-        def needs_quorum(result: Result, direction: Direction) -> bool:
-            return result.is_confirmed and not self._is_confirmed(result, refuted_ids[direction])
-
-        auditors = self._auditors
+        backward = self._list_requested(prefix_lengths, Direction.BACKWARD)
+        covered = {work.microbatch: prefix_lengths[work.microbatch] for work in backward}
+        forward = self._list_requested(prefix_lengths, Direction.FORWARD)
         await self._audit_results(
-            prefix_lengths, lambda result, _: not result.is_confirmed, auditors.routine_count
+            backward, [work for work in forward if work.microbatch not in covered]
         )
-        refuted_ids = {direction: self.collect_refuted_ids(direction) for direction in Direction}
-        await self._audit_results(prefix_lengths, needs_quorum, auditors.quorum.size - 1)
+        # A corrupt output gradient must not make the audit of the output inconclusive.
+        await self._audit_results(self._list_requested(covered, Direction.FORWARD))
 
     def list_confirmed(self) -> dict[Direction, list[int]]:
         """Return the value of `PathReport.confirmed`."""
-        confirmed = {}
-        for direction in Direction:
-            refuted_ids = self.collect_refuted_ids(direction)
-            confirmed[direction] = [
+        return {
+            direction: [
                 microbatch
                 for microbatch, result in self._collect_results(direction).items()
-                if self._is_confirmed(result, refuted_ids)
+                if result.is_confirmed and not result.is_refuted
             ]
-        return confirmed
+            for direction in Direction
+        }
+
+    def are_results_confirmed(self, microbatches: list[int]) -> bool:
+        confirmed = self.list_confirmed()
+        directions = [Direction.FORWARD] if self._layout.is_first else list(Direction)
+        return all(set(confirmed[direction]).issuperset(microbatches) for direction in directions)
 
     def collect_refuted_ids(self, direction: Direction) -> set[int]:
         results = self._collect_results(direction).values()
@@ -87,39 +86,30 @@ class PathAudit:
         items = self._work_items.items()
         return {key: work.results[direction] for key, work in items if direction in work.results}
 
-    def _is_confirmed(self, result: Result, refuted_ids: set[int]) -> bool:
-        if result.worker_id in refuted_ids:
-            return result in self._confirmed_by_quorum and not result.is_refuted
-        return result.is_confirmed
-
-    async def _audit_results(
-        self, prefix_lengths: Mapping[int, int], needs_audit: _ResultFilter, auditor_count: int
-    ) -> None:
-        async with asyncio.TaskGroup() as task_group:
-            for direction in Direction:
-                for group in self._create_groups(prefix_lengths, direction, needs_audit):
-                    task_group.create_task(self._audit_group(group, auditor_count))
-
-    def _create_groups(
-        self, prefix_lengths: Mapping[int, int], direction: Direction, needs_audit: _ResultFilter
-    ) -> list[list[WorkItem]]:
-        shares: dict[int, list[WorkItem]] = {}
+    def _list_requested(
+        self, prefix_lengths: Mapping[int, int], direction: Direction
+    ) -> list[WorkItem]:
+        """Return the work items to audit, with their results up to `direction`."""
+        work_items = []
         for microbatch, result in self._collect_results(direction).items():
             is_requested = prefix_lengths.get(microbatch, 0) > self._get_path_index(direction)
             work = self._work_items[microbatch]
             if direction is Direction.FORWARD:
-                # A corrupt output gradient must not make the audit of the output inconclusive.
                 work = dataclasses.replace(work, results={direction: result})
-            if is_requested and needs_audit(result, direction) and not work.is_refuted:
-                shares.setdefault(result.worker_id, []).append(work)
-        return [
-            share[start : start + MAX_GROUP_SIZE]
-            for share in shares.values()
-            for start in range(0, len(share), MAX_GROUP_SIZE)
-        ]
+            if is_requested and not (result.is_confirmed or work.is_refuted):
+                work_items.append(work)
+        return work_items
 
-    async def _audit_group(self, group: list[WorkItem], auditor_count: int) -> None:
+    async def _audit_results(self, *work_lists: list[WorkItem]) -> None:
+        shares: dict[tuple[int, ...], list[WorkItem]] = {}
+        for work in itertools.chain(*work_lists):
+            senders = tuple(result.worker_id for result in work.results.values())
+            shares.setdefault(senders, []).append(work)
+        async with asyncio.TaskGroup() as task_group:
+            for share in shares.values():
+                for start in range(0, len(share), MAX_GROUP_SIZE):
+                    task_group.create_task(self._audit_group(share[start : start + MAX_GROUP_SIZE]))
+
+    async def _audit_group(self, group: list[WorkItem]) -> None:
         case = await open_case(self._tasks, group, None)
-        unconfirmed = await self._auditors.find_unconfirmed(case, auditor_count)
-        if not unconfirmed and auditor_count >= self._auditors.quorum.size - 1:
-            self._confirmed_by_quorum.update(*(work.results.values() for work in group))
+        await self._auditors.find_unconfirmed(case, self._auditors.quorum.size - 1)

@@ -15,6 +15,8 @@ from stagewise.verifier.attempt.audit_cases import (
     AuditCase,
     GradientClaim,
     add_payload_claim,
+    add_upload,
+    copy_without_upload,
     create_audit_case,
 )
 from stagewise.verifier.attempt.auditors import Auditors
@@ -22,8 +24,8 @@ from stagewise.verifier.attempt.challenge import (
     GroupClaim,
     challenge_upload,
     draw_challenge,
-    draw_groups,
     select_upload_host,
+    split_into_groups,
 )
 from stagewise.verifier.attempt.tasks import EncodedGradient, StageTasks
 from stagewise.verifier.attempt.work_items import WorkItem
@@ -47,7 +49,6 @@ class Verdict(enum.Enum):
 class _Group:
     work_items: list[WorkItem]
     claim: GradientClaim
-    is_sampled: bool
     case: AuditCase | None = None
 
 
@@ -70,6 +71,9 @@ class ShareAudit:
         self._is_shadow = is_shadow
         self._flag: Flag | None = None
         self._groups: list[_Group] = []
+        self._routine_count = 0
+        self._is_sampled = False
+        """Whether peers repeat the share as one group. Otherwise they audit doubtful groups."""
 
     @property
     def claim_log_norm(self) -> float:
@@ -81,6 +85,12 @@ class ShareAudit:
 
     def list_cases(self) -> list[AuditCase]:
         return [group.case for group in self._groups if group.case is not None]
+
+    def release_upload(self) -> None:
+        """The cases refer to the payload too."""
+        self.encoded = replace(self.encoded, payload=memoryview(b""))
+        for group in self._groups:
+            group.case = group.case and copy_without_upload(group.case)
 
     async def draw_case(self) -> AuditCase:
         """Return the case of a random group, which is audited from now on."""
@@ -110,15 +120,17 @@ class ShareAudit:
 
     async def _collect_claims(self) -> bool:
         tasks, generator = self._tasks, self._tasks.host.random
-        groups = draw_groups(tasks, self.share)
         # A prefix has no checksum, and the codec's noise can hide a dropped microbatch from one.
         needs_audits = self.encoded.prefix_block_count or tasks.has_excluded_work(self.share)
-        fraction = (
-            1
-            if needs_audits or tasks.inspector.needs_loss_audits()
-            else tasks.verification.audit_fraction
+        self._is_sampled = bool(
+            needs_audits
+            or tasks.inspector.needs_loss_audits()
+            or tasks.pool.detector.count_extra_auditors(self.link.worker_id)
+            or generator.random() < tasks.verification.audit_fraction
         )
-        draws = [generator.random() < fraction for _ in groups]
+        groups = [self.share]
+        if not self._is_sampled:
+            groups = split_into_groups(generator.sample(self.share, len(self.share)))
         record = tasks.pool.detector.get_record(self.link.worker_id)
         # A dispute without a quorum needs the checksum's verdict.
         is_doubted = (
@@ -126,17 +138,16 @@ class ShareAudit:
             or record.needs_shadow_share
             or record.needs_retest
         )
-        relies_on_audits = all(draws) and not is_doubted
+        relies_on_audits = self._is_sampled and not is_doubted
         inspection = asyncio.create_task(self._inspect_upload(relies_on_audits))
         try:
             claims = await self._challenge_upload(groups, inspection)
             await inspection
         finally:
             inspection.cancel()
-        for (group, claim), is_sampled in zip(claims, [*draws, True], strict=False):
-            self._groups.append(
-                _Group(group, claim._replace(is_violation=self.is_violation), is_sampled)
-            )
+        self._routine_count = self._auditors.count_routine_auditors()
+        for group, claim in claims:
+            self._groups.append(_Group(group, claim._replace(is_violation=self.is_violation)))
         return bool(claims)
 
     async def _inspect_upload(self, relies_on_audits: bool) -> None:
@@ -190,7 +201,8 @@ class ShareAudit:
         """Have peers supply the values of the challenge. Return whether the payload encodes them.
 
         The sample is the one that the worker has seen, so withholding its answer gains it nothing.
-        The second repetition adds the whole blocks, which depend on the values of the first.
+        Peers cannot compare a prefix with their whole gradient. It gets a second repetition for
+        the whole blocks, which depend on the values of the first.
         """
         measurements = None
         for _ in range(2):
@@ -199,12 +211,20 @@ class ShareAudit:
                 upload.create_payload_claim, self.link.worker_id, measurements
             )
             added = add_payload_claim(case, sample, replace(claim, is_violation=self.is_violation))
-            unconfirmed = await self._auditors.find_unconfirmed(case, self._auditors.routine_count)
+            self._attach_upload(case)
+            auditor_count = 1 if self._is_shadow else self._auditors.count_routine_auditors()
+            unconfirmed = await self._auditors.find_unconfirmed(case, auditor_count)
             if unconfirmed or not case.reviews:
                 return False
+            if case.request.upload is not None:
+                break
             reviews = (review.measurements for review in case.reviews.values())
             measurements = min(reviews, key=added.compute_deviation)[added.indices]
         return True
+
+    def _attach_upload(self, case: AuditCase) -> None:
+        if len(case.work_items) == len(self.share) and self.encoded.prefix_block_count is None:
+            add_upload(case, self.encoded.payload)
 
     async def _audit_group(self, group: _Group) -> list[Claim]:
         detector = self._tasks.pool.detector
@@ -216,8 +236,8 @@ class ShareAudit:
         )
         is_flagged = self._flag is not None or any(work.is_flagged for work in group.work_items)
         extra_count = max(map(detector.count_extra_auditors, worker_ids)) + norm_count + is_flagged
-        auditor_count = self._auditors.routine_count + extra_count
-        needs_audit = extra_count or group.is_sampled or group.case or len(worker_ids) > 1
+        auditor_count = self._routine_count + extra_count
+        needs_audit = extra_count or self._is_sampled or group.case or len(worker_ids) > 1
         if self._auditors.suspects_collusion:
             # With the claimant, that is a quorum.
             auditor_count = max(auditor_count, self._auditors.quorum.size - 1)
@@ -229,7 +249,9 @@ class ShareAudit:
         return await self._auditors.find_unconfirmed(case, auditor_count)
 
     async def _open_group_case(self, group: _Group) -> AuditCase:
-        group.case = group.case or await open_case(self._tasks, group.work_items, group.claim)
+        if group.case is None:
+            group.case = await open_case(self._tasks, group.work_items, group.claim)
+            self._attach_upload(group.case)
         # A claim on a weight gradient contains the rounding errors of the whole upload.
         group.case.gradient_work_items = self.share
         return group.case

@@ -25,7 +25,7 @@ class Result:
     magnitude: float = 0.0
     """The largest absolute value in `payload`, or NaN."""
     is_confirmed: bool = False
-    """Whether peers have reproduced it."""
+    """Whether a quorum, which includes its worker, agrees on it."""
     is_refuted: bool = False
     """Whether a dispute has ended without confirming it."""
 
