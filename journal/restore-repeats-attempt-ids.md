@@ -12,13 +12,14 @@ outlives its connections, found the attempt ID in its cache, and computed on tha
 
 - The worker forgets its attempts on each new connection, and reopens one whose weights differ from the request's.
   That also covers any other repair that loses an `Epoch` record.
-- The first epoch after a `Restore` is the time in milliseconds, or a random gap above the backup's epoch if that is higher.
+- The first epoch after a `Restore` is the time in milliseconds, or a random gap above the backup's epoch if the clock is behind that.
 
 | Rejected | Why |
 |---|---|
 | A fixed gap | Two restores of one backup get the same epoch. |
 | The epoch in the `Restore` record | Restoring one backup onto two verifiers would give two different ledgers. The elected coordinator draws it instead. |
 | Only the clock | A backup of a restored run, on a machine whose clock is behind, repeats the next epochs. |
+| The higher of the clock and the gap | The gap is up to 11 days, so two restores of a restored run's backup ranked at random, and the receipts of the first could block the second. |
 | Only a random number | A later restore could rank below an earlier one. |
 
 **Cost.** Epochs of a restored run have 13 digits. If the random gap decides, two histories of 1,000 epochs or

@@ -15,6 +15,7 @@ The records are gone in both cases. The bug is that the run continued as if they
 Take verifiers A, B and C. In one history, all lose power at time t, and C loses its disk. That is one fault, so the run
 must recover by itself. In another, B stops at t, A and C continue, A returns with its disk of time t, and C loses its
 disk. All trusted disks are the same in both, byte for byte, so no rule that reads only them can refuse the second.
+This needs every coordinator and etcd member to be on A or C. It says nothing about the disks of workers and of the operator.
 Likewise, new bundles and an archive from before the first `start` are exactly a first start.
 
 ## The evidence that survives
@@ -34,20 +35,32 @@ log, and a leader steps down for one that it lacks. A worker can thus stop the r
 
 A second independent model tester found two more gaps. Receipts of *every* other history were ignored, so a disk from before a
 restore took the run from 41 steps to 8, and readmitted an evicted worker. Only earlier histories and trial copies are ignored now.
-Histories are ordered by the clock at the restore, so a second restore with an earlier clock stalls until the workers restart.
+Histories are ordered by the clock at the restore, and by the receipts that its election sees. If the clock was behind and a receipt
+arrives later, the restore must be repeated.
 And `export` trusted a mirror that a leader had once accepted, and compared receipts by epoch. It now looks up their hashes.
 
 Electing a leader and pausing the run was rejected: it would fork the ledger, although the right disk may only be
 unmounted.
 
+A later model confirmed the testers' remaining suspicions:
+
+| Gap | Fix |
+|---|---|
+| Receipts were only in memory, so the loss was silent after a power loss that included the workers. | `stagewise worker` stores its receipt. It overwrites one sector without a sync, because a sync each second would wear volunteers' disks. |
+| A new receipt could replace a worker's before any mirror had checked that one. | A verifier admits a worker only once its own log has the receipt's position. |
+| A mirror kept one receipt for each epoch, and two branches can share an epoch number. | It keeps one for each invitation and epoch. |
+| A restart of the verifiers unblocked the election. | The coordinator remembers the missing positions. |
+| Other coordinators were asked only if all mirrors replied. | They are asked whenever the missing and restarted mirrors are a quorum. |
+| A worker that joined the outdated leader then blocked the complete ledger. | A receipt ends at the last record that is no epoch, pause, refusal or move, so a branch without results proves nothing. |
+
+Ignoring a receipt with a later epoch than the log's own entry was rejected: a [replaced leader](replaced-machine-forked-the-ledger.md) sees the true history in just that way.
+
 ## What remains
 
-Workers keep their receipt in memory, and get one each second. If none that has a later one is running, the loss is
-still silent: `test_old_and_empty_disk_are_noticed_without_a_worker` is expected to fail.
+Until a worker with a later receipt connects, the loss is silent: `test_old_and_empty_disk_are_noticed_without_a_worker` is expected
+to fail. The operator's directory could hold a receipt too, as of its last command; that is not built.
 
-A worker that joined the outdated leader holds a receipt of that branch, which blocks the complete ledger until that worker restarts or
-the run is restored. Both branches have confirmed records, so the operator would have to choose one, and no command does that:
-`test_latest_disks_repair_a_run_after_an_outdated_leader_issued_a_receipt` is expected to fail.
+If both branches have results, either choice loses reported records, so the run stops until the operator restores one.
 
 ## Cost
 
@@ -55,4 +68,4 @@ The first start of a deployment, and an election with an empty disk after a powe
 
 ## Tests
 
-`tests/storage/test_lost_records.py` and `test_directories_that_were_archived_before_the_start_train_nothing`.
+`tests/storage/test_lost_records.py`, `tests/verifier/test_receipts.py` and `test_directories_that_were_archived_before_the_start_train_nothing`.

@@ -1,5 +1,7 @@
 """A standby verifier joins a running run, through the real commands."""
 
+import shutil
+
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
@@ -98,3 +100,30 @@ def test_verifier_that_prevents_the_first_epoch_can_be_withdrawn(tmp_path, monke
         (tmp_path / "coordinator-0" / "run.toml").write_bytes(run_file.read_bytes())
         machines.start_nodes("coordinator-0")
         assert machines.wait_for_status(lambda status: status["leader_unix_time"])["epoch"] == 1
+
+
+def test_old_or_empty_disks_from_before_an_addition_find_the_added_verifier(tmp_path):
+    with Machines(tmp_path, 1) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"])
+        machines.kill_nodes()
+        for name in machines.names:
+            shutil.copytree(tmp_path / name, tmp_path / "old" / name)
+        machines.start_nodes()
+        (address,) = reserve_addresses([], 1, machines)
+        invoke_command("init", machines.operator, "--add-verifier", address)
+        machines.replace_disk("verifier-1", machines.operator / "bundles" / "verifier-1")
+        machines.start_nodes("verifier-1")
+        wait_until(lambda: is_running(machines.operator, "verifier-1"))
+        machines.wait_for_status(lambda status: status["leader_unix_time"])
+        invoke_command("configure", machines.operator, "--set=optimizer.learning_rate=0.001")
+        invoke_command("pause", machines.operator)
+        for is_empty in (False, True):
+            machines.kill_nodes()
+            for name in machines.names:
+                machines.replace_disk(name, tmp_path / "old" / name)
+                if is_empty:
+                    shutil.rmtree(tmp_path / name / "nodes")
+            machines.start_nodes()
+            status = machines.wait_for_status(lambda status: status["leader_unix_time"])
+            assert status["settings"]["optimizer.learning_rate"] == 0.001

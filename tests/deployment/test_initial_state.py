@@ -12,6 +12,7 @@ import transformers
 from msgspec.structs import replace
 
 from stagewise.coordinator.rollback import check_checkpoint_copies
+from stagewise.deployment.control import PENDING_START
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.storage.errors import RecordError
@@ -141,3 +142,13 @@ def test_checkpoint_whose_tokenizer_changed_after_init_does_not_start(tmp_path):
         machines.start_run()
         machines.wait_for_status(lambda status: "another tokenizer" in str(status["stalls"]))
         assert not has_initial_state(machines)
+
+
+def test_pending_start_accepts_no_other_checkpoint(tmp_path):
+    save_checkpoint(tmp_path / "checkpoint")
+    save_checkpoint(tmp_path / "other", seed=1)
+    with create_machines(tmp_path) as machines:
+        RunDirectory(machines.operator).new_run_marker.write_bytes(PENDING_START)
+        argument = f"--set=model.checkpoint={tmp_path / 'other'}"
+        output = invoke_command("init", machines.operator, argument, expected_status=1)
+    assert "initial weights" in output

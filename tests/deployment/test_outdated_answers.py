@@ -99,6 +99,8 @@ def test_coordinator_shows_that_the_running_verifiers_are_outdated(tmp_path):
         invoke_command("pause", machines.operator)
         machines.kill_nodes("verifier-0")
         assert "later records" in invoke_command("invitations", archive, expected_status=1)
+        machines.wait_for_status(lambda status: not status["is_current"])
+        assert "too few" in invoke_command("rollback", machines.operator, expected_status=1)
 
 
 def test_commands_on_a_copy_of_a_local_run_do_not_reach_the_original(tmp_path):
@@ -107,6 +109,7 @@ def test_commands_on_a_copy_of_a_local_run_do_not_reach_the_original(tmp_path):
         ignored = shutil.ignore_patterns("blobs", "*.tmp", "worker-*")
         copy = shutil.copytree(tmp_path / "original", tmp_path / "copy", ignore=ignored)
         assert "not running from" in invoke_command("pause", copy, expected_status=1)
+        assert RunDirectory(copy).read_external_id() != cluster.run_directory.read_external_id()
         with open_ledger(RunDirectory(copy)) as ledger:
             assert not ledger.running_names
         with open_ledger(cluster.run_directory) as ledger:

@@ -50,6 +50,22 @@ def test_init_of_an_outdated_directory_undoes_no_configure(machines, init_count)
     assert "is older than" in invoke_command("configure", machines.operator, expected_status=1)
 
 
+def test_repeated_init_after_an_upgrade_undoes_no_configure(machines):
+    argument = f"--set={RATE_KEY}={machines.get_status()['settings'][RATE_KEY]}"
+    invoke_command("configure", machines.operator, f"--set={RATE_KEY}=0.001")
+    (machines.operator / "init-requests.json").unlink()
+    assert "Kept from a later change" in invoke_command("init", machines.operator, argument)
+    (machines.operator / "init-requests.json").unlink()
+    machines.kill_nodes()
+    invoke_command("init", machines.operator)
+    assert RATE_KEY in invoke_command("init", machines.operator, argument, expected_status=1)
+
+
+def test_configure_reuses_no_revision_that_a_restore_has_discarded(machines):
+    edit_run_file(machines.operator, "settings_revision = 0", "settings_revision = 1")
+    assert "Revision 2" in invoke_command("configure", machines.operator, f"--set={RATE_KEY}=0.001")
+
+
 def test_refused_configure_changes_no_bundle(machines):
     bundle_file = machines.operator / "bundles/coordinator-0/run.toml"
     expected = bundle_file.read_text()

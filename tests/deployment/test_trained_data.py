@@ -117,7 +117,7 @@ def test_export_without_a_tokenizer_has_the_end_token(root):
     assert json.loads((root / "model/config.json").read_text())["eos_token_id"] == 0
 
 
-@pytest.mark.parametrize(("command", "name"), [("export", "config.json")])
+@pytest.mark.parametrize(("command", "name"), [("export", "config.json"), ("backup", "run.toml")])
 def test_existing_output_directory_is_not_replaced(root, command, name):
     """A mount point cannot be replaced, and a shell inside the directory would see no file."""
     (root / "output").mkdir()

@@ -99,8 +99,11 @@ def _check_file_edits(run_directory: RunDirectory, config: RunConfig) -> None:
 
 
 def _assign_next_revision(config: RunConfig, recorded: SettingValues) -> RunConfig:
-    """A revision that `init` gave to other values may be in a coordinator's run file."""
+    """A revision that `init` or a lost history gave to other values may be in a run file."""
     history, training = config.training.settings_history, config.training
-    if history and identify_settings(get_shared_settings(config)) != history[-1]:
+    is_used = training.settings_revision > recorded.get(REVISION_KEY, training.settings_revision)
+    if history:
+        is_used = identify_settings(get_shared_settings(config)) != history[-1]
+    if is_used:
         training = replace(training, settings_revision=training.settings_revision + 1)
     return assign_revision(replace(config, training=training), recorded)

@@ -31,6 +31,12 @@ def command(run_directory: RunDirectory, step_count: int | None, is_confirmed: b
     status, leader_context = _find_run(run_directory)
     retained = (0, *status.retained_steps) if status.retains_initial_step else status.retained_steps
     earlier = [step for step in retained if step < status.committed_step_count]
+    # A leader checks the step itself, even if its lease has lapsed.
+    if not status.is_current and not (status.leader_unix_time and step_count in earlier):
+        causes = "; ".join([*(stall.cause for stall in status.stalls), *status.warnings])
+        raise DeploymentError(
+            f"too few trusted nodes answer to tell which steps the run retains ({causes})"
+        )
     listing = f"Retained earlier steps: {', '.join(map(str, earlier)) or 'none'}"
     if step_count is None:
         click.echo(listing)

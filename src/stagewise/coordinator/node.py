@@ -168,10 +168,10 @@ class Coordinator:
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer_name == "operator":
             connection.handler = functools.partial(self._handle_operator, connection)
-        elif (connection.peer_name or "").startswith("coordinator-"):
+        elif (connection.peer_name or "").startswith(("coordinator-", "verifier-")):
             connection.handler = self._ledger.handle_request
         else:
-            connection.close("a coordinator accepts only the operator and other coordinators")
+            connection.close("a coordinator accepts only the operator and trusted nodes")
 
     def _handle_operator(
         self, connection: Connection, message: Message

@@ -41,8 +41,8 @@ from stagewise.deployment.run_directory import (
 from stagewise.deployment.survivors import SurvivingExclusions
 from stagewise.files import (
     create_directory,
-    rename_tree,
     replace_file,
+    stage_directory,
     sync_directory,
     write_json,
 )
@@ -89,14 +89,11 @@ class RestoreResult(NamedTuple):
 def create_backup(
     run_directory: RunDirectory, output_directory: Path, allows_outdated: bool = False
 ) -> Manifest:
-    """Copy the last committed step. `output_directory` appears only when it is complete."""
+    """Copy the last committed step. The manifest appears only once the backup is complete."""
     if not _is_empty(output_directory):
         raise DeploymentError(f"{output_directory} is not empty. Use a new directory.")
-    parent = output_directory.resolve().parent
-    create_directory(parent)
-    # Its mode, 0700, protects the run's secret.
-    with tempfile.TemporaryDirectory(prefix=".staging-", dir=parent) as name:
-        staging = Path(name)
+    # The backup holds the run's secret.
+    with stage_directory(output_directory, MANIFEST_FILE_NAME, is_private=True) as staging:
         # A fast run can delete a step's blobs between the reading of the ledger and their lease.
         for remaining_count in reversed(range(COPY_ATTEMPT_COUNT)):
             try:
@@ -113,7 +110,6 @@ def create_backup(
         )
         _update_run_file(RunDirectory(staging))
         write_json(staging / MANIFEST_FILE_NAME, manifest)
-        rename_tree(staging, output_directory.resolve())
     return manifest
 
 

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from stagewise.config import RunConfig
 from stagewise.data.sources import find_token_files
 from stagewise.deployment.blob_transfer import transfer_blobs
+from stagewise.deployment.control import PENDING_START
 from stagewise.deployment.quorum_read import LedgerView, open_ledger
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.deployment.settings import SettingError
@@ -71,7 +72,9 @@ def find_checkpoint_metadata(run_directory: RunDirectory, config: RunConfig) -> 
 
 
 def has_started(run_directory: RunDirectory) -> bool:
-    return bool(run_directory.list_credential_names()) and not run_directory.new_run_marker.exists()
+    marker = run_directory.new_run_marker
+    is_new = marker.exists() and marker.read_bytes() != PENDING_START
+    return bool(run_directory.list_credential_names()) and not is_new
 
 
 def store_checkpoint_metadata(run_directory: RunDirectory, location: str | None) -> None:

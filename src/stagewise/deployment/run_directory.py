@@ -8,19 +8,23 @@
     invitations/        the IDs of the invitations that each `invite` created
     exclusions/         the invitations that each `evict` and `revoke` banned, for a restored run
     copy-id             present if `restore` created the directory
+    first-path          `local` only: the directory's path at its first launch
     logs/NAME/          a coordinator's event log and other monitoring output
     logs/NAME.log       `local` only, as are `nodes.json`, `summary.json` and `launcher/`
 
 Credentials are outside `nodes/`, so a node whose data directory is lost can restart and catch up.
 """
 
+import os
 from dataclasses import dataclass
 from pathlib import Path
+
+from blake3 import blake3
 
 from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_file import read_stored_config
-from stagewise.files import sync_directory
+from stagewise.files import replace_file, sync_directory
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME
 from stagewise.transport.identity import Credentials, CredentialsError
 
@@ -134,7 +138,20 @@ class RunDirectory:
 
     def read_copy_id(self) -> str:
         """Return the `Restore.copy_id` of this directory, which is empty for an original."""
-        return self.copy_id_file.read_text().strip() if self.copy_id_file.exists() else ""
+        copy_id = self.copy_id_file.read_text().strip() if self.copy_id_file.exists() else ""
+        path, file = os.fsencode(self.path.resolve()), self._first_path_file
+        if file.exists() and file.read_bytes() != path:
+            return blake3(copy_id.encode() + path).hexdigest(8)
+        return copy_id
+
+    def store_first_path(self) -> None:
+        """Make this local run a copy, for `read_copy_id`, at any other path."""
+        if not self._first_path_file.exists():
+            replace_file(self._first_path_file, os.fsencode(self.path.resolve()))
+
+    @property
+    def _first_path_file(self) -> Path:
+        return self.path / "first-path"
 
     def read_external_id(self) -> str:
         """Return the run's name in etcd and Weights & Biases, which a copy must not share."""

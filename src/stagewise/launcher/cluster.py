@@ -244,6 +244,7 @@ class LocalCluster:
             run_directory, replace(launch, launched=launched, superseded=superseded)
         )
         credentials = provision_run(run_directory, self.config)
+        run_directory.store_first_path()
         store_checkpoint_metadata(run_directory, metadata_location)
         write_attack_plan(run_directory, plan)
         run_directory.nodes_file.unlink(missing_ok=True)

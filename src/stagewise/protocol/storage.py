@@ -63,6 +63,14 @@ class MirrorStatus(Message, frozen=True):
         )
 
 
+class AnnounceLedger(Message, frozen=True):
+    """Mirror to coordinator: the members and the position of its log. The reply is `Done`."""
+
+    verifiers: tuple[str, ...]
+    position: LedgerPosition | None
+    """None for a restored ledger that has had no leader yet."""
+
+
 class GetCoordinatorStatus(Message, frozen=True):
     """Coordinator or operator to coordinator. Changes nothing. The reply is `CoordinatorStatus`."""
 

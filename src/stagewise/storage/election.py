@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from stagewise.config import ClusterConfig
 from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.storage import (
+    AnnounceLedger,
     Entries,
     GetMirrorStatus,
     LedgerPosition,
@@ -25,6 +26,7 @@ from stagewise.protocol.storage import (
     RequestPromise,
 )
 from stagewise.protocol.topology import NodeLocation, Topology
+from stagewise.storage.announcements import Announcements
 from stagewise.storage.chain import Chain
 from stagewise.storage.entry import parse_entries
 from stagewise.storage.errors import LedgerConflictError, LogDamagedError, StorageError
@@ -84,6 +86,7 @@ class Election:
         shared_log: Log | None,
         witnesses: Witnesses,
         locations: Mapping[str, NodeLocation],
+        announcements: Announcements,
     ) -> None:
         """`locations` has, by name, those that mirrors reported in this node's last epoch."""
         self._host = host
@@ -92,6 +95,7 @@ class Election:
         self._chain = chain
         self._shared_log = shared_log
         self._witnesses = witnesses
+        self._announcements = announcements
         self._locations = dict(locations)
         self._location_hash = witnesses.location.compute_hash()
         self._cluster = cluster
@@ -106,7 +110,9 @@ class Election:
         """Starts low, because the mirror that is read may fail together with the leader."""
 
     async def run_round(self) -> ElectionResult | None:
-        """Return the result if elected, or None if another coordinator leads."""
+        """Return the result if elected, or None if another coordinator leads or may lead."""
+        awaits_announcements = self._announcements.may_be_incomplete()
+        announced = self._announcements.list_unknown(self._chain.list_memberships()[-1].verifiers)
         statuses, errors = await self._poll_mirrors(GetMirrorStatus())
         if errors:
             self._evidence_deadline = None
@@ -121,15 +127,18 @@ class Election:
                 await self._follow_leader(statuses)
                 return None
             errors |= dict.fromkeys(statuses.keys() - available, "follows another coordinator")
-        await self._copy_added_mirrors(available)
+        await self._copy_added_mirrors(available, announced)
         min_epoch = await self._check_quorum(available, errors)
         shared_length = await self._adopt_shared_log()
+        await self._check_announcements(announced)
         await self._check_receipts(statuses)
         await self._check_confirmed_heads(statuses)
         await self._check_other_coordinators(available)
         await self._refill_shared_log(shared_length, may_truncate=False)
         etcd_addresses = await self._witnesses.resolve_etcd_addresses()
         await self._check_witnesses(available, etcd_addresses)
+        if awaits_announcements and self._is_one_restarted_machine(statuses):
+            return None
         promised_epoch = max(status.promised_epoch for status in statuses.values())
         epoch = max(promised_epoch + 1, self._chain.last_epoch + 1, min_epoch)
         if self._chain.state.needs_unused_epoch:
@@ -352,12 +361,33 @@ class Election:
             self._chain.confirm(statuses[name].confirmed_length)
             await self._chain.save_confirmation()
 
-    async def _copy_added_mirrors(self, statuses: dict[str, MirrorStatus]) -> None:
-        """If all `statuses` are of old disks, the run file's further verifiers may be members."""
-        if any(status.is_current for status in statuses.values()):
+    def _is_one_restarted_machine(self, statuses: dict[str, MirrorStatus]) -> bool:
+        return (
+            self._chain.last_epoch > 0
+            and not self._get_quorums()[-1].spans_machines
+            and not any(status.is_current for status in statuses.values())
+        )
+
+    async def _check_announcements(self, announced: list[AnnounceLedger]) -> None:
+        for item in announced:
+            if item.position and await lacks_position(self._chain, item.position):
+                raise ElectionBlockedError(
+                    f"a verifier has a later ledger, with the verifiers {', '.join(item.verifiers)}"
+                    ". Copy the current run.toml to each node, and restart the nodes"
+                )
+
+    async def _copy_added_mirrors(
+        self, statuses: dict[str, MirrorStatus], announced: list[AnnounceLedger]
+    ) -> None:
+        """If all `statuses` are of old or empty disks, further verifiers may be members."""
+        if not announced and any(status.is_current for status in statuses.values()):
             return
+        addresses = max([self._cluster.verifiers, *(item.verifiers for item in announced)], key=len)
+        self._peers.add_verifiers(addresses)
         member_count = len(self._get_quorums()[-1].names)
-        for name in list(get_verifier_addresses(self._cluster))[member_count:]:
+        for name in list(get_verifier_addresses(self._peers.cluster))[
+            member_count : len(addresses)
+        ]:
             try:
                 status = await request_mirror_status(self._peers, name)
             except (OSError, RequestError):

@@ -19,10 +19,16 @@ from msgspec.structs import replace
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
 from stagewise.data.version import check_data_version
-from stagewise.protocol.base import Message, RequestError
+from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.records import AnyRecord, DataVersion, Epoch, Genesis, Record
-from stagewise.protocol.storage import EncodedLedgerState, GetCoordinatorStatus, GetLedgerState
+from stagewise.protocol.storage import (
+    AnnounceLedger,
+    EncodedLedgerState,
+    GetCoordinatorStatus,
+    GetLedgerState,
+)
 from stagewise.protocol.topology import NodeLocation, Topology
+from stagewise.storage.announcements import Announcements
 from stagewise.storage.chain import Chain
 from stagewise.storage.election import (
     Election,
@@ -38,6 +44,7 @@ from stagewise.storage.log import LocalLog, Log
 from stagewise.storage.machines import ConfiguredLocator, Locator, Membership, update_locations
 from stagewise.storage.membership import find_new_members
 from stagewise.storage.quorum import create_quorums
+from stagewise.storage.receipts import lacks_position
 from stagewise.storage.replication import Replicator
 from stagewise.storage.settings import check_file_settings
 from stagewise.storage.timed_log import HUNG_DISK_FACTOR, TimedLog
@@ -78,6 +85,7 @@ class Ledger:
         self._chain = Chain(self._log, lambda record: self.on_record(record))
         locator = locator or ConfiguredLocator(config.cluster, name)
         self._witnesses = Witnesses(config.cluster, name, peers, self._chain, shared_log, locator)
+        self._announcements = Announcements()
         self._replicator: Replicator | None = None
         self._election: Election | None = None
         self._election_stall_cause: str | None = None
@@ -115,7 +123,7 @@ class Ledger:
         return self._replicator.list_conflicts() if self._replicator else ()
 
     async def handle_request(self, message: Message) -> Message:
-        """Return the reply to a coordinator's or a command's `message`, or raise `RequestError`."""
+        """Return the reply to another node's or a command's `message`, or raise `RequestError`."""
         if isinstance(message, GetCoordinatorStatus):
             delay = self._log.describe_delay(
                 HUNG_DISK_FACTOR * self._config.cluster.failover_seconds
@@ -123,6 +131,9 @@ class Ledger:
             return replace(self._witnesses.get_status(), disk_error=delay)
         if isinstance(message, GetLedgerState):
             return EncodedLedgerState(msgspec.msgpack.encode(self.state))
+        if isinstance(message, AnnounceLedger):
+            await self._receive_announcement(message)
+            return Done()
         raise RequestError("unexpected_message", f"a ledger cannot handle {type(message).__name__}")
 
     async def acquire_leadership(self) -> None:
@@ -189,6 +200,13 @@ class Ledger:
             self._replicator.stop(LeadershipLostError("the next epoch adds verifiers"))
         return addition.refusal
 
+    async def _receive_announcement(self, announcement: AnnounceLedger) -> None:
+        self._announcements.add_announcement(announcement)
+        replicator, position = self._replicator, announcement.position
+        is_unknown = announcement in self._announcements.list_unknown(self.state.verifiers)
+        if is_unknown and replicator and position and await lacks_position(self._chain, position):
+            replicator.stop(LeadershipLostError("a verifier has a record that its log lacks"))
+
     async def _add_configured_verifiers(self) -> None:
         while await self.add_verifiers(self._config.cluster.verifiers):
             await asyncio.sleep(self._config.cluster.failover_seconds)
@@ -240,7 +258,9 @@ class Ledger:
 
     async def _wait_for_election(self) -> ElectionResult:
         context = (self._config.cluster, self._name, self._peers, self._chain, self._shared_log)
-        election = Election(self._host, *context, self._witnesses, self._next_locations)
+        election = Election(
+            self._host, *context, self._witnesses, self._next_locations, self._announcements
+        )
         self._election, self._next_locations = election, {}
         while True:
             try:

@@ -98,6 +98,8 @@ class LedgerState(msgspec.Struct):
     leader: str | None = None
     verifiers: tuple[str, ...] = ()
     """Of the latest `Epoch`. If empty, the run file decides."""
+    first_verifiers: tuple[str, ...] = ()
+    """Of the first `Epoch` that names any."""
     topology: Topology = Topology()
     committed_step_count: int = 0
     attempt_count: int = 0
@@ -300,6 +302,7 @@ class LedgerState(msgspec.Struct):
 
     def _apply_epoch(self, record: Epoch) -> None:
         self.epoch, self.leader, self.verifiers = record.epoch, record.coordinator, record.verifiers
+        self.first_verifiers = self.first_verifiers or record.verifiers
         self.topology = record.topology
         self.storage = record.storage or self.storage
         if self.needs_unused_epoch:

@@ -29,6 +29,7 @@ from stagewise.protocol.trusted import (
     StageMessage,
     VerifierReport,
 )
+from stagewise.storage.announcements import announce_ledger
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.footprint import (
     estimate_min_footprints,
@@ -132,6 +133,9 @@ class Verifier:
                 self._group.create_task(run_with_restarts(self._scrub_disk))
                 self._group.create_task(self._prober.run())
                 self._group.create_task(run_with_restarts(self._admissions.send_receipts))
+                self._group.create_task(
+                    run_with_restarts(announce_ledger, self._mirror, self._peers, self._name)
+                )
                 await self._check_resources()  # An export needs the capacity, and no leader.
                 # An old ledger could assign stages that have moved, and admit evicted workers.
                 await self._mirror.wait_until_current()
