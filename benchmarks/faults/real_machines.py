@@ -121,7 +121,10 @@ def print_summary(history: History) -> None:
             )
     record_counts = Counter(type(record).__name__ for record in history.records)
     print(f"{len(history.events)} events; records: {dict(record_counts)}")
-    print(f"attempts to evict each attacker that started: {count_attempts_to_evict(history)}")
+    counts = count_attempts_to_evict(history)
+    evicted_names = {history.names[worker_id] for worker_id in history.timeline.evictions}
+    print(f"attempts of each attacker that started: {counts}")
+    print(f"not evicted: {sorted(counts.keys() - evicted_names)}")
 
 
 if __name__ == "__main__":

@@ -128,6 +128,13 @@ def starve_honest_peers(history: History) -> History:
     return dataclasses.replace(history, events=events)
 
 
+def impair_all_workers(history: History) -> History:
+    """An attempt that commits with a corrupt result counts, whatever the faults."""
+    history = declare_attack(history, AttackSpec("zeros", target="activation"))
+    names, numbers = frozenset(history.names.values()), range(history.timeline.attempt_count + 1)
+    return add_events(history, *(WorkersImpaired(number, names, node="") for number in numbers))
+
+
 def commit_attacker_alone(history: History) -> History:
     return alter_stage(starve_honest_peers(history), contributors=(get_contributor(history),))
 
@@ -279,6 +286,7 @@ ALTERED_HISTORIES: list[tuple[str, str, Callable[[History], History]]] = [
         lambda h: declare_attack(h, AttackSpec("zeros", target="activation")),
     ),
     ("P4", "sent corrupt results", starve_honest_peers),
+    ("P4", "sent corrupt results", impair_all_workers),
     ("P5", "only honest results", evict_at_end),
     ("P5", "only honest results", lambda h: evict_at_end(h, replace(EVIDENCE, check="operator"))),
     ("P6", "ended in epoch", lambda h: insert_record(h, Epoch(1000, "coordinator-1"))),

@@ -279,7 +279,8 @@ def count_attempts_to_evict(history: History) -> dict[str, int]:
     """Count each gross attacker's attempts from its first corrupt result to its eviction.
 
     Without an eviction, count to the end of the ledger. An attempt is exempt only if an injected
-    fault had stopped the attacker, or the faults and attacks had left no honest quorum.
+    fault had stopped the attacker, or the faults and attacks had left no honest quorum. One that
+    committed although the attacker sent a corrupt result is never exempt.
     """
     timeline, impaired = history.timeline, _collect_impaired_names(history)
     last_numbers = {
@@ -287,6 +288,8 @@ def count_attempts_to_evict(history: History) -> dict[str, int]:
         for key, (count, evidence) in timeline.evictions.items()
     }
     results = sorted(history.corrupt_microbatches, key=lambda result: -result.attempt.number)
+    committed = {step.commit.attempt.number for step in timeline.all_steps}
+    attacked = {(item.node, item.attempt.number) for item in results}
     counts = {}
     for name, first in {result.node: result.attempt for result in results}.items():
         names = {
@@ -296,7 +299,8 @@ def count_attempts_to_evict(history: History) -> dict[str, int]:
         }
         honest_names, quorum = names - history.attacks.keys(), max(2, len(names) // 3 + 1)
         counts[name] = sum(
-            name not in impaired[number] and len(honest_names - impaired[number]) >= quorum
+            (name not in impaired[number] and len(honest_names - impaired[number]) >= quorum)
+            or (number in committed and (name, number) in attacked)
             for number in range(first.number, last_numbers.get(name, timeline.attempt_count) + 1)
         )
     return counts
