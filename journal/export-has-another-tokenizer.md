@@ -24,3 +24,6 @@ writes the same tokenizer differently. A difference that this text does not show
 An export without a tokenizer also omitted the end token that the ledger knows.
 
 Tests: `test_export_refuses_the_same_vocabulary_with_other_token_ids` and `test_export_without_a_tokenizer_has_the_end_token`.
+
+After a rollback, the export also listed the end token of data that only deleted steps had read. It skips periods without samples:
+`test_export_omits_the_end_token_of_deleted_steps`.

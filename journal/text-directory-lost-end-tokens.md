@@ -8,9 +8,11 @@ against 0.9998 with release 0.4.0. `evaluate` printed 7.0 where the loss on unse
 **Cause.** Release 0.4.0 held out the last files of a directory, which biased the held-out loss. The first fix, which failed, held out the end of each
 file. A text file is one document, so that removed every end token from training, and the held-out windows were spliced file ends.
 
-**Fix.** The held-out tokens are evenly spaced ranges of whole windows, which ignore the files' boundaries. No window spans two ranges.
-Holding out whole files was rejected, because a directory of three books would then validate on one of them.
+**The second attempt** held out evenly spaced ranges of the joined files. A revision that added one file then moved every range onto trained tokens.
 
-**Cost.** None for stored runs, which keep their split.
+**Fix.** Each document's own content decides. A short one is held out whole, with the probability `validation_fraction`. A long one gives
+whole windows from its middle. Holding out only whole files was rejected, because a directory of three books would validate on one of them.
 
-**Test.** `test_text_directory_is_split_into_disjoint_windows_of_consecutive_tokens`.
+**Cost.** Each held-out range leaves up to one window unused. A corpus too small for one such window holds out its end. Stored runs keep their split.
+
+**Tests.** `test_text_directory_is_split_into_disjoint_windows_of_consecutive_tokens` and `test_added_text_files_move_no_trained_token_into_the_held_out_part`.

@@ -146,10 +146,11 @@ def test_text_directory_is_split_into_disjoint_windows_of_consecutive_tokens(tmp
         positions.append({start + offset for start in starts for offset in range(17)})
     training, held_out = positions
     assert training.isdisjoint(held_out)
-    assert len(training | held_out) > len(corpus) - 16
-    assert len(held_out) == pytest.approx(fraction * len(corpus), abs=17)
+    assert len(training) > len(corpus) - 2 * len(held_out) - 16
+    expected_count = fraction * len(corpus) / 17
+    assert len(held_out) / 17 == pytest.approx(expected_count, abs=2 * expected_count**0.5)
     end_token_count = sum(corpus[position] == 0 for position in training)
-    assert end_token_count == pytest.approx(300 * (1 - fraction), rel=0.1)
+    assert end_token_count >= 300 * (1 - fraction)
 
 
 def test_text_directory_holds_out_a_part_of_each_file(tmp_path):
@@ -295,3 +296,40 @@ def test_short_token_files_are_not_omitted_silently(tmp_path, length):
         np.save(tmp_path / f"{index}.npy", np.arange(length))
     with pytest.raises(DataError, match="Concatenate"):
         check_data(create_config(tmp_path))
+
+
+def write_documents(directory, indices, length):
+    for index in indices:
+        (directory / f"{index:03}.txt").write_text(random.Random(index).randbytes(length).hex())
+
+
+@pytest.mark.parametrize("length", [10, 40, 2000])
+def test_added_text_files_move_no_trained_token_into_the_held_out_part(tmp_path, length):
+    write_documents(tmp_path, range(1, 200, 2), length)
+    config = create_config(tmp_path, sequence_length=16)
+    trained = Sampler(config).get_samples(range(15 * length)).astype(np.uint8).tobytes()
+    write_documents(tmp_path, range(0, 50, 2), length)
+    held_out = Sampler(config).get_validation_samples(100).astype(np.uint8)
+    parts = [max(sample.tobytes().split(b"\0"), key=len)[:8] for sample in held_out]
+    assert not [part for part in parts if part in trained]
+
+
+@pytest.mark.parametrize("is_text", [False, True])
+def test_added_file_does_not_allow_a_larger_validation_fraction(tmp_path, is_text):
+    def write_file(index):
+        if is_text:
+            write_documents(tmp_path, [index], 500)
+        else:
+            write_nanogpt_file(tmp_path / f"{index:03}.bin", range(index, 1000))
+
+    def revise_data():
+        version = Sampler(create_config(tmp_path, validation_fraction=0.5)).version
+        check_data_version(recorded, replace(version, revision=1))
+
+    write_file(1)
+    recorded = Sampler(create_config(tmp_path)).version
+    write_file(0)
+    with pytest.raises(DataError, match="cannot rise"):
+        revise_data()
+    next(tmp_path.glob("001.*")).unlink()
+    revise_data()

@@ -13,6 +13,7 @@ import numpy as np
 from blake3 import blake3
 
 from stagewise.config import RunConfig
+from stagewise.data.held_out import sample_prefix_hashes
 from stagewise.data.sources import Shard, Source
 from stagewise.data.tokenizer import ByteTokenizer
 from stagewise.protocol.records import DataVersion
@@ -46,6 +47,7 @@ def compute_data_version(config: RunConfig, sources: list[Source]) -> DataVersio
         float(config.data.validation_fraction),
         len(metadata) < len(shards)
         and config.model.vocabulary_size > ByteTokenizer.vocabulary_size,
+        tuple(key for source in sources for key in sample_prefix_hashes(source.shards)),
     )
 
 

@@ -18,6 +18,7 @@ import numpy as np
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
 from stagewise.data.fingerprint import compute_data_version
+from stagewise.data.held_out import split_shard
 from stagewise.data.mixture import Mixture
 from stagewise.data.periods import MixtureHistory
 from stagewise.data.permutation import permute_indices
@@ -27,7 +28,6 @@ from stagewise.protocol.records import DataPeriod
 STARTUP_CHECK_TOKEN_COUNT = 1 << 16
 """Checked in each shard on construction. This detects a wrong tokenizer without a full scan."""
 MIN_USED_FRACTION = 0.9
-MAX_HELD_OUT_RANGE_COUNT = 1024
 
 
 class Sampler:
@@ -83,7 +83,8 @@ class Sampler:
             token_count = sum(len(shard.tokens) for shard in source.shards)
             expected_count = token_count * (1 - self._config.data.validation_fraction) / length
             # Even a single file holds out one window, and ends in part of another.
-            if split.window_count + 2 < expected_count * MIN_USED_FRACTION:
+            is_short = split.window_count + 2 < expected_count * MIN_USED_FRACTION
+            if is_short and len(source.shards) > 1:
                 raise DataError(
                     f"the files of {source.name} are so short that only "
                     f"{split.window_count * length / token_count:.0%} of their tokens would be "
@@ -96,12 +97,9 @@ class Sampler:
         training, validation = [], []
         for shard in shards:
             _check_shard(shard, model.vocabulary_size)
-            held_out_count = round(len(shard.tokens) * fraction)
-            if fraction > 0 and len(shard.tokens) >= 2 * window_length:
-                held_out_count = max(held_out_count, window_length)
-            parts = _split_tokens(shard, held_out_count, model.sequence_length)
-            training += [replace(shard, tokens=part) for part in parts[::2]]
-            validation += [replace(shard, tokens=part) for part in parts[1::2]]
+            split = split_shard(shard, fraction, window_length)
+            training += [replace(shard, tokens=tokens) for tokens in split.training]
+            validation += [replace(shard, tokens=tokens) for tokens in split.held_out]
         seed = self._config.training.seed
         self._training.append(_Split(training, self._config, f"training/{seed}"))
         self._validation.append(_Split(validation, self._config, "validation"))
@@ -154,18 +152,6 @@ class _Split:
         """Returns the shard of a window, and the offset of its first token."""
         index = bisect.bisect_right(self._first_windows, window_index) - 1
         return self._shards[index], (window_index - self._first_windows[index]) * self._stride
-
-
-def _split_tokens(shard: Shard, held_out_count: int, stride: int) -> list[np.ndarray]:
-    """Returns the ranges of training and of held-out tokens, alternately."""
-    token_count, held_out_window_count = len(shard.tokens), held_out_count // (stride + 1)
-    range_count = min(held_out_window_count, MAX_HELD_OUT_RANGE_COUNT)
-    if not shard.is_concatenation or range_count <= 1:
-        return np.split(shard.tokens, [token_count - held_out_count])
-    window_count = max((token_count - 2 * range_count) // stride - held_out_window_count, 0)
-    ends = np.outer(range(range_count + 1), (window_count, held_out_window_count)) // range_count
-    lengths = np.diff(ends, axis=0) * stride + 1
-    return np.split(shard.tokens, lengths.cumsum()[:-1])
 
 
 def check_token_range(tokens: np.ndarray, shard_name: str, vocabulary_size: int) -> None:

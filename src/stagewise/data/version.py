@@ -12,11 +12,11 @@ def check_data_version(recorded: DataVersion | None, local: DataVersion | None) 
     if recorded is None or local is None or local.is_same_data(recorded):
         return
     if local.revision > recorded.revision:
-        shared_sources = dict(local.sources).keys() & dict(recorded.sources).keys()
-        if shared_sources and local.validation_fraction > recorded.validation_fraction:
+        keeps_data = not set(local.prefix_hashes).isdisjoint(recorded.prefix_hashes)
+        if keeps_data and local.validation_fraction > recorded.validation_fraction:
             raise DataError(
                 f"data.validation_fraction cannot rise above {recorded.validation_fraction} while "
-                "a source stays, because the run may have trained on the additional part."
+                "some data stays, because the run may have trained on the additional part."
             )
         becomes_bytes = recorded.has_foreign_tokens and local.tokenizer_fingerprint == "bytes"
         if (

@@ -66,7 +66,9 @@ class CommittedModel:
         self._weights = weights
         self._data = state.data
         sample_count = state.cursors.get(self.step, state).next_sample_id
-        periods = [item for item in state.data_periods if item.first_sample_id < sample_count]
+        # After a rollback, only the last of the periods that start together has samples.
+        last_periods = {item.first_sample_id: item for item in state.data_periods}
+        periods = [item for start, item in last_periods.items() if start < sample_count]
         self._end_token_ids = [key for item in periods for key in item.end_token_ids]
 
     @functools.cached_property

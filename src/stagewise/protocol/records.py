@@ -144,6 +144,8 @@ class DataVersion(msgspec.Struct, frozen=True):
     validation_fraction: float = 1.0
     has_foreign_tokens: bool = False
     """Whether a file has an unknown tokenizer, in a vocabulary that is larger than bytes need."""
+    prefix_hashes: tuple[int, ...] = ()
+    """Of some files or documents of each source. They show whether a revision keeps data."""
 
     def is_same_data(self, recorded: "DataVersion") -> bool:
         return recorded in (self, DataVersion(self.revision, self.fingerprint, self.token_count))

@@ -1,0 +1,14 @@
+# An added file let trained tokens become held-out
+
+Found by two independent model testers of the operator's tools.
+
+**Symptom.** A data revision added one token file to a directory, and raised `validation_fraction`. The held-out loss of random text fell from 8.48 to 1.40.
+
+**Cause.** The first fix refused a larger fraction only while a source had the same fingerprint, and any added file changes that.
+
+**Fix.** The ledger stores the 64 lowest hashes of the beginnings of each source's files, or of its documents. A shared hash forbids the rise.
+Refusing every rise was rejected, because it is right for entirely new data.
+
+**Limits.** Data that one revision removes and a later one restores is not recognized. Nor is a token file that was rewritten with another beginning.
+
+**Test.** `test_added_file_does_not_allow_a_larger_validation_fraction`.

@@ -1,0 +1,78 @@
+"""Splits a shard into training and held-out tokens. Adding files to a source moves no token."""
+
+import heapq
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+from blake3 import blake3
+
+from stagewise.data.sources import Shard
+
+PREFIX_TOKEN_COUNT = 1024
+HASH_BIT_COUNT = 48
+PREFIX_HASH_COUNT = 64
+
+
+class ShardSplit(NamedTuple):
+    """Arrays of tokens. No window spans two of them."""
+
+    training: list[np.ndarray]
+    held_out: list[np.ndarray]
+
+
+def split_shard(shard: Shard, fraction: float, window_length: int) -> ShardSplit:
+    """Holds out the shard's end, unless it joins text files whose documents give a window."""
+    if shard.is_concatenation:
+        split = _split_documents(_list_units(shard), fraction, window_length)
+        if any(len(tokens) >= window_length for tokens in split.held_out):
+            return split
+    held_out_count = round(len(shard.tokens) * fraction)
+    if fraction > 0 and len(shard.tokens) >= 2 * window_length:
+        held_out_count = max(held_out_count, window_length)
+    boundary = len(shard.tokens) - held_out_count
+    return ShardSplit([shard.tokens[:boundary]], [shard.tokens[boundary:]])
+
+
+def sample_prefix_hashes(shards: Iterable[Shard]) -> list[int]:
+    """Two sources that share many of their files or documents also share one of these hashes."""
+    hashes = {_hash_prefix(unit) for shard in shards for unit in _list_units(shard)}
+    return heapq.nsmallest(PREFIX_HASH_COUNT, hashes)
+
+
+def _split_documents(
+    documents: list[np.ndarray], fraction: float, window_length: int
+) -> ShardSplit:
+    """Holds out short documents whole, and the middle of long ones, which keep their end tokens."""
+    empty = documents[0][:0]
+    training_runs, whole_documents, ranges = [[empty]], [empty], []
+    for document in documents:
+        rounding = _hash_prefix(document) / 2**HASH_BIT_COUNT
+        window_count = int(len(document) * fraction / window_length + rounding)
+        if len(document) < 3 * window_length:
+            (whole_documents if fraction + rounding >= 1 else training_runs[-1]).append(document)
+        elif window_count:
+            length = min(window_count * (window_length - 1) + 1, len(document))
+            start = (len(document) - length) // 2
+            training_runs[-1].append(document[:start])
+            ranges.append(document[start : start + length])
+            training_runs.append([document[start + length :]])
+        else:
+            training_runs[-1].append(document)
+    runs = map(np.concatenate, training_runs)
+    # Each run drops its partial window at the start, because its last token may be an end token.
+    training = [run[(len(run) - 1) % (window_length - 1) :] for run in runs]
+    return ShardSplit(training, [np.concatenate(whole_documents), *ranges])
+
+
+def _list_units(shard: Shard) -> list[np.ndarray]:
+    """Returns the parts that are split independently: the documents, or the whole file."""
+    if not (shard.is_concatenation and shard.metadata):
+        return [shard.tokens]
+    ends = np.flatnonzero(shard.tokens[:-1] == shard.metadata.end_token_id) + 1
+    return np.split(shard.tokens, ends)
+
+
+def _hash_prefix(tokens: np.ndarray) -> int:
+    prefix = tokens[:PREFIX_TOKEN_COUNT].astype("<u4").tobytes()
+    return int.from_bytes(blake3(prefix).digest(HASH_BIT_COUNT // 8))
