@@ -11,7 +11,7 @@ from tokenizers import Tokenizer, normalizers, pre_tokenizers, processors
 
 from stagewise.data.errors import DataError
 from stagewise.deployment.run_directory import RunDirectory
-from tests.cluster import invoke_command, start_cluster
+from tests.cluster import invoke_command, run_command, start_cluster
 from tests.data.corpora import write_tokenizer
 
 TEXT = "The first document has two paragraphs. " * 50
@@ -127,3 +127,12 @@ def test_existing_output_directory_is_not_replaced(root, command, name):
     os.close(descriptor)
     assert name in names
     assert not [name for name in names if name.startswith(".")]
+
+
+def test_export_omits_the_end_token_of_deleted_steps(root):
+    invoke_command("rollback", root / "run", "--step=0", "--yes")
+    options = "--tokenizer", root / "tokenizer", "--overwrite"
+    invoke_command("prepare-data", root / "a.txt", "-o", root / "a.bin", *options)
+    run_command("local", "--run-dir", root / "run", "--set=data.revision=1")
+    invoke_command("export", root / "run", "-o", root / "model")
+    assert json.loads((root / "model/config.json").read_text())["eos_token_id"] == 1
