@@ -18,6 +18,13 @@ import torch
 from stagewise.testing.simulator.collusion import CollusionSimulation
 from stagewise.testing.simulator.ledger_scenarios import HungLedgerSimulation, SharedHostSimulation
 from stagewise.testing.simulator.loop import get_current_process
+from stagewise.testing.simulator.operations_scenarios import (
+    HungDiskSimulation,
+    RestoreSimulation,
+    TightDiskSimulation,
+    TurnoverSimulation,
+    WorkerLinkSimulation,
+)
 from stagewise.testing.simulator.simulation import Simulation
 
 SCENARIOS = {
@@ -25,7 +32,13 @@ SCENARIOS = {
     "collusion": CollusionSimulation,
     "shared-hosts": SharedHostSimulation,
     "hung-ledger": HungLedgerSimulation,
+    "hung-disk": HungDiskSimulation,
+    "worker-links": WorkerLinkSimulation,
+    "turnover": TurnoverSimulation,
+    "tight-disks": TightDiskSimulation,
+    "restore": RestoreSimulation,
 }
+PROGRESS_SEED_COUNT = 50
 
 
 def replay_seed(scenario: str, seed: int, shows_messages: bool) -> None:
@@ -59,7 +72,10 @@ def run_seeds(scenario: str, seeds: range, process_count: int) -> int:
     logging.disable()
     start_time, totals, failure_count = time.perf_counter(), Counter[str](), 0
     with multiprocessing.get_context("fork").Pool(process_count) as pool:
-        for seed, outcome in pool.imap_unordered(functools.partial(try_seed, scenario), seeds):
+        outcomes = pool.imap_unordered(functools.partial(try_seed, scenario), seeds)
+        for finished_count, (seed, outcome) in enumerate(outcomes, 1):
+            if finished_count % PROGRESS_SEED_COUNT == 0:
+                print(f"{finished_count} of {len(seeds)} seeds", file=sys.stderr)
             if isinstance(outcome, str):
                 failure_count += 1
                 print(f"seed {seed}: {outcome:.400}", flush=True)

@@ -1,7 +1,8 @@
 """Passes the messages and the reported records of a simulation to all checks."""
 
 import contextlib
-from collections.abc import Iterator
+import copy
+from collections.abc import Callable, Iterator
 
 from stagewise.audit.ledger import Replay
 from stagewise.audit.routes import find_route_violation
@@ -42,9 +43,28 @@ class RunChecker:
             with self._detectors.observe_detectors():
                 yield
         finally:
-            if violations := find_violations(self.get_history()):
-                # An evicted auditor also breaks P1, which would hide the cause.
-                raise ViolationError(*min(violations, key=lambda item: item.guarantee != "P3"))
+            self._check_history()
+
+    def save_history(self) -> Callable[[], None]:
+        """Return a function that checks the history, and then discards its part after this call."""
+        cluster, event_count = self._cluster, len(self._cluster.events)
+        parts = [self.timeline, self.durability, self._reference, self._replay]
+        shared = [*parts, cluster, self._sampler, *cluster.machines]
+        states = copy.deepcopy([vars(part) for part in parts], {id(item): item for item in shared})
+
+        def restore_history() -> None:
+            self._check_history()
+            del cluster.events[event_count:]
+            self._detectors.forget_attempts()
+            for part, state in zip(parts, states, strict=True):
+                vars(part).update(copy.deepcopy(state, {id(item): item for item in shared}))
+
+        return restore_history
+
+    def _check_history(self) -> None:
+        if violations := find_violations(self.get_history()):
+            # An evicted auditor also breaks P1, which would hide the cause.
+            raise ViolationError(*min(violations, key=lambda item: item.guarantee != "P3"))
 
     def get_history(self) -> History:
         cluster, records = self._cluster, self.timeline.records

@@ -91,6 +91,14 @@ class Cluster:
         ]
         return [status for status in statuses if status is not None]
 
+    def add_worker(self, scenario: Scenario, stage_index: int) -> Machine:
+        """Start an honest worker with a new invitation."""
+        machine = self._create_worker(scenario, stage_index, len(self.stage_workers[stage_index]))
+        for machines in (self.stage_workers[stage_index], self.workers, self.machines):
+            machines.append(machine)
+        machine.start_process()
+        return machine
+
     def start_operator(self, request: Message | None = None) -> None:
         self._operator_request = request
         self.operator.kill_process()

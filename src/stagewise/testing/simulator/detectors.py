@@ -73,6 +73,10 @@ class DetectorChecker:
         for table in tables:
             self._durable_strikes.update((key, item.evidence) for key, item in table.items())
 
+    def forget_attempts(self) -> None:
+        """A restored run uses the attempt numbers of the lost history again."""
+        self._min_attempt_counts.clear()
+
     def check_announced_strike(self, name: str, detail: str) -> None:
         """The current process tells `name` of a strike. Its evidence identifies the attempt."""
         [worker_id] = [item.worker_id for item in self._timeline.identities if item.name == name]

@@ -64,6 +64,7 @@ class FakeDisk:
         self.is_log_writable = True
         self.suspended_log_operations: list[Callable[[], None]] | None = None
         """While the log hangs, the functions that start its waiting operations."""
+        self.suspended_file_operations: list[Callable[[], object]] | None = None
         self.restore_image(DiskImage())
 
     def get_durable_image(self) -> DiskImage:
@@ -85,6 +86,14 @@ class FakeDisk:
 
     def resume_log(self) -> None:
         operations, self.suspended_log_operations = self.suspended_log_operations or [], None
+        for start_operation in operations:
+            start_operation()
+
+    def suspend_files(self) -> None:
+        self.suspended_file_operations = []
+
+    def resume_files(self) -> None:
+        operations, self.suspended_file_operations = self.suspended_file_operations or [], None
         for start_operation in operations:
             start_operation()
 
@@ -206,7 +215,15 @@ class FakeFiles(_DiskClient):
         await self._run_operation(functools.partial(self._delete_files, list(names)))
 
     def _run_operation(self, operation: Callable[[], Result]) -> asyncio.Future[Result]:
-        return self._submit_operation(self._draw_end_time(self._world.loop.now), operation)
+        def start_operation() -> None:
+            self._submit_operation(self._draw_end_time(self._world.loop.now), operation, future)
+
+        future: asyncio.Future[Result] = self._world.loop.create_future()
+        if self._disk.suspended_file_operations is None:
+            start_operation()
+        else:
+            self._disk.suspended_file_operations.append(start_operation)
+        return future
 
     def _write_files(self, files: dict[str, Buffer]) -> None:
         for name, data in files.items():
