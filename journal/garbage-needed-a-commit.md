@@ -18,7 +18,6 @@ Another independent model tester then found three more stalls. Two substitutes f
 moved when the third verifier returned, because only one was healthy. Stages move back in that case too. `init`'s estimate ignored
 that the only verifier of a second machine stores every stage, and that a backup leases one more step.
 
-**Not solved.** A snapshot that its verifier abandons, by a restart or a move before a commit adopts it, stays for 64 attempts. A
-restarted node cannot tell it from one that a pending commit names.
+Later fixes cover [abandoned snapshots](abandoned-snapshots-filled-disks.md) and [a lowered interval](snapshots-were-not-adopted.md).
 
 **Tests.** `tests/simulator/test_verifier_faults.py`.

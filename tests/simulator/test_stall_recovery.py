@@ -6,6 +6,7 @@ import pytest
 
 from stagewise.coordinator.health import HealthMonitor
 from stagewise.coordinator.registry import WorkerRegistry
+from stagewise.storage.blob_id import get_blob_path
 from stagewise.storage.blobs import BlobStore
 from stagewise.testing.simulator.capacity import compute_required_memory
 from stagewise.testing.simulator.loop import get_current_process
@@ -199,3 +200,50 @@ def test_verifier_is_not_blamed_for_workers_that_are_slow_to_get_ready(monkeypat
         assert "cannot reach" not in str(get_status(simulation).warnings)
 
     run_episode(run)
+
+
+def test_abandoned_snapshots_are_deleted_without_a_commit(monkeypatch):
+    async def run(simulation, owner):
+        async def copy_forever(store, blob_id, backup):
+            if get_current_process() is owner.process:
+                paths.append(get_blob_path(blob_id))
+            await asyncio.sleep(10**6)
+
+        paths = []
+        with monkeypatch.context() as patch:
+            patch.setattr(BlobStore, "replicate_in_background", copy_forever)
+            assert await simulation._wait_until(lambda: paths, 30)
+            await simulation.require_commits(2)
+        for machine in (*simulation.cluster.workers, owner):
+            machine.kill_process()
+        owner.start_process()
+        assert paths[0] in owner.disk.files
+        assert await simulation._wait_until(lambda: paths[0] not in owner.disk.files, 20)
+
+    run_episode(run)
+
+
+def test_workers_that_leave_in_a_stall_do_not_block_a_takeover():
+    async def run(simulation, owner):
+        cluster, steps = simulation.cluster, simulation.timeline.steps
+        await change_settings(simulation, {"scheduling.min_workers_per_stage": 2})
+        for machine in cluster.verifiers:
+            machine.memory_bytes = compute_required_memory(cluster, [1], 2)
+        assert await simulation._wait_until(
+            lambda: len(steps[-1].commit.stages[1].contributors) > 2, 20
+        )
+        owner.kill_process()
+        await asyncio.sleep(100)
+        await simulation.require_stall("of memory for stage")
+        for worker in cluster.stage_workers[1][2:]:
+            worker.kill_process()
+        await simulation.require_commits(1)
+
+    run_episode(
+        run,
+        lambda cluster: (
+            not cluster.attacks
+            and len(cluster.verifiers) > len(cluster.stage_workers)
+            and len(cluster.stage_workers[1]) == 4
+        ),
+    )

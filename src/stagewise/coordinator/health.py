@@ -27,6 +27,8 @@ LATENCY_RATIO = 4
 STABLE_TIMEOUT_COUNT = 3
 WORKER_ACCESS_TIMEOUT_COUNT = 5
 LAG_TIMEOUT_COUNT = 10
+DEPARTURE_SECONDS = 90.0
+"""Within this time, each live worker of a failed verifier asks another one for its owner."""
 # Only a returned stage shows whether these faults are repaired, so the delay doubles each time.
 MIN_BACKOFF_SECONDS = 60.0
 MAX_BACKOFF_SECONDS = 3600.0
@@ -43,6 +45,7 @@ class _VerifierHealth:
     lag_seconds: float = 0.0
     """The time for which its ledger has been behind the leader's without growing."""
     healthy_seconds: float = 0.0
+    unhealthy_seconds: float = 0.0
     failure: str | None = None
     """Why the verifier could not serve, until `backoff_seconds` pass without a recurrence."""
     seconds_since_failure: float = math.inf
@@ -130,6 +133,17 @@ class HealthMonitor:
         if health is not None and health.silent_seconds > 5 * POLL_SECONDS:
             return f"its verifier, {name}, has not answered for {health.silent_seconds:.0f} s"
         return self.find_fault(name)
+
+    def count_waiting_workers(self, stage_index: int, owner: str) -> int | None:
+        """Return the live workers of a stage whose `owner` has failed, once that is known."""
+        health = self._verifiers.get(owner)
+        if health is None or health.unhealthy_seconds < DEPARTURE_SECONDS:
+            return None
+        statements = (item for report in self.get_reports() for item in report.lost_owners)
+        worker_ids = {item.worker_id for item in statements if item.stage_index == stage_index}
+        if health.report and (stage := health.report.stages.get(stage_index)):
+            worker_ids.update(worker.worker_id for worker in stage.workers)
+        return len(worker_ids)
 
     def get_healthy(self) -> list[str]:
         return [name for name in self._verifiers if self.find_fault(name) is None]
@@ -275,8 +289,10 @@ class HealthMonitor:
         for name, health in self._verifiers.items():
             if self.find_fault(name) is None:
                 health.healthy_seconds += POLL_SECONDS
+                health.unhealthy_seconds = 0.0
             else:
                 health.healthy_seconds = 0.0
+                health.unhealthy_seconds += POLL_SECONDS
 
     async def _poll_verifier(self, name: str) -> None:
         health, loop = self._verifiers[name], asyncio.get_running_loop()

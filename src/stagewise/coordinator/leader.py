@@ -1,7 +1,6 @@
 """One term of a leading coordinator: enrol workers, place stages, and run attempts."""
 
 import asyncio
-import contextlib
 import dataclasses
 import logging
 from collections.abc import Collection
@@ -23,6 +22,7 @@ from stagewise.coordinator.placement import (
 from stagewise.coordinator.public_text import hide_private_text
 from stagewise.coordinator.rebalancing import compute_typical_uplink
 from stagewise.coordinator.registry import WorkerRegistry
+from stagewise.coordinator.snapshots import create_release, find_due_adoption
 from stagewise.coordinator.status import estimate_max_attempt_seconds, estimate_min_attempt_seconds
 from stagewise.coordinator.strikes import StrikeRecorder
 from stagewise.coordinator.window import AttemptWindow
@@ -33,15 +33,15 @@ from stagewise.protocol.records import (
     Placement,
     Settings,
     SnapshotAdoption,
+    SnapshotRelease,
 )
 from stagewise.protocol.settings import SettingValues, apply_stored_settings, get_shared_settings
 from stagewise.protocol.status import DIVERGENCE_PREFIX, RunState, Stall
 from stagewise.protocol.trusted import StageReport
 from stagewise.storage.errors import RecordError
-from stagewise.storage.footprint import estimate_current_footprints
+from stagewise.storage.footprint import estimate_current_footprints, estimate_footprint
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.quorum import Quorum
-from stagewise.storage.record_rules import validate_record
 from stagewise.storage.settings import select_latest_config, validate_settings
 from stagewise.training.schedule import compute_depth
 from stagewise.transport.host import Host
@@ -188,7 +188,7 @@ class Leader:
                 self._config = self._ledger.state.resolve_config(self._config)
                 self._required_ledger_length = self._ledger.state.length
                 continue
-            if record := self._create_initialization() or self._find_due_adoption():
+            if record := self._create_initialization() or self._create_snapshot_record():
                 await self._ledger.append(record)
                 continue
             if (placements := self._find_new_placements()) is None:
@@ -206,7 +206,7 @@ class Leader:
         """A record that changes what attempts depend on waits until none is open."""
         if self.deferred_records or self._find_new_placements():
             return not self._window
-        if self._create_initialization() or self._find_due_adoption():
+        if self._create_initialization() or self._create_snapshot_record():
             return True
         if self._registry.has_due_moves:
             # The reports must include the strikes of the last attempt.
@@ -216,6 +216,12 @@ class Leader:
     def _plan_placements(self) -> PlacementPlan:
         state = self._ledger.state
         footprints = estimate_current_footprints(self._config, state)
+        for index, placement in enumerate(state.placements):
+            # The contributors of the last commit may have left during the stall.
+            if (count := self._health.count_waiting_workers(index, placement.owner)) is not None:
+                count = max(count, self._config.scheduling.min_workers_per_stage)
+                footprint = estimate_footprint(self._config, index, count, len(state.checkpoints))
+                footprints[index] = min(footprints[index], footprint)
         return place_stages(state.placements, footprints, self._health.get_view(self._machines))
 
     def _can_exclude(self, names: Collection[str]) -> bool:
@@ -246,20 +252,12 @@ class Leader:
         reports = self._list_stage_reports()
         return create_initialization(self._ledger.state, reports, self._config.model.checkpoint)
 
-    def _find_due_adoption(self) -> SnapshotAdoption | None:
-        """A commit adopts the snapshots, so this is for a stall or a lowered interval."""
+    def _create_snapshot_record(self) -> SnapshotAdoption | SnapshotRelease | None:
         if self._window:
             return None
-        state = self._ledger.state
-        for stored, report in zip(state.stages, self._list_stage_reports(), strict=True):
-            if stored and report and (record := report.adoption):
-                step_count = record.snapshot_version - stored.snapshot_version
-                is_overdue = step_count > state.storage.snapshot_interval_steps
-                if is_overdue or self.get_run_state() == "stalled":
-                    with contextlib.suppress(RecordError):
-                        validate_record(state, record)
-                        return record
-        return None
+        state, stages = self._ledger.state, self._list_stage_reports()
+        adoption = find_due_adoption(state, stages, lambda: self.get_run_state() == "stalled")
+        return adoption or create_release(state, stages, self._health.get_reports())
 
     def _find_start_stalls(self) -> list[Stall]:
         """Later, capacity gates only moves, so that other programs cannot stop a working run."""

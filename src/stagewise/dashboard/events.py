@@ -16,6 +16,7 @@ from stagewise.protocol.records import (
     Refusal,
     Revocation,
     SnapshotAdoption,
+    SnapshotRelease,
     Strikes,
 )
 
@@ -86,6 +87,8 @@ def _get_record_fields(record: Record) -> list[dict[str, Any]]:
             return [{"weights_hashes": [stage.weights_hash for stage in record.stages]}]
         case SnapshotAdoption():
             return [{"stage_index": record.stage_index, "step": record.snapshot_version}]
+        case SnapshotRelease():
+            return [{"snapshot_count": len(record.snapshots)}]
         case InvitationBinding():
             return [{"worker_id": worker_id} for worker_id in record.worker_ids.values()]
         case Revocation():

@@ -279,6 +279,12 @@ class SnapshotAdoption(Record, frozen=True):
     holders: tuple[str, ...]
 
 
+class SnapshotRelease(Record, frozen=True):
+    """No later record adopts these snapshots, so they are garbage before their expiry."""
+
+    snapshots: tuple[BlobId, ...]
+
+
 class Pause(Record, frozen=True):
     """The operator paused or resumed the run."""
 
@@ -361,6 +367,7 @@ AnyRecord = (
     | Assignment
     | Initialization
     | SnapshotAdoption
+    | SnapshotRelease
     | Pause
     | Commit
     | Refusal

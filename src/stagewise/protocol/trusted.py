@@ -209,6 +209,8 @@ class StageReport(msgspec.Struct, frozen=True):
     """For stage 0, that of `checkpoint`, if it has a tokenizer."""
     adoption: SnapshotAdoption | None = None
     """A new snapshot that both holders have just confirmed."""
+    last_snapshot: BlobId | None = None
+    """The last one that the stage has written since its load."""
 
 
 class Capacity(msgspec.Struct, frozen=True):
@@ -226,6 +228,7 @@ class Capacity(msgspec.Struct, frozen=True):
     """The memory that this process holds, and what its machine has available."""
     loadable_stages: list[int] = msgspec.field(default_factory=list)
     """The stages whose current state is wholly on the disk."""
+    unadopted_snapshots: list[BlobId] = msgspec.field(default_factory=list)
 
 
 class LostOwner(msgspec.Struct, frozen=True, array_like=True):

@@ -401,7 +401,8 @@ class BlobStore:
 
 def _is_expired(blob_id: BlobId, state: LedgerState) -> bool:
     """Return whether no later record can introduce the blob."""
-    return get_blob_expiry(blob_id) < state.attempt_count or blob_id in state.adopted_snapshots
+    is_listed = blob_id in state.adopted_snapshots or blob_id in state.released_snapshots
+    return is_listed or get_blob_expiry(blob_id) < state.attempt_count
 
 
 def _create_read_error(blob_id: BlobId) -> OSError:

@@ -34,6 +34,7 @@ from stagewise.protocol.records import (
     Rollback,
     Settings,
     SnapshotAdoption,
+    SnapshotRelease,
     StageCommit,
     Strikes,
     Unpinning,
@@ -143,6 +144,8 @@ class LedgerState(msgspec.Struct):
     """By stage index, the workers that uploaded in the last committed step."""
     adopted_snapshots: list[BlobId] = []
     """Those that have not expired. No record adopts one twice, so a replaced one is garbage."""
+    released_snapshots: list[BlobId] = []
+    """Of the `SnapshotRelease` records. Expired ones may be omitted."""
     initial_stages: list[StoredStage] = []
     """Step 0. Empty if a backup omitted it, or if the run began before release 0.5.0."""
     checkpoint_fingerprint: str = ""
@@ -219,6 +222,11 @@ class LedgerState(msgspec.Struct):
         """Return the live blobs of all stages."""
         return set().union(*map(self.get_stage_blobs, range(len(self.stages))))
 
+    def is_pending_snapshot(self, blob_id: BlobId) -> bool:
+        """`blob_id` must not be live. Only a snapshot's expiry is beyond the next attempt."""
+        is_garbage = blob_id in (*self.adopted_snapshots, *self.released_snapshots)
+        return not is_garbage and get_blob_expiry(blob_id) > self.attempt_count
+
     def list_initial_members(self, stage_index: int) -> set[int]:
         """Return the members of a stage that has not committed yet."""
         return self.eligible_worker_ids[stage_index] | {
@@ -267,6 +275,11 @@ class LedgerState(msgspec.Struct):
                 self._apply_initialization(record)
             case SnapshotAdoption():
                 self._apply_adoption(record)
+            case SnapshotRelease():
+                released = (*self.released_snapshots, *record.snapshots)
+                self.released_snapshots = [
+                    key for key in released if get_blob_expiry(key) >= self.attempt_count
+                ]
             case Pause():
                 self.is_paused = record.is_paused
             case InvitationBinding():

@@ -25,6 +25,7 @@ from stagewise.protocol.records import (
     Rollback,
     Settings,
     SnapshotAdoption,
+    SnapshotRelease,
     StageCommit,
     Strikes,
     Unpinning,
@@ -54,6 +55,9 @@ def validate_record(state: LedgerState, record: Record) -> None:
             _validate_initialization(state, record)
         case SnapshotAdoption():
             _validate_adoption(state, record)
+        case SnapshotRelease():
+            for blob_id in record.snapshots:
+                _validate_new_blob(state, blob_id)
         case Rollback():
             _validate_rollback(state, record)
         case Settings():
@@ -97,6 +101,8 @@ def _validate_new_blob(state: LedgerState, blob_id: BlobId) -> None:
         raise RecordError(f"{blob_id!r} is not a blob ID") from None
     if expiry < state.attempt_count:
         raise RecordError(f"blob {blob_id} expired before attempt {state.attempt_count}")
+    if blob_id in state.released_snapshots:
+        raise RecordError(f"snapshot {blob_id} was released")
 
 
 def _validate_enrolment(state: LedgerState, record: Enrolment) -> None:

@@ -71,6 +71,9 @@ class StageStorage:
         self._checkpoint_metadata: bytes | None = None
         self._settings_hash = hash_config(config)
 
+    def get_last_snapshot(self) -> BlobId | None:
+        return self._written_snapshot.blob_id if self._written_snapshot else None
+
     async def load_state(self, stored: StoredStage | None) -> StageState:
         """Rebuild the committed state, from whichever verifiers have the blobs."""
         run_blocking = self._host.run_blocking
@@ -112,7 +115,7 @@ class StageStorage:
         blobs = {detector_id: detector, **attachments}
         if stored is None:
             raise RequestError("stalled", "the ledger has no initial state of the stage")
-        snapshot, required = self._select_chain(stored, attempt_number)
+        snapshot, required = self._select_chain(stored, ledger)
         update_id: BlobId | None
         try:
             update_id = await self._host.run_blocking(create_blob_id, attempt_number, update.log)
@@ -148,7 +151,7 @@ class StageStorage:
         stored = ledger.stages[self._layout.stage_index]
         if stored is None:
             return self.get_initial_stage(ledger) is None
-        if _is_adoptable(self._new_snapshot, stored, ledger.attempt_count):
+        if _is_adoptable(self._new_snapshot, stored, ledger):
             return False
         interval = self._config.storage.snapshot_interval_steps
         offset = self._compute_snapshot_offset(ledger)
@@ -161,7 +164,7 @@ class StageStorage:
     ) -> _Snapshot:
         """`get_state` returns the committed state. A retry does not write another file."""
         stage_index, snapshot = self._layout.stage_index, self._written_snapshot
-        if not _is_adoptable(snapshot, ledger.stages[stage_index], ledger.attempt_count):
+        if not _is_adoptable(snapshot, ledger.stages[stage_index], ledger):
             expiry = self._last_expiry = self._choose_expiry(ledger)
             snapshot = self._written_snapshot = await self._write_snapshot(get_state, expiry)
         return snapshot
@@ -211,7 +214,7 @@ class StageStorage:
 
     async def _confirm_new_snapshot(self, ledger: LedgerState) -> None:
         stage_index, snapshot = self._layout.stage_index, self._new_snapshot
-        if not _is_adoptable(snapshot, ledger.stages[stage_index], ledger.attempt_count):
+        if not _is_adoptable(snapshot, ledger.stages[stage_index], ledger):
             return
         placement = ledger.placements[stage_index]
         try:
@@ -229,8 +232,8 @@ class StageStorage:
         has_expired = last_expiry is not None and last_expiry < ledger.attempt_count
         if has_expired and stored and get_blob_expiry(stored.snapshot) != last_expiry:
             self._lifetime_attempts *= 2
-        # After a rollback, equal content must not get the ID of a replaced snapshot.
-        used = set(map(get_blob_expiry, ledger.adopted_snapshots))
+        # Equal content must not get the ID of a replaced or released snapshot.
+        used = set(map(get_blob_expiry, (*ledger.adopted_snapshots, *ledger.released_snapshots)))
         expiries = itertools.count(ledger.attempt_count + self._lifetime_attempts)
         return next(expiry for expiry in expiries if expiry not in used)
 
@@ -264,11 +267,11 @@ class StageStorage:
         return rank * interval // machines.count(machines[stage_index])
 
     def _select_chain(
-        self, stored: StoredStage, attempt_number: int
+        self, stored: StoredStage, ledger: LedgerState
     ) -> tuple[_Snapshot, list[BlobId]]:
         """Return the newest snapshot, and all the blobs that rebuild `stored` from it."""
         snapshot = _Snapshot(stored.snapshot, stored.snapshot_version)
-        if _is_adoptable(self._new_snapshot, stored, attempt_number):
+        if _is_adoptable(self._new_snapshot, stored, ledger):
             snapshot = self._new_snapshot
         updates = stored.updates[snapshot.version - stored.snapshot_version :]
         return snapshot, [snapshot.blob_id, *updates]
@@ -283,11 +286,12 @@ class StageStorage:
 
 
 def _is_adoptable(
-    snapshot: _Snapshot | None, stored: StoredStage | None, attempt_number: int
+    snapshot: _Snapshot | None, stored: StoredStage | None, ledger: LedgerState
 ) -> TypeGuard[_Snapshot]:
     if snapshot is None or (stored is not None and snapshot.version <= stored.snapshot_version):
         return False
-    return attempt_number <= get_blob_expiry(snapshot.blob_id)
+    is_released = snapshot.blob_id in ledger.released_snapshots
+    return not is_released and ledger.attempt_count <= get_blob_expiry(snapshot.blob_id)
 
 
 def is_same_version(state: StageState, stored: StoredStage | None) -> bool:

@@ -126,7 +126,9 @@ class HostedStage:
                 checkpoint=self._layout.model.checkpoint,
                 tokenizer_fingerprint=self._storage.tokenizer_fingerprint,
             )
-        return msgspec.structs.replace(report, adoption=self._storage.adoption)
+        return msgspec.structs.replace(
+            report, adoption=self._storage.adoption, last_snapshot=self._storage.get_last_snapshot()
+        )
 
     def export_pending_strikes(self) -> dict[int, bytes]:
         return self.stage.workers.pool.export_pending_strikes() if self.stage else {}

@@ -7,7 +7,7 @@ from rich.filesize import decimal as format_bytes
 
 from stagewise.config import RunConfig
 from stagewise.protocol.trusted import Capacity
-from stagewise.storage.blob_id import BLOB_DIRECTORY
+from stagewise.storage.blob_id import BLOB_DIRECTORY, is_blob_id
 from stagewise.storage.footprint import (
     estimate_min_footprints,
     estimate_stage_sizes,
@@ -44,7 +44,9 @@ async def measure_capacity(
     free_bytes = await host.disk.measure_free_space()
     quota_bytes = max(0, limits.disk_bytes - sum(file_sizes.values()))
     resident_bytes, available_bytes = host.measure_machine_memory()
+    unreferenced = sorted(filter(is_blob_id, set(file_sizes).difference(*stage_blobs)))
     return Capacity(
+        unadopted_snapshots=list(filter(ledger.is_pending_snapshot, unreferenced)),
         resident_bytes=resident_bytes,
         machine_available_bytes=available_bytes,
         memory_bytes=int(min(host.measure_usable_memory(), limits.memory_bytes)),
