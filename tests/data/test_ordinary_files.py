@@ -333,3 +333,32 @@ def test_added_file_does_not_allow_a_larger_validation_fraction(tmp_path, is_tex
         revise_data()
     next(tmp_path.glob("001.*")).unlink()
     revise_data()
+
+
+def read_stored_source(path):
+    config = create_config(path)
+    return Sampler(replace(config, data=replace(config.data, reader_version=1))).sources[0].shards
+
+
+@pytest.mark.parametrize("name", ["web.jsonl.00", "wiki_00", "web.jsonlines"])
+def test_stored_run_keeps_reading_an_unknown_suffix_as_text(tmp_path, name):
+    (tmp_path / name).write_bytes(LINE * 50)
+    (tmp_path / "broken").symlink_to("absent")
+    [shard] = read_stored_source(tmp_path / "*")
+    assert shard.tokens.tobytes() == LINE * 50 + b"\0"
+
+
+def test_stored_run_keeps_the_fingerprint_of_linked_token_files(tmp_path):
+    write_tokenizer(tmp_path / "tokenizer")
+    (tmp_path / "a.jsonl").write_bytes(LINE * 50)
+    file = prepare_tokens(tmp_path / "a.jsonl", "--tokenizer", tmp_path / "tokenizer")
+    (tmp_path / "link.bin").symlink_to(file)
+    [shard] = read_stored_source(tmp_path / "link.bin")
+    assert (shard.tokens.tobytes(), shard.metadata) == (file.read_bytes(), None)
+
+
+def test_second_name_of_a_token_file_does_not_repeat_it(tmp_path):
+    write_nanogpt_file(tmp_path / "web.bin", range(1000))
+    (tmp_path / "latest").symlink_to("web.bin")
+    assert len(read_stored_source(tmp_path)) == 1
+    assert check_data(create_config(tmp_path)).version.token_count == 1000

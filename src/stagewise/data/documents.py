@@ -60,16 +60,16 @@ class ReadOptions:
     """`text`, `jsonl` or `parquet`. Default: by suffix, and `text` for an unknown suffix."""
     field: str = "text"
     encoding: str = "utf-8-sig"
-    normalizes_rows: bool = True
-    """Whether rows lose byte-order marks and carriage returns, as text files do."""
+    reader_version: int = 2
+    """See `data.reader_version`. With 1, rows keep byte-order marks and carriage returns."""
 
 
 def find_document_files(path: str, options: ReadOptions) -> tuple[list[Path], list[Path]]:
     """Returns the files to read, and the files of a directory that are skipped for their suffix."""
-    files = expand_path(path)
+    files = expand_path(path, options.reader_version)
     if options.format_name is not None or not Path(os.path.expanduser(path)).is_dir():
         return files, []
-    selected = list(filter(is_document_file, files))
+    selected = [file for file in files if is_document_file(file, options.reader_version)]
     if not selected:
         raise DataError(
             f"{path} has no {', '.join(FORMATS_BY_SUFFIX)} files. To read other files as text, "
@@ -78,15 +78,15 @@ def find_document_files(path: str, options: ReadOptions) -> tuple[list[Path], li
     return selected, sorted(set(files) - set(selected))
 
 
-def is_document_file(path: Path) -> bool:
-    return get_format_suffix(path) in FORMATS_BY_SUFFIX
+def is_document_file(path: Path, reader_version: int = 2) -> bool:
+    return get_format_suffix(path, reader_version) in FORMATS_BY_SUFFIX
 
 
 def read_fragments(
     path: Path, options: ReadOptions, find_boundary: BoundaryFinder
 ) -> Iterator[Fragment]:
     """Yields the documents of one file in order. Empty and null documents are omitted."""
-    suffix = get_format_suffix(path)
+    suffix = get_format_suffix(path, options.reader_version)
     if options.format_name is None and suffix in UNSUPPORTED_SUFFIXES:
         raise DataError(
             f"{path}: {suffix} files are not a supported corpus format. Convert the file to text, "
@@ -96,13 +96,14 @@ def read_fragments(
     format_name = options.format_name or FORMATS_BY_SUFFIX.get(suffix, "text")
     try:
         if format_name == "text":
-            if options.format_name is None and suffix not in FORMATS_BY_SUFFIX:
+            is_unknown = options.format_name is None and suffix not in FORMATS_BY_SUFFIX
+            if is_unknown and options.reader_version > 1:
                 _check_plain_text(path, options)
             yield from _split_document(_read_text_blocks(path, options), find_boundary, path)
             return
         read_documents = _read_parquet if format_name == "parquet" else _read_json_lines
         for text in read_documents(path, options):
-            text = _normalize_document(text) if options.normalizes_rows else text
+            text = _normalize_document(text) if options.reader_version > 1 else text
             yield from _split_document([text], find_boundary, path)
     except UnicodeError as error:
         raise DataError(

@@ -21,7 +21,7 @@ from stagewise.data.content_hash import get_change_marker, hash_tokens
 from stagewise.data.directory_contents import check_evaluation_data
 from stagewise.data.documents import ReadOptions, find_document_files, is_document_file
 from stagewise.data.errors import DataError
-from stagewise.data.paths import expand_path
+from stagewise.data.paths import expand_path, select_link_name
 from stagewise.data.preparation import TokenFileMetadata, encode_files, read_metadata
 from stagewise.data.token_files import open_token_file
 from stagewise.data.tokenizer import (
@@ -39,8 +39,7 @@ EXCLUDED_LIBRARY_DIRECTORIES = frozenset(
 MEGATRON_CACHE_SUFFIXES = ("_idx", "_index")
 """Of the `.npy` files in which Megatron-LM caches its sample order beside the tokens."""
 VERSION_1_SPLIT = re.compile(r"(?<![a-z])(val|valid|validation|test)(?![a-z])")
-VERSION_1_DOCUMENT = re.compile(r"\.(txt|jsonl|ndjson|json|parquet)(\.(gz|bz2|xz|zst))?$")
-"""With `data.reader_version = 1`, the names that a directory refuses, and those that it reads."""
+"""The names of token files that a directory refuses with `data.reader_version = 1`."""
 
 
 class MappedFile:
@@ -116,11 +115,11 @@ def find_token_files(path: str, reader_version: int = 2) -> list[Path]:
         reader_version == 1 or prefix != path or not os.path.exists(os.path.expanduser(path))
     )
     if is_prefix and Path(os.path.expanduser(f"{prefix}.bin")).is_file():
-        return expand_path(f"{prefix}.bin")
-    return _select_token_files(path, expand_path(path))
+        return expand_path(f"{prefix}.bin", reader_version)
+    return _select_token_files(path, expand_path(path, reader_version), reader_version)
 
 
-def _select_token_files(path: str, files: list[Path]) -> list[Path]:
+def _select_token_files(path: str, files: list[Path], reader_version: int) -> list[Path]:
     """Arrays often accompany a corpus of another format, so they must be its only format."""
     bin_files = [file for file in files if file.suffix.lower() == ".bin"]
     array_files = [
@@ -128,7 +127,7 @@ def _select_token_files(path: str, files: list[Path]) -> list[Path]:
         for file in files
         if file.suffix.lower() == ".npy" and not file.stem.endswith(MEGATRON_CACHE_SUFFIXES)
     ]
-    other_files = bin_files or list(filter(is_document_file, files))
+    other_files = bin_files or [file for file in files if is_document_file(file, reader_version)]
     if array_files and other_files:
         raise DataError(
             f"{path} contains both {array_files[0].name} and {other_files[0].name}. Select one "
@@ -141,7 +140,7 @@ def _open_shards(
     path: str, get_tokenizer: Callable[[], Tokenizer | None], reader_version: int
 ) -> list[Shard]:
     token_files = find_token_files(path, reader_version)
-    options = ReadOptions(normalizes_rows=reader_version > 1)
+    options = ReadOptions(reader_version=reader_version)
     files = token_files or find_document_files(path, options)[0]
     if reader_version > 1:
         check_evaluation_data(path, files)
@@ -149,7 +148,6 @@ def _open_shards(
         check_evaluation_data(
             path, [f for f in token_files if VERSION_1_SPLIT.search(f.stem.lower())]
         )
-        files = [file for file in files if VERSION_1_DOCUMENT.search(file.name.lower())]
     if token_files:
         raise_open_file_limit()  # Each memory map holds a file descriptor.
         return list(map(_open_token_shard, token_files))
@@ -158,7 +156,8 @@ def _open_shards(
 
 
 def _open_token_shard(file: Path) -> Shard:
-    tokens = open_token_file(file)
+    # Without the index of a link's target, no reader knows the size of its tokens.
+    tokens = open_token_file(select_link_name(file))
     return Shard(str(file), tokens, read_metadata(file), MappedFile(file, tokens))
 
 
