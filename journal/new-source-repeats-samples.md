@@ -15,3 +15,7 @@ Storing only each source's position was not enough: a requeued sample has an ID 
 a sample. Changes made before release 0.5.0 are not known.
 
 **Test.** `tests/data/test_periods.py`.
+
+**A lower `validation_fraction`.** An independent model tester of the operator's tools saw 27 of 100 samples repeat after such a revision. It changes the
+number of windows, and so the permutation. That is a change of the source, and the manual says so. Keeping the old windows would make the setting
+ineffective, and a refusal would break a revision that release 0.4.0 allowed, so the behaviour stays.

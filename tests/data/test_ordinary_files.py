@@ -362,3 +362,15 @@ def test_second_name_of_a_token_file_does_not_repeat_it(tmp_path):
     (tmp_path / "latest").symlink_to("web.bin")
     assert len(read_stored_source(tmp_path)) == 1
     assert check_data(create_config(tmp_path)).version.token_count == 1000
+
+
+def test_cached_tokenizer_is_exported_without_the_hub(tmp_path, monkeypatch):
+    repository, commit = tmp_path / "models--example--model", "a" * 40
+    for name in ("refs", "snapshots"):
+        (repository / name).mkdir(parents=True)
+    (repository / "refs/main").write_text(commit)
+    write_tokenizer(repository / "snapshots" / commit)
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(tmp_path))
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_OFFLINE", True)
+    files = load_tokenizer("example/model").get_files()
+    assert files.keys() == {"tokenizer.json", "tokenizer_config.json"}

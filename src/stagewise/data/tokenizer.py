@@ -4,6 +4,7 @@ Every document ends with an end token. A tokenizer's `fingerprint` identifies it
 that data and checkpoints with different tokenizers are refused instead of being trained together.
 """
 
+import contextlib
 import hashlib
 import itertools
 import json
@@ -20,7 +21,8 @@ import numpy as np
 from stagewise.data.documents import Fragment
 from stagewise.data.errors import DataError
 from stagewise.files import replace_file
-from stagewise.model.metadata import CHAT_TEMPLATE_PATTERN
+from stagewise.model.errors import HubUnreachableError
+from stagewise.model.metadata import CHAT_TEMPLATE_PATTERN, find_metadata_file
 from stagewise.model.repository import find_model_file, read_model_json
 
 BYTES_NAME = "bytes"
@@ -207,7 +209,7 @@ class HuggingFaceTokenizer:
 
     def get_files(self, end_token_ids: Sequence[int] = ()) -> dict[str, bytes]:
         names = (TOKENIZER_FILE_NAME, *COMPANION_FILE_NAMES)
-        paths = {name: find_model_file(self.name, name) for name in names}
+        paths = {name: find_metadata_file(self.name, name) for name in names}
         directory = Path(str(paths[TOKENIZER_FILE_NAME])).parent
         for template in sorted(directory.glob(CHAT_TEMPLATE_PATTERN)):
             paths[template.relative_to(directory).as_posix()] = template
@@ -242,8 +244,9 @@ class HuggingFaceTokenizer:
         with tempfile.TemporaryDirectory() as directory:
             for name, content in files.items():
                 replace_file(Path(directory, name), content, is_durable=False)
-            if model_settings := read_model_json(self.name, "config.json"):
-                Path(directory, "config.json").write_text(json.dumps(model_settings))
+            with contextlib.suppress(HubUnreachableError):
+                if model_settings := read_model_json(self.name, "config.json"):
+                    Path(directory, "config.json").write_text(json.dumps(model_settings))
             try:
                 loaded = transformers.AutoTokenizer.from_pretrained(
                     directory, trust_remote_code=False

@@ -28,7 +28,7 @@ logger = logging.getLogger(__name__)
 
 def read_checkpoint_metadata(checkpoint: str) -> dict[str, bytes]:
     """Return the content of each file by its relative path."""
-    paths = {name: _find_metadata_file(checkpoint, name) for name in METADATA_FILE_NAMES}
+    paths = {name: find_metadata_file(checkpoint, name) for name in METADATA_FILE_NAMES}
     if (config_path := paths[CONFIG_FILE_NAME]) is None:
         raise CheckpointError(f"{checkpoint} is not a directory or hub model with a config.json")
     for template in sorted(config_path.parent.glob(CHAT_TEMPLATE_PATTERN)):
@@ -49,12 +49,12 @@ def decode_checkpoint_metadata(data: bytes) -> dict[str, bytes]:
     return msgspec.msgpack.decode(data, type=dict[str, bytes])
 
 
-def _find_metadata_file(checkpoint: str, name: str) -> Path | None:
+def find_metadata_file(checkpoint: str, name: str) -> Path | None:
     """Offline, an optional file that is not cached counts as absent, as in `transformers`."""
     try:
         return find_model_file(checkpoint, name)
     except HubUnreachableError:
         if name in (CONFIG_FILE_NAME, "tokenizer.json"):
             raise
-        logger.warning("The hub is unreachable, so the run stores no %s of %s.", name, checkpoint)
+        logger.warning("The hub is unreachable, so %s of %s is omitted.", name, checkpoint)
         return None
