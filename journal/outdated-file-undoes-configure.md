@@ -32,3 +32,16 @@ Found by independent model testers of histories, of the operator's tools and of 
 - The first `local` after an upgrade had no record of earlier launches. It uses the ledger's first settings.
 - The refusal advised a revision that did not exist yet, with which the file undid the next change.
 - The derived quorum survived as a configured value, and through a local run's file that was passed to `init`.
+
+## One rule for arguments
+
+A third tester undid a `configure` with an old copy of the run file, with the second of two earlier `--set` values, and with a file value that a `--set` had
+hidden. Both commands had tried to recognize the *values* of earlier commands, and applied any other. `deployment/arguments.py` protects the *key*
+instead: no preset or file without the current revision changes a configured key, whatever its value. Only a `--set` needs a history, which keeps all of them.
+
+| Rejected | Why |
+|---|---|
+| Always apply a `--set` | The same `local` command must resume a run without undoing anything. |
+| Never apply a file to a started run | An edit of one's own file, such as a larger `step_count`, is a documented way to change a run. |
+
+Without `arguments.json`, as after an upgrade, every key that has ever changed counts as configured.

@@ -152,3 +152,16 @@ def test_pending_start_accepts_no_other_checkpoint(tmp_path):
         argument = f"--set=model.checkpoint={tmp_path / 'other'}"
         output = invoke_command("init", machines.operator, argument, expected_status=1)
     assert "initial weights" in output
+
+
+def test_edited_checkpoint_of_a_local_run_is_refused(tmp_path):
+    for seed, name in enumerate(("first", "second")):
+        save_checkpoint(tmp_path / name, seed)
+    (tmp_path / "corpus.txt").write_text(" ".join(WORDS * 100))
+    settings = [f"model.checkpoint={tmp_path}/first", f"data.sources={tmp_path}/corpus.txt"]
+    settings += ["model.stage_count=1", "model.layer_count=1", "model.sequence_length=16"]
+    arguments = "local", "--run-dir", tmp_path / "run", "--steps=1", "--workers-per-stage=1"
+    run_command(*arguments, "--microbatches=2", *(f"--set={item}" for item in settings))
+    run_file = tmp_path / "run/run.toml"
+    run_file.write_text(run_file.read_text().replace(f"{tmp_path}/first", f"{tmp_path}/second"))
+    assert "other initial weights" in run_command(*arguments, expected_status=1).stderr

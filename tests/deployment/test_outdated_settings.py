@@ -1,9 +1,11 @@
 """The ledger decides the settings: no outdated, refused or derived value replaces them."""
 
+import random
 import shutil
 
 import pytest
 
+from stagewise.deployment.arguments import resolve_arguments
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.provisioning import provision_run
 from stagewise.deployment.run_directory import RunDirectory
@@ -53,9 +55,9 @@ def test_init_of_an_outdated_directory_undoes_no_configure(machines, init_count)
 def test_repeated_init_after_an_upgrade_undoes_no_configure(machines):
     argument = f"--set={RATE_KEY}={machines.get_status()['settings'][RATE_KEY]}"
     invoke_command("configure", machines.operator, f"--set={RATE_KEY}=0.001")
-    (machines.operator / "init-requests.json").unlink()
+    (machines.operator / "arguments.json").unlink()
     assert "Kept from a later change" in invoke_command("init", machines.operator, argument)
-    (machines.operator / "init-requests.json").unlink()
+    (machines.operator / "arguments.json").unlink()
     machines.kill_nodes()
     invoke_command("init", machines.operator)
     assert RATE_KEY in invoke_command("init", machines.operator, argument, expected_status=1)
@@ -182,3 +184,53 @@ def test_local_refuses_the_edits_of_an_outdated_run_file(tmp_path):
     edit_run_file(tmp_path, "learning_rate = 0.02", "learning_rate = 0.03")
     with pytest.raises(DeploymentError, match="is older than"):
         read_existing_config(directory)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_only_a_new_override_changes_a_configured_key(tmp_path, seed):
+    generator, directory = random.Random(seed), RunDirectory(tmp_path)
+    own_file, config, used_rates, is_configured = tmp_path / "own.toml", None, set(), False
+    for revision in range(1, 20):
+        file_rate, rate = generator.choice([0.1, 0.2, 0.3]), generator.choice([None, 0.1, 0.2, 0.4])
+        own_file.write_text(f"{RATE_KEY} = {file_rate}")
+        overrides = [f"{RATE_KEY}={rate}"] if rate else []
+        is_configured &= rate is None or rate in used_rates
+        expected = config.optimizer.learning_rate if is_configured else rate or file_rate
+        requested = load_config(own_file, "tiny", overrides, config)
+        arguments = resolve_arguments(directory, config, requested, own_file, overrides)
+        arguments.store_history(directory)
+        config = arguments.config
+        assert config.optimizer.learning_rate == expected
+        used_rates.add(rate)
+        if generator.random() < 0.3:
+            overrides = [f"{RATE_KEY}={revision / 1000}", f"{REVISION_KEY}={revision}"]
+            config, is_configured = load_config(overrides=overrides, base=config), True
+
+
+@pytest.mark.parametrize(("file_revision", "expected"), [(0, 0.001), (1, 0.03)])
+def test_only_a_file_with_the_current_revision_changes_a_configured_key(
+    tmp_path, file_revision, expected
+):
+    directory = write_local_run(tmp_path, [[], [f"{RATE_KEY}=0.001"]], 1)
+    (path := tmp_path / "own.toml").write_text(
+        f"{RATE_KEY} = 0.03\n{REVISION_KEY} = {file_revision}"
+    )
+    base = read_existing_config(directory)
+    config, messages, _ = resolve_arguments(directory, base, load_config(path, base=base), path, [])
+    assert config.optimizer.learning_rate == expected and RATE_KEY in messages[0]
+
+
+def test_new_bundle_applies_no_setting_that_a_restore_has_discarded(machines):
+    expected = machines.get_status()["settings"][RATE_KEY]
+    invoke_command("backup", machines.operator, "-o", machines.root / "backup")
+    invoke_command("configure", machines.operator, f"--set={RATE_KEY}=0.05")
+    machines.kill_nodes()
+    for name in machines.names:
+        shutil.rmtree(machines.root / name / "nodes")
+    invoke_command("restore", machines.root / "backup", machines.root / "verifier-0")
+    machines.start_nodes()
+    machines.wait_for_status(lambda status: status["state"] == "paused")
+    assert RATE_KEY in invoke_command("resume", machines.operator)
+    config = RunDirectory(machines.operator).get_bundle("coordinator-0").read_config()
+    assert config.optimizer.learning_rate == expected
+    assert machines.get_status()["settings"][REVISION_KEY] == config.training.settings_revision == 2

@@ -7,17 +7,20 @@ import pytest
 from msgspec.structs import replace
 
 from stagewise.protocol.records import Epoch, Pause, Restore
+from stagewise.storage.chain import Chain
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.receipts import (
     create_receipt,
     get_position,
     is_position_required,
+    lacks_position,
     open_receipt,
 )
 from stagewise.storage.unused_epoch import draw_unused_epoch
-from tests.storage.records import GENESIS
+from tests.storage.records import GENESIS, encode_records
 from tests.storage.test_replication import get_stall_cause, use_virtual_time
 from tests.storage.test_shared_machines import list_nodes, restore_old_disks, start_on_machines
+from tests.storage.virtual_cluster import MemoryLog
 
 SECRET = bytes(32)
 
@@ -199,3 +202,23 @@ def test_later_restore_of_a_restored_runs_backup_has_a_higher_epoch():
         for minute in range(1, 10)
     ]
     assert epochs == sorted(set(epochs)) and epochs[0] > backup_epoch
+
+
+@use_virtual_time
+async def test_only_a_shorter_log_lacks_the_position_of_a_ledger():
+    records, chains = [GENESIS, Epoch(1, "coordinator-0"), Restore(0.0), Epoch(10**8, "")], []
+    for length in (0, 2, 4):
+        log = MemoryLog(random.Random(0))
+        log.entries += encode_records(records[:length])
+        chains.append(chain := Chain(log, lambda record: None))
+        await chain.load()
+        chain.confirm(length)
+    position = get_position(chains[-1].state)
+    assert [await lacks_position(chain, position) for chain in chains] == [True, True, False]
+
+
+@pytest.mark.xfail(strict=True, reason="only the clock orders two restores of one backup")
+def test_late_receipt_does_not_block_a_second_restore_with_an_earlier_clock():
+    epochs = (draw_unused_epoch(2, time, random.Random(0)) for time in (1.8e9, 1.7e9))
+    first, second = (create_state(Epoch(1, ""), Restore(0.0), Epoch(item, "")) for item in epochs)
+    assert not is_position_required(get_position(first), second)

@@ -18,6 +18,7 @@ from stagewise.cli.options import (
     override_option,
 )
 from stagewise.config import RunConfig
+from stagewise.deployment.arguments import resolve_arguments
 from stagewise.deployment.checkpoint_metadata import (
     find_checkpoint_metadata,
     has_started,
@@ -26,12 +27,11 @@ from stagewise.deployment.checkpoint_metadata import (
 )
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import store_expected_data
-from stagewise.deployment.init_requests import ignore_repeated_requests, store_requests
 from stagewise.deployment.launch_settings import list_quorum_overrides, restore_quorum
 from stagewise.deployment.provisioning import provision_bundles
 from stagewise.deployment.quorum_read import read_current_state
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
-from stagewise.deployment.run_file import CHECKPOINT_DEFAULTS, list_explicit_keys, load_config
+from stagewise.deployment.run_file import CHECKPOINT_DEFAULTS, load_config
 from stagewise.deployment.run_update import prepare_update, replace_history
 from stagewise.deployment.settings import format_value
 from stagewise.model.huggingface import check_checkpoint_weights, has_tied_embeddings
@@ -123,16 +123,17 @@ def command(
             base = load_config(run_directory.run_file, overrides=required, base=base)
     elif base:
         overrides = (*_list_model_edits(run_directory, base), *overrides)
-    overrides = (*list_quorum_overrides(run_file), *overrides)
-    config = requested = load_config(run_file, preset, overrides, base, is_started)
-    if base and is_started:
-        config, changes = ignore_repeated_requests(run_directory, base, config)
-        for change in changes:
-            click.echo(f"Kept from a later change: {change}. To undo it, edit run.toml.")
+    own_overrides, overrides = overrides, (*list_quorum_overrides(run_file), *overrides)
+    config = load_config(run_file, preset, overrides, base, is_started)
+    resolved = resolve_arguments(
+        run_directory, base if is_started else None, config, run_file, own_overrides
+    )
+    config = resolved.config
     if base and from_run and config.model.checkpoint != base.model.checkpoint:
         raise click.UsageError("--from-run sets model.checkpoint.")
     if base and config.model.checkpoint and not base.model.checkpoint:
         config = load_config(run_file, preset, overrides, _lower_default_rate(base), is_started)
+        resolved = resolve_arguments(run_directory, None, config, run_file, own_overrides)
     if added_verifiers:
         hosts["verifiers"] = (*(hosts["verifiers"] or config.cluster.verifiers), *added_verifiers)
     for key, arguments in hosts.items():
@@ -149,7 +150,9 @@ def command(
         check_checkpoint_weights(config.model)
     sampler = check_data(replace_checkpoint(config, metadata_location))
     run_id = provision_bundles(run_directory, config).run_id
-    store_requests(run_directory, requested, list_explicit_keys(run_file, preset, overrides))
+    resolved.store_history(run_directory)
+    for message in resolved.messages:
+        click.echo(message)
     store_expected_data(run_directory, config, sampler.version)
     store_checkpoint_metadata(run_directory, metadata_location)
     click.echo(f"Wrote {run_directory.run_file} and the bundles of run {run_id}.\n")

@@ -11,14 +11,13 @@ import click
 from stagewise.cli.formatting import KERNEL_NOTICE, create_console, format_goodput
 from stagewise.cli.options import EXISTING_FILE, override_option
 from stagewise.cli.progress import ProgressDisplay
+from stagewise.deployment.arguments import resolve_arguments
 from stagewise.deployment.launch_settings import (
-    add_explicit_keys,
-    keep_configured_values,
     list_quorum_overrides,
 )
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.deployment.run_file import list_explicit_keys, load_config
-from stagewise.deployment.stored_status import read_longest_ledger, read_stored_status
+from stagewise.deployment.run_file import load_config
+from stagewise.deployment.stored_status import read_stored_status
 from stagewise.files import write_json
 from stagewise.launcher.summary import Summary, create_summary
 
@@ -78,13 +77,10 @@ def command(
     overrides += tuple(
         f"{SHORTHAND_KEYS[name]}={value}" for name, value in shorthands.items() if value is not None
     )
-    overrides = (*list_quorum_overrides(run_file), *overrides)
-    config = load_config(run_file, preset, overrides, base=existing, is_started=True)
-    if existing:
-        recorded = read_longest_ledger(run_directory)[1].settings
-        config, changes = keep_configured_values(run_directory, recorded, config)
-        for change in changes:
-            click.echo(f"Kept from `stagewise configure`: {change}. To undo it, edit run.toml.")
+    all_overrides = (*list_quorum_overrides(run_file), *overrides)
+    config = load_config(run_file, preset, all_overrides, base=existing, is_started=True)
+    arguments = resolve_arguments(run_directory, existing, config, run_file, overrides)
+    config = arguments.config
     # For `module:Class` adversaries. The nodes inherit the path.
     sys.path.append(str(Path.cwd()))
     for signal_number in STOP_SIGNALS:
@@ -92,7 +88,9 @@ def command(
         if signal_number != signal.SIGHUP or signal.getsignal(signal_number) != signal.SIG_IGN:
             signal.signal(signal_number, signal.default_int_handler)
     with LocalCluster(directory, config, attacks) as cluster:
-        add_explicit_keys(run_directory, list_explicit_keys(run_file, preset, overrides))
+        arguments.store_history(run_directory)
+        for message in arguments.messages:
+            click.echo(message)
         if (verification := cluster.config.verification) != config.verification:
             click.echo(f"For this launch, min_live_workers is {verification.min_live_workers}.")
         is_finished = _follow_progress(cluster)

@@ -6,6 +6,7 @@ from stagewise.cli.options import pass_run_directory
 from stagewise.deployment.control import call_leader
 from stagewise.deployment.exclusions import repeat_exclusions
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.run_update import discard_lost_settings
 from stagewise.protocol.base import Done
 from stagewise.protocol.status import SetPaused
 
@@ -20,5 +21,7 @@ def command(run_directory: RunDirectory) -> None:
     eviction_count, revocation_count = repeat_exclusions(run_directory)
     if eviction_count or revocation_count:
         click.echo(f"Repeated evictions: {eviction_count:,}. Revocations: {revocation_count:,}.")
+    for change in discard_lost_settings(run_directory):
+        click.echo(f"The restore discarded {change}. To keep it, repeat `stagewise configure`.")
     call_leader(run_directory, SetPaused(is_paused=False), Done)
     click.echo("Resumed.")

@@ -16,6 +16,7 @@ from stagewise.config import RunConfig
 from stagewise.data.sources import find_token_files
 from stagewise.deployment.blob_transfer import transfer_blobs
 from stagewise.deployment.control import PENDING_START
+from stagewise.deployment.launch_settings import read_launch_settings
 from stagewise.deployment.quorum_read import LedgerView, open_ledger
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.deployment.settings import SettingError
@@ -53,6 +54,8 @@ def find_checkpoint_metadata(run_directory: RunDirectory, config: RunConfig) -> 
     previous = (
         (bundle if bundle.run_file.exists() else run_directory).read_config().model.checkpoint
     )
+    if not bundle.run_file.exists():  # The operator may have edited a local run's only file.
+        previous = read_launch_settings(run_directory).checkpoint or previous
     if checkpoint != previous and not _check_moved_checkpoint(run_directory, checkpoint, previous):
         return checkpoint
     if not (run_directory.path / METADATA_DIRECTORY_NAME).is_dir():

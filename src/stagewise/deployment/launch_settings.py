@@ -1,4 +1,4 @@
-"""Keeps what the operator of a local run asked for apart from what `local` and `configure` set."""
+"""Keeps what the operator of a local run asked for apart from what `local` derives."""
 
 from pathlib import Path
 from typing import Literal
@@ -13,11 +13,7 @@ from stagewise.detection.membership import compute_quorum
 from stagewise.files import write_json
 from stagewise.protocol.records import Settings
 from stagewise.protocol.settings import (
-    REVISION_KEY,
     SettingValues,
-    apply_stored_settings,
-    describe_changes,
-    get_shared_settings,
 )
 from stagewise.storage.files import read_records
 
@@ -32,11 +28,8 @@ class LaunchSettings(msgspec.Struct, frozen=True):
     lowered_quorum: int | None = None
     """The `min_live_workers` that the last launch derived from its number of workers."""
     requested_quorum: int | Literal["auto"] = "auto"
-    launched: SettingValues = {}
-    superseded: SettingValues = {}
-    """The values of earlier launches that `configure` has replaced."""
-    explicit_keys: set[str] | None = None
-    """The keys that earlier commands named, if they are known."""
+    checkpoint: str | None = None
+    """The `model.checkpoint` of the last launch."""
     format_version: Literal[1] = 1
 
 
@@ -47,9 +40,7 @@ def read_launch_settings(run_directory: RunDirectory) -> LaunchSettings:
         return LaunchSettings()
     worker_count = run_directory.read_config().local.workers_per_stage
     history = list_recorded_settings(run_directory)
-    settings = LaunchSettings(
-        worker_count, 1 if worker_count == 1 else None, launched=history[0] if history else {}
-    )
+    settings = LaunchSettings(worker_count, 1 if worker_count == 1 else None)
     # Release 0.4.0 lowered the value for a launch with one worker, or with fewer than before.
     previous: SettingValues = {QUORUM_KEY: "auto", WORKER_COUNT_KEY: 2}
     for values in history:
@@ -93,12 +84,6 @@ def list_quorum_overrides(run_file: Path | None) -> list[str]:
     return [f"{QUORUM_KEY}={restored.verification.min_live_workers}"]
 
 
-def add_explicit_keys(run_directory: RunDirectory, keys: set[str]) -> None:
-    settings = read_launch_settings(run_directory)
-    explicit_keys = keys | (settings.explicit_keys or set())
-    write_launch_settings(run_directory, replace(settings, explicit_keys=explicit_keys))
-
-
 def lower_quorum(settings: LaunchSettings, config: RunConfig) -> tuple[LaunchSettings, RunConfig]:
     """Let the workers of this launch commit. The operator trusts them, however few they are."""
     worker_count, verification = config.local.workers_per_stage, config.verification
@@ -117,34 +102,6 @@ def lower_quorum(settings: LaunchSettings, config: RunConfig) -> tuple[LaunchSet
         requested_quorum=verification.min_live_workers,
     )
     return settings, _replace_quorum(config, lowered) if is_needed else config
-
-
-def find_superseded_values(settings: LaunchSettings, recorded: SettingValues) -> SettingValues:
-    changed = {key: old for key, old in settings.launched.items() if recorded.get(key, old) != old}
-    if recorded.get(REVISION_KEY, 0) <= changed.pop(REVISION_KEY, recorded.get(REVISION_KEY, 0)):
-        return settings.superseded
-    return changed | settings.superseded
-
-
-def keep_configured_values(
-    run_directory: RunDirectory, recorded: SettingValues, config: RunConfig
-) -> tuple[RunConfig, list[str]]:
-    """Let a repeated command undo no `configure`. Also return the changes that stay."""
-    settings = read_launch_settings(run_directory)
-    superseded = find_superseded_values(settings, recorded)
-    if settings.explicit_keys is not None:
-        superseded = {key: superseded[key] for key in superseded if key in settings.explicit_keys}
-    if recorded.get(QUORUM_KEY) == settings.lowered_quorum:
-        recorded = recorded | {QUORUM_KEY: settings.requested_quorum}
-    requested = get_shared_settings(config)
-    stored = get_shared_settings(run_directory.read_config())
-    is_file_current = stored[REVISION_KEY] == recorded.get(REVISION_KEY)
-    kept = {
-        key: recorded[key]
-        for key, old in superseded.items()
-        if requested[key] == old and not (is_file_current and stored[key] == old)
-    }
-    return apply_stored_settings(config, requested | kept), describe_changes(requested, kept)
 
 
 def _replace_quorum(config: RunConfig, value: int | Literal["auto"]) -> RunConfig:

@@ -74,10 +74,9 @@ def load_config(
     return config
 
 
-def list_explicit_keys(path: Path | None, preset: str | None, overrides: Sequence[str]) -> set[str]:
+def list_explicit_keys(path: Path | None, overrides: Sequence[str]) -> set[str]:
     """Return the keys that these valid arguments of `load_config` name."""
-    paths = [path, PRESET_DIRECTORY / f"{preset}.toml" if preset else None]
-    layers = [*map(read_settings, filter(None, paths)), *map(parse_override, overrides)]
+    layers = [read_settings(path) if path else {}, *map(parse_override, overrides)]
     return {key for layer in layers for key in flatten_sections(layer)}
 
 

@@ -15,17 +15,20 @@ from stagewise.deployment.control import (
     NoLeaderError,
     call_leader,
     detect_start,
+    request_change,
 )
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.provisioning import update_run_files
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.protocol.settings import (
     REVISION_KEY,
     SettingValues,
+    apply_stored_settings,
     describe_changes,
     get_shared_settings,
 )
-from stagewise.protocol.status import GetStatus, RunStatus
+from stagewise.protocol.status import Applied, ChangeSettings, GetStatus, RunStatus
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.settings import assign_revision, identify_settings, is_based_on
 from stagewise.transport.peers import get_verifier_addresses, select_members
@@ -83,6 +86,24 @@ def check_file_is_current(
             f"Enter the values to keep, and set {REVISION_KEY} = {recorded[REVISION_KEY]} and "
             "training.settings_history = []."
         )
+
+
+def discard_lost_settings(run_directory: RunDirectory) -> list[str]:
+    """Outdate the run files that a `configure` of a lost history wrote. Return its changes.
+
+    They would otherwise apply whenever a coordinator next leads with such a file.
+    """
+    bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
+    if not bundle.run_file.exists() or (config := bundle.read_config()).training.settings_history:
+        return []
+    recorded = call_leader(run_directory, GetStatus(), RunStatus).settings
+    revision = config.training.settings_revision
+    if revision <= recorded.get(REVISION_KEY, revision):
+        return []
+    values = recorded | {REVISION_KEY: revision + 1}
+    request_change(run_directory, ChangeSettings(values, recorded[REVISION_KEY]), Applied)
+    update_run_files(run_directory, apply_stored_settings(config, values))
+    return describe_changes(recorded, get_shared_settings(config))
 
 
 def _request_settings(run_directory: RunDirectory, config: RunConfig) -> SettingValues:

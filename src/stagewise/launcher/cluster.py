@@ -35,7 +35,6 @@ from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import NoLeaderError, call_leader
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.launch_settings import (
-    find_superseded_values,
     list_recorded_settings,
     lower_quorum,
     read_launch_settings,
@@ -217,7 +216,7 @@ class LocalCluster:
             read_launch_settings(run_directory),
             replace(config, cluster=cluster, scheduling=scheduling),
         )
-        self.config, superseded = replace_history(self.config, ()), {}
+        self.config = replace_history(self.config, ())
         metadata_location = find_checkpoint_metadata(run_directory, config)
         data_config = replace_checkpoint(config, metadata_location)
         if existing:
@@ -227,22 +226,13 @@ class LocalCluster:
             if len(cluster.verifiers) > len(existing.cluster.verifiers):
                 check_verifier_addition(state, len(existing.cluster.verifiers))
             predecessors = (get_shared_settings(run_directory.read_config()), state.settings)
-            values = get_shared_settings(config)
-            superseded = {
-                key: value
-                for key, value in find_superseded_values(launch, state.settings).items()
-                if values[key] == state.settings[key]
-            }
             self.config = assign_revision(self.config, *predecessors)
         if existing is None or existing.data != config.data:
             check_data(data_config)
         if existing is None and config.model.checkpoint:
             check_checkpoint_weights(config.model)
         plan = extend_attack_plan(read_attack_plan(run_directory), self._attacks, config)
-        launched = get_shared_settings(self.config)
-        write_launch_settings(
-            run_directory, replace(launch, launched=launched, superseded=superseded)
-        )
+        write_launch_settings(run_directory, replace(launch, checkpoint=config.model.checkpoint))
         credentials = provision_run(run_directory, self.config)
         run_directory.store_first_path()
         store_checkpoint_metadata(run_directory, metadata_location)

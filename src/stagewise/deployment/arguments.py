@@ -1,0 +1,128 @@
+"""Keeps the arguments of `init` and `local` from undoing a `configure` or an edit of run.toml.
+
+A key is *configured* if its value is not the one that arguments last gave it. Only a new `--set`,
+or a file with the current `training.settings_revision`, changes such a key.
+"""
+
+from collections.abc import Sequence
+from itertools import islice
+from pathlib import Path
+from typing import Any, Literal, NamedTuple
+
+import msgspec
+
+from stagewise.config import RunConfig
+from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.launch_settings import list_recorded_settings
+from stagewise.deployment.quorum_read import open_ledger
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.run_file import list_explicit_keys
+from stagewise.files import write_json
+from stagewise.protocol.records import Settings
+from stagewise.protocol.settings import (
+    HISTORY_KEY,
+    REVISION_KEY,
+    STORED_RUN_DEFAULTS,
+    SettingValues,
+    apply_stored_settings,
+    describe_changes,
+    get_shared_settings,
+)
+
+FILE_NAME = "arguments.json"
+
+
+class ArgumentHistory(msgspec.Struct, frozen=True):
+    """The content of `FILE_NAME`."""
+
+    values: SettingValues
+    """The first settings, with the changes that arguments have made."""
+    overrides: list[tuple[str, Any]] = []
+    """The key and the value of every `--set` so far."""
+    format_version: Literal[1] = 1
+
+
+class ResolvedArguments(NamedTuple):
+    """The effect of one command's arguments."""
+
+    config: RunConfig
+    messages: list[str]
+    history: ArgumentHistory | None
+
+    def store_history(self, run_directory: RunDirectory) -> None:
+        if self.history is not None:
+            write_json(run_directory.path / FILE_NAME, self.history)
+
+
+def resolve_arguments(
+    run_directory: RunDirectory,
+    base: RunConfig | None,
+    config: RunConfig,
+    run_file: Path | None,
+    overrides: Sequence[str],
+) -> ResolvedArguments:
+    """`config` is `base` with all arguments applied. `base` is None unless the run has started."""
+    requested = get_shared_settings(config)
+    override_keys = list_explicit_keys(None, overrides)
+    pairs = [item for item in requested.items() if item[0] in override_keys]
+    if base is None:
+        stored = _read_stored_history(run_directory) or ArgumentHistory({})
+        return ResolvedArguments(config, [], _extend_history(stored, requested, pairs))
+    current = get_shared_settings(base)
+    history = _read_stored_history(run_directory) or _infer_history(run_directory, current)
+    if history is None:
+        if changes := describe_changes(current, requested):
+            raise DeploymentError(
+                "no verifier answers to tell whether these arguments undo a later change "
+                f"({'; '.join(changes)}). Omit them, or edit {run_directory.run_file}."
+            )
+        return ResolvedArguments(config, [], None)
+    kept = {key: value for key, value in current.items() if history.values.get(key, value) != value}
+    if REVISION_KEY in list_explicit_keys(run_file, overrides):
+        kept = {key: value for key, value in kept.items() if key in override_keys}
+        if requested[REVISION_KEY] < current[REVISION_KEY]:
+            kept = current | {HISTORY_KEY: base.training.settings_history}
+    new_keys = {key for key, value in pairs if (key, value) not in history.overrides}
+    kept = {key: value for key, value in kept.items() if key not in new_keys}
+    values = requested | kept
+    messages = [f"Changed {change}." for change in describe_changes(current, values)] + [
+        f"Kept from a later change: {change}. To undo it, edit run.toml."
+        for change in describe_changes(requested, kept)
+    ]
+    changed = {key: values[key] for key in current if values[key] != current[key]}
+    history = _extend_history(history, changed, pairs)
+    return ResolvedArguments(apply_stored_settings(config, values), messages, history)
+
+
+def _extend_history(
+    history: ArgumentHistory, values: SettingValues, overrides: list[tuple[str, Any]]
+) -> ArgumentHistory:
+    added = [item for item in overrides if item not in history.overrides]
+    return ArgumentHistory(history.values | values, history.overrides + added)
+
+
+def _read_stored_history(run_directory: RunDirectory) -> ArgumentHistory | None:
+    """A damaged file counts as a missing one, which the ledger replaces."""
+    try:
+        content = (run_directory.path / FILE_NAME).read_bytes()
+        return msgspec.json.decode(content, type=ArgumentHistory)
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        return None
+
+
+def _infer_history(run_directory: RunDirectory, current: SettingValues) -> ArgumentHistory | None:
+    """Take each key that has changed as configured, and each recorded value as a `--set`."""
+    if not current[REVISION_KEY]:
+        recorded = [current]
+    elif run_directory.has_ledger():
+        recorded = list_recorded_settings(run_directory)
+    else:
+        with open_ledger(run_directory) as ledger:  # The whole ledger is too large to download.
+            records = (entry.decode_record() for entry in ledger.iterate_entries())
+            recorded = [*islice((item.values for item in records if isinstance(item, Settings)), 1)]
+    if not recorded:
+        return None
+    history = ArgumentHistory(STORED_RUN_DEFAULTS | recorded[0])
+    for values in recorded:
+        history = _extend_history(history, {}, list(values.items()))
+    return history
