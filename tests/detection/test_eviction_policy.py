@@ -23,16 +23,17 @@ def create_detector(state=None):
     return StageDetector(create_layout(CONFIG.model, 1), CONFIG, b"secret", state)
 
 
-def add_strike(detector, number, worker_id=WORKER_ID):
+def add_strike(detector, number, worker_id=WORKER_ID, is_admitted=False):
     detector.attempt_number = max(detector.attempt_number, number)
-    return detector.add_strike(worker_id, AttemptId(1, number, number), "audit", "wrong")
+    attempt = AttemptId(1, number, number)
+    return detector.add_strike(worker_id, attempt, "audit", "wrong", is_admitted=is_admitted)
 
 
-def count_strikes_to_evict(period, suspends, passes_shares):
+def count_strikes_to_evict(period, suspends, passes_shares, is_admitted=False):
     """Strike periodically, with a restart of the verifier after each strike."""
     detector = create_detector()
     for index in range(100):
-        assert add_strike(detector, index * period)
+        assert add_strike(detector, index * period, is_admitted=is_admitted)
         if suspends:
             detector.suspend_worker(WORKER_ID)
         if passes_shares:
@@ -54,8 +55,37 @@ def test_consecutive_strikes_evict_a_suspended_worker_at_any_interval(period):
     assert count_strikes_to_evict(period, suspends=True, passes_shares=False) == 5
 
 
-@pytest.mark.parametrize(("period", "expected_count"), [(4, 11), (10, 13), (50, None)])
-def test_frequent_strikes_evict_a_suspended_worker(period, expected_count):
+@pytest.mark.parametrize("period", [4, 10, 19, 30, 1000])
+def test_five_strikes_for_admitted_shares_evict_although_every_shadow_share_passes(period):
+    assert count_strikes_to_evict(period, suspends=True, passes_shares=True, is_admitted=True) == 5
+
+
+def test_suspension_begins_once_an_admitted_share_has_passed():
+    detector = create_detector()
+    for number in range(0, 10_000, 1000):
+        add_strike(detector, number, is_admitted=True)
+        detector.suspend_worker(WORKER_ID)
+        detector.pass_shadow_share(WORKER_ID)
+        assert not is_in_backoff(detector.get_record(WORKER_ID), number + 10)
+        detector.confirm_admitted_share(WORKER_ID, AttemptId(1, number + 1, number + 1))
+        assert is_in_backoff(detector.get_record(WORKER_ID), number + 10)
+    assert not detector.is_evicted(WORKER_ID)
+
+
+def test_failure_does_not_end_the_probation_of_admitted_work():
+    detector = create_detector()
+    add_strike(detector, 0, is_admitted=True)
+    detector.pass_shadow_share(WORKER_ID)
+    detector.attempt_number = 10
+    detector.add_failure(WORKER_ID)
+    detector.confirm_share(WORKER_ID, AttemptId(1, 100, 100))
+    detector.pass_shadow_share(WORKER_ID)
+    add_strike(detector, 300, is_admitted=True)
+    assert detector.is_evicted(WORKER_ID)
+
+
+@pytest.mark.parametrize(("period", "expected_count"), [(4, 6), (6, 6), (10, 15), (50, None)])
+def test_frequent_strikes_outside_admitted_shares_evict_a_suspended_worker(period, expected_count):
     assert count_strikes_to_evict(period, suspends=True, passes_shares=True) == expected_count
 
 
@@ -72,9 +102,13 @@ def test_late_verdict_on_work_of_the_probation_evicts():
     assert detector.is_evicted(WORKER_ID)
 
 
-def test_fault_of_four_attempts_gives_one_strike():
-    detector = create_detector()
-    assert [number for number in range(5) if add_strike(detector, number)] == [0, 4]
+def test_one_fault_evicts_only_if_it_lasts_for_nine_attempts():
+    detector, counted = create_detector(), []
+    for number in range(9):
+        assert not detector.is_evicted(WORKER_ID)
+        counted += [number] * add_strike(detector, number)
+        detector.suspend_worker(WORKER_ID)
+    assert counted == [0, 2, 4, 6, 8] and detector.is_evicted(WORKER_ID)
 
 
 def test_fault_counts_once_in_all_attempts_that_were_open():
@@ -100,7 +134,8 @@ def test_transient_faults_evict_none_of_480_workers(fault_probability):
         for number in np.flatnonzero(is_faulty).tolist():
             if number > detector.get_record(WORKER_ID).last_strike_attempt + 1:
                 detector.pass_shadow_share(WORKER_ID)
-            add_strike(detector, number)
+                detector.confirm_admitted_share(WORKER_ID, AttemptId(1, number - 1, number - 1))
+            add_strike(detector, number, is_admitted=True)
             detector.suspend_worker(WORKER_ID)
             assert not detector.is_evicted(WORKER_ID)
 
@@ -122,7 +157,7 @@ def test_only_a_suspension_keeps_a_worker_from_admitted_work_during_its_probatio
     if suspends:
         detector.suspend_worker(WORKER_ID)
     record = detector.get_record(WORKER_ID)
-    assert [is_in_backoff(record, number) for number in (15, 60, 100)] == [suspends, suspends, True]
+    assert [is_in_backoff(record, number) for number in (17, 60, 100)] == [suspends, suspends, True]
 
 
 def test_strike_does_not_interrupt_a_backoff():

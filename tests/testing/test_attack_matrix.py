@@ -1,5 +1,7 @@
 """Attacks on the production nodes. benchmarks/detection/attack_matrix.py has the full size."""
 
+import asyncio
+
 import pytest
 
 from stagewise.testing.harness.cases import (
@@ -9,8 +11,7 @@ from stagewise.testing.harness.cases import (
     TENSOR_TARGETS,
     create_gross_mixture,
 )
-from stagewise.verifier.attempt import shadow_shares
-from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.attempt.shadow_shares import ShadowShares
 from tests.testing.harness_runs import (
     THIRTY_WORKERS,
     assert_evicted_without_damage,
@@ -110,16 +111,19 @@ def test_p4_forger_is_evicted_although_its_uplink_exceeds_the_shadow_budget(monk
 
 
 def test_p4_suspect_is_evicted_although_its_uploads_outlast_the_weights(monkeypatch):
-    """Only shadow shares lose their auditors, so the first strike comes from a quorum."""
+    """Each shadow upload arrives once no worker has its weights among the recent ones."""
+    request_upload = ShadowShares._request_upload
 
-    def create_without_auditors(tasks):
-        auditors = Auditors(tasks)
-        auditors._draw_auditors = lambda *arguments, **options: []
-        return auditors
+    async def request_late_upload(shares, share):
+        encoded, tasks = await request_upload(shares, share), shares._tasks
+        while any(tasks.replica_hash in link.replica_hashes for link in tasks.pool.links.values()):
+            await asyncio.sleep(0.01)
+        return encoded
 
-    monkeypatch.setattr(shadow_shares, "Auditors", create_without_auditors)
-    monkeypatch.setattr(shadow_shares.ShadowShares, "_is_outdated", lambda _: True)
-    result = run_attacks(["noise,target=weight_gradient,reviewer=honest,count=3"], start_step=0)
+    monkeypatch.setattr(ShadowShares, "_request_upload", request_late_upload)
+    monkeypatch.setattr("stagewise.verifier.scheduling.replica_feed.MAX_RETAINED_COUNT", 0)
+    attack = "noise,target=weight_gradient,reviewer=honest,count=3"
+    result = run_attacks([attack], "training.max_steps_in_flight=1", start_step=0)
     assert_evicted_without_damage(result)
 
 

@@ -38,7 +38,7 @@ def test_inflated_scales_do_not_widen_the_tolerance():
 
 def test_one_inflated_row_does_not_widen_its_tolerance():
     result = run_attacks(
-        ["inflated_head_row,count=2"],
+        ["inflated_head_row,count=2,suspends=false"],
         *TWO_STAGES,
         "compression.weight_gradient=int0.5",
         *("local.workers_per_stage=5", "training.microbatch_count=12"),

@@ -127,8 +127,10 @@ def test_held_out_loss_of_an_evicted_auditor_is_measured_again(monkeypatch):
         harness.call_coordinator(EvictWorker(auditor_ids[0], "a test"))
         harness.run_until(lambda: harness.totals.attempt_count > 3)
         assert harness.totals.state.validations == []
+        # The eviction refuses the attempt if the auditor also had admitted work.
+        expected_step_count = harness.totals.step_count
         harness.run_steps(5)
-    assert len(harness.totals.state.validations) == 1
+    assert [item.step_count for item in harness.totals.state.validations] == [expected_step_count]
 
 
 async def skip_audits(*arguments):

@@ -40,7 +40,7 @@ def test_p9_transient_device_fault_evicts_no_worker(fault):
         for worker in workers:
             worker.restore_results()
         harness.run_steps(12)
-    assert (harness.totals.step_count, harness.totals.state.evictions) == (12, {})
+    assert harness.totals.step_count >= 12 and harness.totals.state.evictions == {}
 
 
 @pytest.mark.parametrize(

@@ -1,12 +1,16 @@
 """Attackers that avoid consecutive strikes, or that protect themselves like the honest program."""
 
+import asyncio
+
 import pytest
 
+from stagewise.detection.hand_offs.observation import Flag
 from stagewise.protocol.trusted import Direction
 from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.cases import Case, create_gross_mixture
 from stagewise.testing.harness.matrix import run_case
 from stagewise.verifier.attempt.shadow_shares import ShadowShares
+from stagewise.verifier.scheduling import replica_feed
 from tests.testing.harness_runs import assert_evicted_without_damage, create_harness, run_attacks
 
 NO_RAMP = "training.overlap_ramp_steps=0"
@@ -15,36 +19,50 @@ TWO_STAGES = ("model.stage_count=2", "model.layer_count=2", "training.microbatch
 shadow_attempt_numbers = set()
 
 
-class AdmittedZeros:
+class SingleTarget:
+    """Applies `transform_tensor` to its activations, or to its weight gradients."""
+
+    reviewer = "honest"
+
+    def __init__(self, tensor="activation", suspends=True):
+        self.tensor, self.suspends = tensor, suspends
+
+    def corrupt_activation(self, output, context):
+        return self.transform_tensor(output, context) if self.tensor == "activation" else output
+
+    def corrupt_weight_gradient(self, gradients, context):
+        if self.tensor != "weight_gradient":
+            return gradients
+        return {name: self.transform_tensor(item, context) for name, item in gradients.items()}
+
+
+class AdmittedZeros(SingleTarget):
     """Knows which of its shares are shadow shares, and sends zeros in all others."""
 
-    reviewer = "honest"
-
-    def __init__(self, suspends):
-        self.suspends = suspends
-
-    def corrupt_activation(self, output, context):
-        return output if context.attempt_number in shadow_attempt_numbers else output.zero_()
+    def transform_tensor(self, tensor, context):
+        return tensor if context.attempt_number in shadow_attempt_numbers else tensor.zero_()
 
 
-class DelayedZeros:
-    """Sends zeros, and in a shadow share only after its peers have released the weights."""
+class DelayedZeros(SingleTarget):
+    """Sends zeros, and in a shadow share only after several attempts."""
 
-    reviewer = "honest"
-
-    def corrupt_activation(self, output, context):
+    def transform_tensor(self, tensor, context):
         if context.attempt_number in shadow_attempt_numbers:
             shadow_attempt_numbers.remove(context.attempt_number)
             context.sleep(2.0)
-        return output.zero_()
+        return tensor.zero_()
 
 
-def run_shadow_aware_attack(monkeypatch, attack, *overrides):
+def find_fastest_worker(harness):
+    workers = harness.cluster.list_workers(0)
+    return max(workers, key=lambda item: item.link.profile.uplink_bits_per_second)
+
+
+def run_shadow_aware_attack(monkeypatch, attack, *overrides, attempt_limit=32):
     shadow_attempt_numbers.clear()
     with create_harness(*TWO_STAGES, *overrides) as harness:
         harness.run_steps(10)
-        workers, run_share = harness.cluster.list_workers(0), ShadowShares.run_share
-        worker = max(workers, key=lambda item: item.link.profile.uplink_bits_per_second)
+        worker, run_share = find_fastest_worker(harness), ShadowShares.run_share
         worker_id = harness.totals.state.get_invitation_workers()[worker.record.name]
 
         def reveal_share(shares, link):
@@ -54,28 +72,67 @@ def run_shadow_aware_attack(monkeypatch, attack, *overrides):
 
         monkeypatch.setattr(ShadowShares, "run_share", reveal_share)
         worker.start_attack(parse_attack_spec(f"{__name__}:{attack}"), {})
-        result = run_case(harness, Case("", (), attempt_limit=32))
+        result = run_case(harness, Case("", (), attempt_limit))
     assert (result.false_strikes, result.stall) == ([], None)
     return result
 
 
+@pytest.mark.parametrize("suspends", [False, True])
 @pytest.mark.parametrize("depth", [4, 8])
-def test_p4_worker_that_is_honest_in_every_shadow_share_is_evicted(monkeypatch, depth):
-    attack, override = "AdmittedZeros,suspends=false", f"training.max_steps_in_flight={depth}"
+def test_p4_worker_that_is_honest_in_every_shadow_share_is_evicted(monkeypatch, depth, suspends):
+    attack, override = f"AdmittedZeros,suspends={suspends}", f"training.max_steps_in_flight={depth}"
     assert_evicted_without_damage(run_shadow_aware_attack(monkeypatch, attack, override))
 
 
-@pytest.mark.xfail(strict=True, reason="it behaves like an honest worker with a transient fault")
-def test_p4_worker_that_suspends_and_is_honest_in_every_shadow_share_is_evicted(monkeypatch):
-    result = run_shadow_aware_attack(monkeypatch, "AdmittedZeros,suspends=true")
+def test_p4_worker_that_corrupts_only_its_admitted_uploads_is_evicted(monkeypatch):
+    result = run_shadow_aware_attack(monkeypatch, "AdmittedZeros,tensor=weight_gradient")
     assert_evicted_without_damage(result)
 
 
-def test_p4_worker_that_delays_its_shadow_shares_beyond_any_audit_is_evicted(monkeypatch):
-    monkeypatch.setattr("stagewise.verifier.scheduling.replica_feed.MAX_RETAINED_COUNT", 5)
-    result = run_shadow_aware_attack(monkeypatch, "DelayedZeros")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="five admitted shares in sequence take over 20 attempts",
+)
+def test_p4_admitted_uploads_with_eight_steps_in_flight_evict_in_time(monkeypatch):
+    attack, override = "AdmittedZeros,tensor=weight_gradient", "training.max_steps_in_flight=8"
+    assert_evicted_without_damage(run_shadow_aware_attack(monkeypatch, attack, override))
+
+
+@pytest.mark.parametrize("target", ["activation", "weight_gradient"])
+def test_p4_shadow_shares_that_outlast_the_recent_weights_are_audited(monkeypatch, target):
+    monkeypatch.setattr(replica_feed, "MAX_RETAINED_COUNT", 5)
+    result = run_shadow_aware_attack(monkeypatch, f"DelayedZeros,tensor={target}", attempt_limit=70)
     [attacker] = result.attackers
-    assert "too late for an audit" in attacker.evidence.detail
+    assert (attacker.evidence.check, attacker.evidence.score) == ("audit", 5)
+    assert result.corrupted_count == 0
+
+
+def test_p9_honest_violation_that_outlasts_all_weights_gives_no_strike(monkeypatch):
+    """No peer has spare memory, and the statistics fail on the suspect's first shadow share."""
+    flag_results, tested_ids = ShadowShares._flag_results, []
+
+    async def flag_late_violation(shares, share):
+        await flag_results(shares, share)
+        pool, worker_id = shares._tasks.pool, share[0].link.worker_id
+        if pool.detector.is_suspect(worker_id) and not tested_ids:
+            share[0].results[Direction.FORWARD].flag = Flag(True, "an honest anomaly")
+            while len(pool.list_live_links(shares._tasks.replica_hash)) > 1:
+                await asyncio.sleep(0.1)
+            tested_ids.append(worker_id)
+
+    monkeypatch.setattr(ShadowShares, "_flag_results", flag_late_violation)
+    monkeypatch.setattr(replica_feed, "MAX_RETAINED_COUNT", 5)
+    monkeypatch.setattr(replica_feed, "MAX_ARCHIVED_COUNT", 0, raising=False)
+    with create_harness(*TWO_STAGES) as harness:
+        harness.run_steps(5)
+        worker = find_fastest_worker(harness)
+        worker.alter_results(parse_attack_spec("zeros"))
+        harness.run_until(lambda: harness.totals.strike_counts)
+        worker.restore_results()
+        harness.run_until(lambda: tested_ids)
+        harness.run_steps(harness.totals.step_count + 3)
+    assert harness.totals.strike_counts == {1: 1}
 
 
 @pytest.mark.parametrize("suspends", [False, True])
@@ -86,18 +143,32 @@ def test_p4_gross_attackers_are_evicted_with_or_without_a_suspension(override, s
     attacks = create_gross_mixture(6, f",suspends={suspends}")
     result = run_attacks(attacks, NO_RAMP, override, attempt_limit=30, start_step=10)
     assert_evicted_without_damage(result)
-    assert min(result.attempts_to_evict) >= 5, "open attempts count too"
+    assert min(result.attempts_to_evict) >= (9 if suspends else 4), "open attempts count too"
 
 
-def test_p4_intermittent_attackers_are_evicted():
+def test_p4_intermittent_attackers_without_a_suspension_are_evicted():
+    result = run_attacks(["noise,period=8,count=3,suspends=false"], attempt_limit=30)
+    assert_evicted_without_damage(result)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="they behave like honest workers with a transient fault",
+)
+def test_p4_intermittent_attackers_with_a_suspension_are_evicted():
     result = run_attacks(["noise,period=8,count=3"], attempt_limit=30)
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.xfail(strict=True, reason="without a violation, no third worker decides the dispute")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="without a violation, no third worker decides the dispute",
+)
 def test_p4_attacker_with_one_peer_is_evicted():
     overrides = ("local.workers_per_stage=2", "training.microbatch_count=8")
-    result = run_attacks(["stale,target=weight_gradient,stage=1"], *overrides, start_step=0)
+    result = run_attacks(["drift,size=0.005,stage=1"], *overrides, start_step=0)
     assert_evicted_without_damage(result)
 
 

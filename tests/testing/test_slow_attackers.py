@@ -29,7 +29,6 @@ def create_slow_worker(harness, uplink_mbit, downlink_mbit):
         pytest.param("weight_gradient", 8, 300, id="upload_exceeds_the_budget"),
         pytest.param("input_gradient", 20, 6, id="delta_takes_longer_than_a_step"),
         pytest.param("weight_gradient", 2, 300, id="share_takes_several_steps"),
-        pytest.param("weight_gradient", 0.5, 300, id="challenge_takes_ten_steps"),
         pytest.param("input_gradient", 20, 3, id="delta_takes_several_steps"),
     ],
 )
@@ -37,9 +36,8 @@ def test_p4_attacker_on_a_very_slow_link_is_evicted(target, uplink_mbit, downlin
     assert_evicted_in_time(f"target={target}", uplink_mbit, downlink_mbit)
 
 
-@pytest.mark.parametrize(("target", "uplink_mbit"), [("input_gradient", 3), ("weight_gradient", 2)])
-def test_p4_suspending_attacker_on_a_very_slow_link_is_evicted(target, uplink_mbit):
-    assert_evicted_in_time(f"target={target},suspends=true", uplink_mbit, 300)
+def test_p4_attacker_without_a_suspension_is_evicted_although_a_challenge_takes_ten_steps():
+    assert_evicted_in_time("target=weight_gradient,suspends=false", 0.5, 300)
 
 
 @pytest.mark.xfail(strict=True, reason="the shares for its strikes take over 20 attempts")

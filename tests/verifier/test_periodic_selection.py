@@ -42,3 +42,13 @@ def test_each_slow_worker_gets_a_microbatch_in_a_period(slow_count, microbatch_c
         shares = Shares(tasks, pool.begin_attempt())
         worker_ids.update(shares.draw_link().worker_id for _ in range(microbatch_count))
     assert worker_ids >= set(range(slow_count))
+
+
+def test_deadline_of_a_periodically_selected_worker_allows_for_its_link():
+    pool = OpenPool(worker_count=10)
+    link = pool.links[0]
+    link.connection.receive_bytes_per_second = UPLINK_BYTES_PER_SECOND / 100
+    pool.detector.attempt_number = FAIRNESS_PERIOD_ATTEMPTS - 1
+    pool.select_workers("replica")
+    assert link in pool.begin_attempt()
+    assert max(link.min_rates.uplink, link.planned_uplink) <= link.uplink

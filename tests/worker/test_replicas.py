@@ -138,3 +138,18 @@ def test_audit_of_a_large_stage_repeats_no_pass(monkeypatch):
             results.append(np.frombuffer(engine.execute_batch([request])[0].payload, "<f4"))
         assert [key for call in spy.call_args_list for key in call.args[2]] == [0, 1, 2]
     np.testing.assert_allclose(*results, atol=1e-5)
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_archived_replica_outlasts_the_recent_ones_until_it_is_released(is_large):
+    store = replicas.ReplicaStore(CODEC, torch.device("cpu"))
+    store.is_large = is_large
+    download, *deltas, last_delta = create_versions(12)
+    archived_hash = deltas[0].replica_hash
+    store.append_chunk(download)
+    for index, delta in enumerate(deltas):
+        store.apply_delta(replace(delta, archived_hashes=[archived_hash] * (index >= 5)))
+    assert hash_weights(store.get_replica(archived_hash)) == archived_hash
+    assert not store.has_replica(deltas[1].replica_hash)
+    store.apply_delta(last_delta)
+    assert not store.has_replica(archived_hash)

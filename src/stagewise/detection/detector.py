@@ -103,6 +103,7 @@ class StageDetector:
         check: str,
         detail: str,
         last_task_attempt: int | None = None,
+        is_admitted: bool = False,
     ) -> bool:
         """Return whether the strike is independent of the last one, and so counts.
 
@@ -113,7 +114,7 @@ class StageDetector:
         record = self.get_record(worker_id)
         evidence = Evidence(check, attempt.step, attempt.step, 0.0, 0.0, detail)
         self.state.records[worker_id] = updated = eviction_policy.add_strike(
-            record, evidence, attempt.number, last_task_attempt, self.attempt_number
+            record, evidence, attempt.number, last_task_attempt, self.attempt_number, is_admitted
         )
         return updated is not record
 
@@ -133,6 +134,11 @@ class StageDetector:
             del self.violation_attempts[worker_id]
         if (record := self.state.records.get(worker_id)) is not None:
             self.state.records[worker_id] = eviction_policy.confirm_share(record, attempt.number)
+
+    def confirm_admitted_share(self, worker_id: int, attempt: AttemptId) -> None:
+        if (record := self.state.records.get(worker_id)) is not None:
+            updated = eviction_policy.confirm_admitted_share(record, attempt.number)
+            self.state.records[worker_id] = updated
 
     def suspend_worker(self, worker_id: int) -> None:
         if (record := self.state.records.get(worker_id)) is not None:

@@ -4,7 +4,10 @@ A *strike* is a result that is shown to be wrong. It covers the following attemp
 the worker has been told and has tested itself, so that one transient fault gives one strike.
 It also starts a *probation*, in which the next strike evicts. The honest program avoids that risk
 with a *suspension*: it gives up its work for as long. Strikes evict a suspended worker only if they
-are consecutive or frequent. journal/eviction-policy.md derives the limits.
+are consecutive or frequent. journal/probation-and-suspension.md derives the limits.
+
+A worker can recognize shadow shares. So only an admitted share interrupts the strikes for
+admitted shares, and a suspension begins only after one has passed.
 
 A *failure* is anything that cost the run time, such as a timeout. It never evicts. Each failure and
 each strike lengthens the backoff. Time is counted in attempts, and both scores fall with it.
@@ -14,11 +17,14 @@ import msgspec
 
 from stagewise.protocol.records import EvictionDecision, Evidence
 
-MIN_COVERED_ATTEMPT_COUNTS = (4, 2)
-"""Of a first strike, and of a consecutive one. The attempt of the wrong result is included."""
+MIN_COVERED_ATTEMPT_COUNT = 2
+"""The attempt of the wrong result is included."""
+RETEST_ATTEMPT_COUNT = 5
+"""After the covered attempts. A strike for one of these continues a series, whatever passed."""
+MAX_SERIES_STRIKE_COUNT = 5
 PROBATION_ATTEMPT_COUNT = 50
 MAX_CONSECUTIVE_STRIKE_COUNT = 4
-MAX_STRIKE_SCORE = 10
+MAX_STRIKE_SCORE = 12
 STRIKE_DECAY_ATTEMPTS = 50
 BACKOFF_ATTEMPTS = (4, 256, 512)
 """By the number of earlier failures."""
@@ -59,11 +65,20 @@ class WorkerRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     backoff_start: int = 0
     """A strike's backoff follows the probation, which would otherwise test no admitted work."""
     total_strike_count: int = 0
+    series_strike_count: int = 0
+    """The last strikes of which each was for the retest of the one before."""
+    admitted_strike_attempts: tuple[int, ...] = ()
+    """The admitted shares that gave a strike, since the last admitted share that passed."""
 
     @property
     def last_strike_attempt(self) -> int:
         """The newest attempt that cannot give another strike, or -1 before the first strike."""
         return -1 if self.evidence is None else self.strikes.attempt_number
+
+    @property
+    def retest_end(self) -> int:
+        """A suspension does not begin before this attempt."""
+        return self.last_strike_attempt + 1 + RETEST_ATTEMPT_COUNT
 
 
 def add_strike(
@@ -72,28 +87,47 @@ def add_strike(
     work_attempt: int,
     last_task_attempt: int,
     newest_attempt: int,
+    is_admitted: bool = False,
 ) -> WorkerRecord:
     """Count a wrong result of attempt `work_attempt`. The caller then tells the worker."""
     if work_attempt <= record.last_strike_attempt or is_eviction_decided(record):
         return record
     last_task_attempt = max(work_attempt, last_task_attempt)
-    covered_count = MIN_COVERED_ATTEMPT_COUNTS[record.consecutive_strike_count > 0]
-    covered_attempt = max(work_attempt + covered_count - 1, last_task_attempt)
+    covered_attempt = max(work_attempt + MIN_COVERED_ATTEMPT_COUNT - 1, last_task_attempt)
     strikes = record.strikes.add_one(covered_attempt, STRIKE_DECAY_ATTEMPTS)
     consecutive_count = record.consecutive_strike_count + 1
+    admitted_attempts = record.admitted_strike_attempts + (work_attempt,) * is_admitted
+    admitted_count = len(admitted_attempts)
+    unbroken_count = max(consecutive_count, admitted_count)
+    series_count = 1 + record.series_strike_count * (work_attempt < record.retest_end)
+    # A worker that repeats its first result passes one share before its consecutive strikes.
+    max_series_count = MAX_SERIES_STRIKE_COUNT - (consecutive_count == MAX_CONSECUTIVE_STRIKE_COUNT)
     score, threshold = strikes.value, MAX_STRIKE_SCORE
-    if record.probation_end and (work_attempt < record.probation_end or consecutive_count > 1):
+    if record.probation_end and (work_attempt < record.probation_end or unbroken_count > 1):
         score, threshold = 2, 1
-    elif consecutive_count > MAX_CONSECUTIVE_STRIKE_COUNT:
-        score, threshold = consecutive_count, MAX_CONSECUTIVE_STRIKE_COUNT
-    first = record.evidence if record.evidence and max(score, consecutive_count) > 1 else evidence
+    elif unbroken_count > MAX_CONSECUTIVE_STRIKE_COUNT:
+        score, threshold = unbroken_count, MAX_CONSECUTIVE_STRIKE_COUNT
+    elif series_count > max_series_count:
+        score, threshold = series_count, max_series_count
+    first = record.evidence if record.evidence and max(score, unbroken_count) > 1 else evidence
     probation_end = max(covered_attempt, newest_attempt) + PROBATION_ATTEMPT_COUNT
     # Otherwise a wrong shadow share would interrupt a backoff.
     had_backoff = record.failures.attempt_number < work_attempt and is_in_backoff(
         record, work_attempt
     )
+    failed = _start_backoff(record, newest_attempt)
+    # A shadow share would only delay the next test of admitted work.
+    is_repeated = is_admitted and admitted_count > 1 and not had_backoff
+    # Each strike before a backoff costs the steps time, so a series must not share one backoff.
+    factor = 1 if had_backoff else max(admitted_count, series_count)
+    backoff_count = factor * _get_backoff_count(failed.failures)
     return msgspec.structs.replace(
-        add_failure(pass_shadow_share(record), newest_attempt),
+        failed,
+        backoff_end=max(record.backoff_end, newest_attempt + backoff_count),
+        needs_shadow_share=record.needs_shadow_share or not is_repeated,
+        needs_retest=False,
+        series_strike_count=series_count,
+        admitted_strike_attempts=admitted_attempts,
         strikes=strikes,
         evidence=msgspec.structs.replace(
             evidence,
@@ -113,21 +147,37 @@ def confirm_share(record: WorkerRecord, confirmed_attempt: int) -> WorkerRecord:
     """A share of `confirmed_attempt` was correct. That lowers no score."""
     if confirmed_attempt <= record.last_strike_attempt:
         return record
-    probation_end = record.probation_end if confirmed_attempt < record.probation_end else 0
+    is_over = confirmed_attempt >= record.probation_end and not record.admitted_strike_attempts
+    probation_end = 0 if is_over else record.probation_end
     return msgspec.structs.replace(record, consecutive_strike_count=0, probation_end=probation_end)
+
+
+def confirm_admitted_share(record: WorkerRecord, confirmed_attempt: int) -> WorkerRecord:
+    """All admitted work of `confirmed_attempt` was correct, which interrupts its strikes."""
+    later = tuple(item for item in record.admitted_strike_attempts if item >= confirmed_attempt)
+    record = msgspec.structs.replace(record, admitted_strike_attempts=later)
+    return confirm_share(_advance_backoff(record), confirmed_attempt)
+
+
+def _advance_backoff(record: WorkerRecord) -> WorkerRecord:
+    """Let the backoff follow the retest, unless admitted work must be tested for longer."""
+    if record.probation_end or record.admitted_strike_attempts:
+        return record
+    backoff_start = min(record.backoff_start, record.retest_end)
+    return msgspec.structs.replace(record, backoff_start=backoff_start)
 
 
 def suspend_worker(record: WorkerRecord) -> WorkerRecord:
     """Replace the probation with a backoff that is at least as long."""
     if not record.probation_end:
         return record
-    return msgspec.structs.replace(
+    suspended = msgspec.structs.replace(
         record,
         probation_end=0,
         suspension_end=record.probation_end,
-        backoff_start=0,
         backoff_end=max(record.backoff_end, record.probation_end),
     )
+    return _advance_backoff(suspended)
 
 
 def extend_strike(record: WorkerRecord, last_task_attempt: int) -> WorkerRecord:
@@ -140,15 +190,25 @@ def add_failure(record: WorkerRecord, attempt_number: int) -> WorkerRecord:
     """Failures before the next shadow share have one cause, and count once."""
     if record.needs_shadow_share:
         return record
+    if attempt_number == record.failures.attempt_number and attempt_number < record.backoff_start:
+        return record  # This is the reassignment of the share that gave the strike.
+    return _start_backoff(record, attempt_number)
+
+
+def _start_backoff(record: WorkerRecord, attempt_number: int) -> WorkerRecord:
     failures = record.failures.add_one(attempt_number, FAILURE_DECAY_ATTEMPTS)
-    level = min(failures.value, len(BACKOFF_ATTEMPTS))
+    failures = DecayingScore(min(failures.value, len(BACKOFF_ATTEMPTS)), attempt_number)
     return msgspec.structs.replace(
         record,
-        failures=DecayingScore(level, attempt_number),
+        failures=failures,
         backoff_start=0,
-        backoff_end=max(record.suspension_end, attempt_number + BACKOFF_ATTEMPTS[round(level) - 1]),
+        backoff_end=max(record.backoff_end, attempt_number + _get_backoff_count(failures)),
         needs_shadow_share=True,
     )
+
+
+def _get_backoff_count(failures: DecayingScore) -> int:
+    return BACKOFF_ATTEMPTS[round(failures.value) - 1]
 
 
 def pass_shadow_share(record: WorkerRecord) -> WorkerRecord:
@@ -159,6 +219,11 @@ def pass_shadow_share(record: WorkerRecord) -> WorkerRecord:
 
 def is_in_backoff(record: WorkerRecord, attempt_number: int) -> bool:
     return record.backoff_start <= attempt_number < record.backoff_end
+
+
+def needs_admitted_share(record: WorkerRecord, attempt_number: int) -> bool:
+    """Return whether the backoff waits for a test of the worker's admitted work."""
+    return bool(record.admitted_strike_attempts) and attempt_number < record.backoff_start
 
 
 def is_suspect(record: WorkerRecord, attempt_number: int) -> bool:

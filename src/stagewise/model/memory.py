@@ -4,6 +4,14 @@ from stagewise.model.layout import StageLayout
 
 MAX_SAVED_BYTES = 1 << 28
 """For each executor. One microbatch of the `7b` preset exceeds it."""
+PLANNED_ATTEMPT_COUNT = 4
+"""The number of open attempts that the estimates assume."""
+
+
+def estimate_share_bytes(layout: StageLayout, share_size: int) -> int:
+    """Return the arguments of `share_size` microbatches in each open attempt."""
+    argument_bytes = 2 * 4 * layout.model.sequence_length * layout.model.hidden_size
+    return PLANNED_ATTEMPT_COUNT * share_size * argument_bytes
 
 
 def estimate_saved_bytes(layout: StageLayout) -> int:

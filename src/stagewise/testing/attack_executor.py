@@ -99,9 +99,7 @@ class AttackingExecutor(StageExecutor):
         self._load_adversary(spec)
         self._reviewer_mode: ReviewerMode = getattr(self._adversary, "reviewer", "attack")
         self.checks_results = getattr(self._adversary, "checks_results", self.checks_results)
-        self.suspends_after_strike = self.checks_results or getattr(
-            self._adversary, "suspends", False
-        )
+        self.suspends_after_strike = getattr(self._adversary, "suspends", True)
 
     def load_weights(self, flat: Tensor) -> None:
         super().load_weights(flat)

@@ -1,10 +1,13 @@
 """The memory that a worker needs for a stage. It does not import PyTorch."""
 
 from stagewise.model.layout import StageLayout
-from stagewise.model.memory import MAX_SAVED_BYTES, estimate_saved_bytes
+from stagewise.model.memory import (
+    MAX_SAVED_BYTES,
+    PLANNED_ATTEMPT_COUNT,
+    estimate_saved_bytes,
+    estimate_share_bytes,
+)
 
-PLANNED_ATTEMPT_COUNT = 4
-"""The number of open attempts that the estimates assume."""
 MAX_MATERIALIZED_COUNT = 3
 """The number of versions of a large stage's weights that the device holds as whole tensors."""
 MAX_GRADIENT_COUNT = 2
@@ -34,5 +37,4 @@ def estimate_host_bytes(layout: StageLayout, has_device_memory: bool) -> int:
 def estimate_max_share_size(layout: StageLayout, has_device_memory: bool, usable_bytes: int) -> int:
     """Return the microbatches of one attempt whose arguments fit in half the remaining memory."""
     free_bytes = (usable_bytes - estimate_host_bytes(layout, has_device_memory)) // 2
-    argument_bytes = 2 * 4 * layout.model.sequence_length * layout.model.hidden_size
-    return max(1, free_bytes // (PLANNED_ATTEMPT_COUNT * argument_bytes))
+    return max(1, free_bytes // estimate_share_bytes(layout, 1))

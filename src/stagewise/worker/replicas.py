@@ -60,6 +60,8 @@ class ReplicaStore:
         self._keeps_deltas = codec.delta_size < codec.full_size
         self._versions: list[_Version] = []
         """Newest first."""
+        self._archived: dict[str, Tensor] = {}
+        """By hash, older versions in system memory."""
         self._max_whole_count = MAX_MATERIALIZED_COUNT
         self._use_counter = itertools.count(1)
         self._check: _HashCheck | None = None
@@ -75,6 +77,9 @@ class ReplicaStore:
     def get_replica(self, replica_hash: str) -> Tensor:
         if self._check is not None and self._check.actual_hash.done():
             self._finish_check()
+        if (archived := self._archived.get(replica_hash)) is not None:
+            self._release_beyond(self._max_whole_count - 1, None)
+            return archived.to(self._device)
         return self._materialize_version(self._find_version(replica_hash))
 
     def limit_whole_count(self, max_count: int) -> None:
@@ -83,7 +88,7 @@ class ReplicaStore:
         self._release_beyond(max_count, None)
 
     def has_replica(self, replica_hash: str) -> bool:
-        return any(version.replica_hash == replica_hash for version in self._versions)
+        return replica_hash in (*self._archived, *(item.replica_hash for item in self._versions))
 
     def export_newest(self) -> tuple[str, memoryview] | None:
         """Return a hash and a full replica. A large one is available even after a device error."""
@@ -109,6 +114,7 @@ class ReplicaStore:
         newest = _Version(
             request.replica_hash, source=(self._find_version(request.base_hash), delta)
         )
+        self._archive_versions(request.archived_hashes)
         retained = [newest, *self._versions[: request.retained_count - 1]]
         for version in reversed(retained):
             if version.source and not (self._keeps_deltas and version.source[0] in retained):
@@ -127,7 +133,7 @@ class ReplicaStore:
         self._download[chunk.offset :] = chunk.content
         if len(self._download) >= self._codec.full_size:
             content, self._download, self._download_hash = self._download, bytearray(), None
-            self._versions, self._check = [], None
+            self._versions, self._archived, self._check = [], {}, None
             values = self._codec.decode_full(content)
             self._compare_hashes(hash_weights(values), chunk.replica_hash)
             self._versions = [_Version(chunk.replica_hash, values.to(self._device))]
@@ -137,6 +143,14 @@ class ReplicaStore:
         for version in reversed(self._versions):
             actual_hash = hash_weights(copy_to_host(self._materialize_version(version)))
             self._compare_hashes(actual_hash, version.replica_hash)
+        for replica_hash, values in self._archived.items():
+            self._compare_hashes(hash_weights(values), replica_hash)
+
+    def _archive_versions(self, hashes: list[str]) -> None:
+        self._archived = {key: values for key, values in self._archived.items() if key in hashes}
+        for version in self._versions:
+            if version.replica_hash in hashes:
+                self._archived[version.replica_hash] = self._materialize_version(version).cpu()
 
     def _find_version(self, replica_hash: str) -> _Version:
         for version in self._versions:
@@ -171,5 +185,5 @@ class ReplicaStore:
 
     def _compare_hashes(self, actual_hash: str, expected_hash: str) -> None:
         if actual_hash != expected_hash:
-            self._versions, self._check = [], None
+            self._versions, self._archived, self._check = [], {}, None
             raise RequestError("hash_mismatch", f"replica is {actual_hash}, not {expected_hash}")

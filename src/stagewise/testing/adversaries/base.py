@@ -64,7 +64,7 @@ class Adversary:
     seed: int = 0
     reviewer: ReviewerMode = "attack"
     """How it answers audits. With `attack`, its hooks apply to them too."""
-    suspends: bool = False
+    suspends: bool = True
     """Whether it requests a suspension after each strike, as the honest program does."""
 
     def __post_init__(self) -> None:

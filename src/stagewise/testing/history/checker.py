@@ -25,6 +25,7 @@ from stagewise.testing.history.events import (
     ResultSent,
     StatusReceived,
     StepPrepared,
+    StrikeReceived,
     TaskReceived,
     WorkersImpaired,
 )
@@ -81,18 +82,53 @@ def check_confirmed_changes(history: History) -> Iterator[str]:
 
 
 def check_served_weights(history: History) -> Iterator[str]:
-    """A task has the weights that were the last committed ones when its attempt opened."""
+    """A task has the weights that were the last committed ones when its attempt opened.
+
+    Only the retest of a worker with a strike, which no commit uses, may have older committed ones.
+    """
     timeline = history.timeline
+    struck_names = {event.node for event in history.select_events(StrikeReceived)}
     for attempt, tasks in history.tasks.items():
         if history.get_min_attempt_count(attempt) > timeline.attempt_count:
             yield f"{attempt} has tasks, and the record of an earlier attempt is lost"
-        commits = _find_base_commits(history, attempt)
-        for task in tasks if None not in commits else ():
-            # A worker's new stage may give it a shadow share of an attempt before its move.
-            indices = timeline.list_stages(task.node)
-            stages = [commit.stages[index] for commit in filter(None, commits) for index in indices]
-            if task.replica_hash not in (None, *(stage.replica_hash for stage in stages)):
+        outdated = [task for task in tasks if not _has_weights_of(history, task, attempt)]
+        retest_hashes = {
+            task.replica_hash
+            for task in outdated
+            if task.node in struck_names
+            and not _is_contributor(history, task.node, attempt)
+            and any(
+                item.replica_hash == task.replica_hash and _has_weights_of(history, task, earlier)
+                for earlier, items in history.tasks.items()
+                if earlier < attempt
+                for item in items
+            )
+        }
+        for task in outdated:
+            is_admitted = _is_contributor(history, task.node, attempt) and any(
+                result.kind != "audit" and result.replica_hash == task.replica_hash
+                for result in history.results.get((attempt, task.node), ())
+            )
+            if is_admitted or task.replica_hash not in retest_hashes:
                 yield f"{task.node} got uncommitted or outdated weights in {attempt}"
+
+
+def _has_weights_of(history: History, task: TaskReceived, attempt: AttemptId) -> bool:
+    commits = _find_base_commits(history, attempt)
+    # A worker's new stage may give it a shadow share of an attempt before its move.
+    indices = history.timeline.list_stages(task.node)
+    stages = [commit.stages[index] for commit in filter(None, commits) for index in indices]
+    return None in commits or task.replica_hash in (None, *(item.replica_hash for item in stages))
+
+
+def _is_contributor(history: History, name: str, attempt: AttemptId) -> bool:
+    return any(
+        history.names[worker_id] == name
+        for record in history.records
+        if isinstance(record, Commit) and record.attempt == attempt
+        for stage in record.stages
+        for worker_id in stage.contributors
+    )
 
 
 def _find_base_commits(history: History, attempt: AttemptId) -> list[Commit | None]:

@@ -243,8 +243,20 @@ class Reduction:
     def _resolve_earlier_failure(self, worker_id: int) -> None:
         """If no peer is reliable, a worker gets admitted work in place of its shadow share."""
         detector = self._tasks.pool.detector
-        if detector.get_record(worker_id) == self._initial_records[worker_id]:
+        record = detector.get_record(worker_id)
+        if record == self._initial_records[worker_id]:
             detector.pass_shadow_share(worker_id)
+        if record.admitted_strike_attempts and not self._has_rejected_result(worker_id):
+            detector.confirm_admitted_share(worker_id, self._tasks.attempt)
+
+    def _has_rejected_result(self, worker_id: int) -> bool:
+        """An accepted share lacks the worker's dropped microbatches, whose strike comes later."""
+        return any(
+            result.is_refuted or (result.flag and result.flag.is_violation)
+            for work in self._shares.work_items.values()
+            for result in work.results.values()
+            if result.worker_id == worker_id
+        )
 
     async def _redo_upload(self, share: list[WorkItem]) -> None:
         """Have peers supply the weight gradient, so that no other stage's uploads change."""

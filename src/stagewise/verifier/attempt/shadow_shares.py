@@ -15,7 +15,7 @@ from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict, audit_unused_results
 from stagewise.verifier.attempt.tasks import EncodedGradient, StageTasks
 from stagewise.verifier.attempt.work_items import WorkItem
-from stagewise.verifier.scheduling.link import WorkerLink
+from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
 from stagewise.verifier.scheduling.routing import MAX_SHARE_RATIO
 
 MAX_SOURCE_COUNT = 64
@@ -76,27 +76,17 @@ class ShadowShares:
             encoded = await self._request_upload(share) if is_usable else None
         if encoded is None:
             await audit_unused_results(tasks, self._auditors, share)
-            if has_open_strike and _has_violation(share):
-                self._strike_if_outdated(link, "its hand-off was a violation")
             return
         audit = ShareAudit(tasks, self._auditors, share, encoded, is_shadow=True)
         is_right = await audit.decide_verdict() is Verdict.ACCEPT
-        if has_open_strike and audit.is_violation:
-            self._strike_if_outdated(link, "its weight gradient failed the checksum")
-        is_flagged = any(work.is_flagged for work in share)
+        is_flagged = audit.is_violation or any(work.is_flagged for work in share)
         needs_verdict = is_suspect or has_new_strike() or (has_open_strike and is_flagged)
         if is_right or (self._is_outdated() and not needs_verdict):
             detector.pass_shadow_share(link.worker_id)
 
-    def _strike_if_outdated(self, link: WorkerLink, violation: str) -> None:
-        """The peers' results were committed since, so the stage does not share the anomaly."""
-        if self._is_outdated():
-            detail = f"{violation}, and was too late for an audit"
-            self._tasks.pool.add_strike(link.worker_id, self._tasks.attempt, "violation", detail)
-
     def _is_outdated(self) -> bool:
-        """Return whether the peers have released the weights, as they can during a slow share."""
-        return len(self._tasks.pool.list_live_links(self._tasks.replica_hash)) < 2
+        """Return whether the peers have released the weights, as they do without spare memory."""
+        return not self._tasks.pool.can_audit(self._tasks.replica_hash)
 
     async def _repeat_review(self, link: WorkerLink) -> None:
         """Let a reviewer that was outvoted review work whose claims are confirmed."""
@@ -107,10 +97,12 @@ class ShadowShares:
 
     def _draw_share(self, link: WorkerLink) -> list[WorkItem]:
         sources = self._sources
-        uplinks = [work.link.uplink for work in sources.work_items]
-        ratio = link.uplink / statistics.harmonic_mean(uplinks)
-        size = sources.mean_share_size * min(ratio, MAX_SHARE_RATIO)
-        count = min(max(1, round(size)), len(sources.work_items), link.max_share_size)
+        size = self._tasks.codecs.hand_off_size
+        cost = RequestCost(RequestKind.HAND_OFF, size, size)
+        seconds = [work.link.compute_transfer_seconds(cost) for work in sources.work_items]
+        ratio = statistics.mean(seconds) / link.compute_transfer_seconds(cost)
+        count = round(sources.mean_share_size * min(ratio, MAX_SHARE_RATIO))
+        count = min(max(1, count), len(sources.work_items), link.max_share_size)
         drawn = self._tasks.host.random.sample(sources.work_items, count)
         return [work.copy_operands(link) for work in drawn]
 

@@ -24,6 +24,7 @@ class Shares:
         self.pool = tasks.pool
         self.tasks = tasks
         self.active = active
+        active.attempt = tasks.attempt
         self.work_items: dict[int, WorkItem] = {}
         self.scheduled_held_out: list[int] = []
         """The value of `ReduceReport.scheduled_held_out`."""

@@ -14,6 +14,7 @@ from stagewise.protocol.base import Message, RequestError
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
 from stagewise.protocol.worker import MAX_SHARE_SIZE, Audit, Forward, Ready, TakeOver
 from stagewise.transport.connection import TICK_SECONDS, Connection, Reply
+from stagewise.verifier.scheduling.share_times import ShareTimes
 
 logger = logging.getLogger(__name__)
 
@@ -124,6 +125,8 @@ class WorkerLink:
         self.max_share_size = declared.max_share_size
         self.replica_hashes: list[str] = []
         """The worker's replicas, newest first, once it has executed every request sent so far."""
+        self.archived_hashes: list[str] = []
+        """The older replicas that it keeps as well, until it loses `replica_hashes`."""
         self.is_measured = False
         self.is_draining = False
         self.is_busy = False
@@ -133,6 +136,7 @@ class WorkerLink:
         self.last_admitted_attempt = -1
         self.last_task_attempt = 0
         """The newest attempt that may have sent the worker a task or an audit."""
+        self.share_times = ShareTimes()
         self.planned_uplink = 0.0
         """The uplink for which its last share was sized, or 0 if it has no admitted work."""
         self.min_rates = MIN_RATES
@@ -233,6 +237,10 @@ class WorkerLink:
     def queued_delta_count(self) -> int:
         requests = (*self.pending, *(item[2] for item in self._deferred[Resource.DOWNLINK]))
         return sum(request.cost.kind is RequestKind.WEIGHTS for request in requests)
+
+    def has_replica(self, replica_hash: str) -> bool:
+        hashes = self.replica_hashes
+        return replica_hash in hashes or (bool(hashes) and replica_hash in self.archived_hashes)
 
     def compute_slice_size(self, rate: float) -> int:
         """Return the bytes of one bulk request on a link of `rate` bytes per second."""
@@ -348,6 +356,10 @@ class WorkerLink:
         self.pending.append(pending)
         max_reply_bytes = MAX_REPLY_SIZE_RATIO * pending.cost.reply_size + REPLY_OVERHEAD_BYTES
         call = self.connection.call(message, reply_type, max_reply_bytes)
+        if (attempt := getattr(message, "attempt", None)) and not isinstance(message, Audit):
+            get_time, record = asyncio.get_running_loop().time, self.share_times.record_message
+            record(attempt.number, get_time())
+            call.add_done_callback(lambda _: record(attempt.number, get_time()))
         call.add_done_callback(lambda call: self._finish_request(pending, call))
 
     def _estimate_unqueued_latency(self, kind: RequestKind) -> float:

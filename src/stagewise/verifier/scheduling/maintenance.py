@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
+
+import msgspec
 
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
 from stagewise.protocol.records import AttemptId
@@ -33,6 +36,7 @@ class ShadowAttempt(NamedTuple):
     active: ActiveWorkers
     replica_hash: str
     run_share: Callable[[WorkerLink, AttemptId], Awaitable[None]]
+    """Runs a share on the weights of `replica_hash`, as work of the given attempt."""
 
 
 class WorkerMaintenance:
@@ -50,6 +54,8 @@ class WorkerMaintenance:
         self._replicas_outdated = asyncio.Event()
         self._running_shares: dict[WorkerLink, str] = {}
         """The replica hash of each."""
+        self._outdated_counts = Counter[int]()
+        """By worker ID, the consecutive shares that have outlasted their weights."""
 
     def begin_attempt(self, attempt: ShadowAttempt) -> None:
         """Start the shadow shares that are due, at the same time as the admitted ones."""
@@ -73,10 +79,15 @@ class WorkerMaintenance:
                 ):
                     await self._shadow_share_ended.wait()
 
-    def get_pinned_hashes(self) -> set[str]:
-        """Return the replicas that auditors need for the running shares, and the suspects' next."""
-        next_hashes = (attempt.replica_hash for attempt in self._list_needed_attempts())
-        return {*self._running_shares.values(), *next_hashes}
+    def get_pinned_hashes(self) -> list[str]:
+        """Return the replicas that auditors need for the running shares, and the suspects' next.
+
+        Workers that have missed verdicts come first, so that no other can keep them from one.
+        """
+        links = sorted(self._running_shares, key=lambda key: -self._outdated_counts[key.worker_id])
+        hashes = [self._running_shares[link] for link in links]
+        hashes += [attempt.replica_hash for attempt in self._list_needed_attempts()]
+        return list(dict.fromkeys(hashes))
 
     def is_verdict_pending(self, link: WorkerLink) -> bool:
         """Return whether the worker has delivered a shadow share that it may have to defend."""
@@ -153,17 +164,19 @@ class WorkerMaintenance:
             if (attempt := self._find_share_attempt(link)) is None:
                 await self._shadow_shares_changed.wait()
                 continue
-            link.last_share_attempt = attempt.id.number
-            if attempt is self._attempts[0]:
-                link.last_share_attempt = self._pool.detector.attempt_number
+            link.last_share_attempt = self._pool.detector.attempt_number
             self._running_shares[link] = attempt.replica_hash
+            attempt_id = msgspec.structs.replace(attempt.id, number=self._attempts[0].id.number)
             try:
                 with link.ignore_delays(is_busy=False):
-                    await attempt.run_share(link, attempt.id)
+                    await attempt.run_share(link, attempt_id)
             except Exception as error:  # One worker's results must not end the whole stage.
                 context = {"message": "A shadow share failed", "exception": error}
                 asyncio.get_running_loop().call_exception_handler(context)
             del self._running_shares[link]
+            self._outdated_counts[link.worker_id] += 1
+            if self._pool.can_audit(attempt.replica_hash):
+                del self._outdated_counts[link.worker_id]
             _notify_waiters(self._shadow_share_ended)
             if not self._pool.detector.is_suspect(link.worker_id):
                 # Small deltas can lower the estimate, but cannot raise it again.
@@ -179,28 +192,26 @@ class WorkerMaintenance:
         detector, worker_id = self._pool.detector, link.worker_id
         return detector.get_record(worker_id).needs_shadow_share and detector.is_suspect(worker_id)
 
-    def _list_independent_attempts(self, link: WorkerLink) -> list[ShadowAttempt]:
-        """Return the attempts that can give an unconfirmed suspect its next strike."""
-        if not self._is_unconfirmed_suspect(link):
-            return []
-        record = self._pool.detector.get_record(link.worker_id)
-        return [
-            attempt
-            for attempt in self._attempts
-            if attempt.id.number > max(link.last_task_attempt, record.last_strike_attempt)
-            and link not in attempt.active.initial_links
-            and attempt.replica_hash in self._feed.retained_hashes
-        ]
+    def _list_usable_attempts(self) -> list[ShadowAttempt]:
+        """Return the attempts whose weights the auditors have, newest first."""
+        hashes = self._feed.retained_hashes + self._feed.archived_hashes
+        return [attempt for attempt in self._attempts if attempt.replica_hash in hashes]
+
+    def _find_newest_attempt(self, link: WorkerLink) -> ShadowAttempt | None:
+        """A suspect may use older weights, because it may never reach the newest."""
+        is_suspect = self._is_unconfirmed_suspect(link)
+        attempts = self._list_usable_attempts() if is_suspect else self._attempts[:1]
+        return next((item for item in attempts if link.has_replica(item.replica_hash)), None)
 
     def _list_needed_attempts(self) -> list[ShadowAttempt]:
-        links = self._pool.links.values()
-        return [attempt for link in links for attempt in self._list_independent_attempts(link)]
+        """Return the attempts on whose weights the unconfirmed suspects get their next shares."""
+        suspects = filter(self._is_unconfirmed_suspect, self._pool.links.values())
+        attempts = list(map(self._find_newest_attempt, suspects))
+        hashes = self._feed.retained_hashes if None in attempts else []
+        return [item for item in self._attempts if item in attempts or item.replica_hash in hashes]
 
     def _find_share_attempt(self, link: WorkerLink) -> ShadowAttempt | None:
-        """A suspect may use an older attempt, because it may never reach the newest weights."""
-        attempts = self._attempts[:1] + self._list_independent_attempts(link)
-        usable = [attempt for attempt in attempts if attempt.replica_hash in link.replica_hashes]
-        return usable[0] if usable and self._is_shadow_share_due(link) else None
+        return self._find_newest_attempt(link) if self._is_shadow_share_due(link) else None
 
     def _is_shadow_share_due(self, link: WorkerLink) -> bool:
         if not self._attempts:
@@ -213,8 +224,10 @@ class WorkerMaintenance:
             return False
         if link.worker_id in self._pool.pending_strike_ids or detector.is_evicted(link.worker_id):
             return False
+        if any(item.worker_id == link.worker_id for item in self._running_shares):
+            return False  # Peers still audit the share of its previous connection.
         is_urgent = record.needs_shadow_share or record.needs_retest
-        if detector.attempt_number < record.suspension_end and not is_urgent:
+        if record.retest_end <= detector.attempt_number < record.suspension_end and not is_urgent:
             return False
         if detector.is_suspect(link.worker_id):
             # Only an attempt without a task before the last strike can give another.

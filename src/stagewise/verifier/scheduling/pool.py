@@ -12,7 +12,7 @@ import msgspec
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import RunConfig
 from stagewise.detection.detector import StageDetector
-from stagewise.detection.eviction_policy import WorkerRecord, is_in_backoff
+from stagewise.detection.eviction_policy import WorkerRecord, is_in_backoff, needs_admitted_share
 from stagewise.detection.membership import compute_quorum
 from stagewise.detection.uploads.checksum import list_checkable_codecs
 from stagewise.protocol.base import Done
@@ -50,6 +50,8 @@ MAX_RATE_DECLINE_RATIO = 2
 FAIRNESS_PERIOD_ATTEMPTS, FAIRNESS_ATTEMPT_COUNT = 256, 4
 # For consecutive periods, the longest transfers of those workers, relative to the stage's median.
 FAIRNESS_TRANSFER_RATIOS = (8, 8, 8, 32)
+# Of the attempts before a first self-test, so that a fault that lasts until then cannot evict.
+MAX_UNCOVERED_COUNT = 4
 # The self-test repeats a microbatch on the worker's CPU.
 SELF_TEST_COST = RequestCost(RequestKind.WEIGHTS, microbatch_count=8)
 
@@ -62,6 +64,7 @@ class ActiveWorkers:
     initial_links: list[WorkerLink]
     starved_ids: Set[int] = frozenset()
     """The workers that get a microbatch however small their shares are."""
+    attempt: AttemptId | None = None
 
     def __contains__(self, link: WorkerLink) -> bool:
         return self.links.get(link.worker_id) is link
@@ -94,10 +97,13 @@ class WorkerPool:
         self._min_rates = MIN_RATES
         self._departed_delays: dict[int, float] = {}
         """By worker ID, the `delay_seconds` of the last connection."""
+        self._departed_share_attempts: dict[int, int | None] = {}
         self._attempts: list[ActiveWorkers] = []
         self.on_strike: Callable[[], None] = lambda: None
         self.pending_strike_ids: set[int] = set()
         """The workers whose last strike is not in the ledger yet."""
+        self._retested_ids: set[int] = set()
+        """Those of `pending_strike_ids` that already have a share that can give the next strike."""
         self._adopted_records: dict[int, bytes] = {}
         self._eligible_ids: Set[int] = frozenset()
         """Includes the workers that have moved away, whose last verdicts can still arrive."""
@@ -109,12 +115,14 @@ class WorkerPool:
         self.links[link.worker_id] = link
         link.min_rates = self._min_rates
         link.delay_seconds = self._departed_delays.pop(link.worker_id, 0.0)
+        link.last_share_attempt = self._departed_share_attempts.pop(link.worker_id, None)
         link.last_task_attempt = self.detector.attempt_number
 
     def remove_link(self, link: WorkerLink) -> None:
         if self.is_active(link) or (link.is_pause_excused and link.is_overdue):
             self.deactivate_link(link)
         self._departed_delays[link.worker_id] = link.delay_seconds
+        self._departed_share_attempts[link.worker_id] = link.last_share_attempt
         for links in (self.links, self.selected):
             if links.get(link.worker_id) is link:
                 del links[link.worker_id]
@@ -125,10 +133,14 @@ class WorkerPool:
             link
             for link in self.links.values()
             if link.is_measured
-            and replica_hash in link.replica_hashes
+            and link.has_replica(replica_hash)
             and not self.detector.is_evicted(link.worker_id)
             and (not link.is_draining or self.is_active(link))
         ]
+
+    def can_audit(self, replica_hash: str) -> bool:
+        """Return False if too many workers have released these weights for a dispute."""
+        return len(self.list_live_links(replica_hash)) >= max(2, self.quorum.required_count)
 
     def select_prompt_links(self, links: list[WorkerLink]) -> list[WorkerLink]:
         """Return those of `links` that can start a task without delaying a step."""
@@ -155,7 +167,11 @@ class WorkerPool:
         in_backoff = [link for link in links if is_in_backoff(records[link], number)]
         in_backoff.sort(key=lambda link: -records[link].backoff_end)
         excluded = set(in_backoff[: (len(self.links) + 1) // 3])
-        excluded.update(link for link in links if records[link].needs_retest)
+        excluded.update(
+            link
+            for link in links
+            if records[link].needs_retest and not needs_admitted_share(records[link], number)
+        )
         return [
             link for link in links if not (link in excluded or records[link].needs_shadow_share)
         ]
@@ -239,8 +255,10 @@ class WorkerPool:
             link.decay_peaks()
             if link.worker_id in self.selected:
                 declined = LinkRates(*(rate / MAX_RATE_DECLINE_RATIO for rate in link.rates))
-                link.min_rates = declined.apply_minimum(self._min_rates)
-                link.planned_uplink = max(link.uplink, self._min_rates.uplink)
+                # `FAIRNESS_TRANSFER_RATIOS` already bound the wait for a starved worker.
+                min_rates = MIN_RATES if link.worker_id in self._starved_ids else self._min_rates
+                link.min_rates = declined.apply_minimum(min_rates)
+                link.planned_uplink = max(link.uplink, min_rates.uplink)
                 link.last_admitted_attempt = self.detector.attempt_number
             elif not self.is_active(link):
                 link.planned_uplink, link.min_rates = 0.0, self._min_rates
@@ -286,7 +304,26 @@ class WorkerPool:
             return
         link = self.links.get(worker_id)
         last_task_attempt = link.last_task_attempt if link else None
-        if self.detector.add_strike(worker_id, attempt, check, detail, last_task_attempt):
+        is_admitted = check != "review" and any(
+            item.worker_id == worker_id
+            for active in self._attempts
+            if active.attempt == attempt
+            for item in active.initial_links
+        )
+        next_attempt = None
+        if link and is_admitted:
+            step_seconds = self.flow_seconds / len(self._attempts)
+            next_attempt = link.share_times.find_independent_attempt(attempt.number, step_seconds)
+            if next_attempt and not self.detector.get_record(worker_id).consecutive_strike_count:
+                next_attempt = max(next_attempt, link.last_task_attempt + 1 - MAX_UNCOVERED_COUNT)
+        covered_attempt = last_task_attempt if next_attempt is None else next_attempt - 1
+        if self.detector.add_strike(
+            worker_id, attempt, check, detail, covered_attempt, is_admitted
+        ):
+            if next_attempt is not None:
+                # The next verdict can precede the worker's request for a suspension.
+                self.detector.suspend_worker(worker_id)
+                self._retested_ids.add(worker_id)
             logger.info(
                 "worker %d has a strike in attempt %d: %s", worker_id, attempt.number, detail
             )
@@ -315,11 +352,15 @@ class WorkerPool:
             self.detector.import_record(worker_id, record)
             if worker_id in self.pending_strike_ids:
                 continue
-            if link := self.links.get(worker_id):
+            link = self.links.get(worker_id)
+            if worker_id in self._retested_ids:
+                self._retested_ids.remove(worker_id)
+            elif link:
                 self.detector.extend_strike(worker_id, link.last_task_attempt)
-                self.request_self_test(link)
             elif was_pending:  # It may have had more tasks before it disconnected.
                 self.detector.extend_strike(worker_id, self.detector.attempt_number)
+            if link:
+                self.request_self_test(link)
 
     def request_self_test(self, link: WorkerLink) -> None:
         if link.worker_id in self.pending_strike_ids:

@@ -46,6 +46,7 @@ class StageWorkers:
         self.deadlines = Deadlines(config, codecs.layout, self.pool)
         self.feed = ReplicaFeed(
             disk,
+            codecs.layout,
             codecs.replica,
             state,
             config.training.max_steps_in_flight,
