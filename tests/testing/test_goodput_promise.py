@@ -24,7 +24,10 @@ def measure_goodput(attack_name, attacker_count, uplink_decay):
                     uplink_decay**slot if slot >= attacker_count else 10
                 )
                 worker.link.profile = LinkProfile(uplink, 1e8, 0.001)
-        if attack_name:
+        if attack_name == "absence":
+            for worker in harness.cluster.list_workers(1)[:attacker_count]:
+                worker.machine.kill_process()
+        elif attack_name:
             attack = GOODPUT_ATTACKS[attack_name]
             harness.add_attacks([f"{attack},stage=1,count={attacker_count}"])
         harness.run_steps(FIRST_MEASURED_STEP)
@@ -42,6 +45,12 @@ def assert_goodput_remains(attack_name, **links):
 @pytest.mark.parametrize("attack_name", ["delay", "withheld_uploads"])
 def test_fastest_worker_of_a_stage_takes_at_most_a_fifth_of_the_goodput(attack_name):
     assert_goodput_remains(attack_name, attacker_count=1, uplink_decay=0.9)
+
+
+def test_hostile_tenth_in_one_stage_takes_at_most_a_fifth_of_what_the_others_achieve():
+    links = {"attacker_count": 2, "uplink_decay": 0.8}
+    honest_goodput = measure_goodput("absence", **links)
+    assert measure_goodput("withheld_uploads", **links) >= MIN_GOODPUT_FRACTION * honest_goodput
 
 
 @pytest.mark.xfail(strict=True, reason="the stage loses the capacity of its fastest uplinks")

@@ -246,3 +246,23 @@ def test_first_link_sample_of_a_slow_worker_may_take_a_minute():
     pool.links[0].is_measured = False
     wait_for_replies(pool, RequestKind.WEIGHTS, seconds=60)
     assert [link.connection.close.called for link in pool.links.values()] == [False, *[True] * 3]
+
+
+def test_hostile_third_with_the_fastest_downlinks_excludes_no_worker():
+    pool = OpenPool(worker_count=30, model=LARGE_MODEL)
+    links = list(pool.links.values())
+    for link in links[10:]:
+        link.downlink /= 20
+    assert pool.select_prompt_links(links) == links
+
+
+def test_inflated_round_trip_excuses_no_delay_of_a_task():
+    async def measure_delay() -> float:
+        link = OpenPool(worker_count=4).links[0]
+        link.round_trip_seconds, link.allowed_overheads = 0.3, {RequestKind.HAND_OFF: 0.01}
+        link.record_download(32768, asyncio.get_running_loop().time() - 0.3)
+        cost = RequestCost(RequestKind.HAND_OFF, request_size=16384)
+        link.send_request(Done(), Done, cost)
+        return link._compute_delay(link.pending[0], 0.2)
+
+    assert run_in_virtual_time(measure_delay()) > 0.15

@@ -279,7 +279,9 @@ class WorkerLink:
         elif not was_queued or rate > max(self._downlinks, default=0.0):
             self._downlinks.append(rate)
         self.downlink = max(MIN_BYTES_PER_SECOND, *self._downlinks)
-        self._peak_download_rate = max(self._peak_download_rate, rate)
+        # A long round trip keeps `downlink` high, so it must not also excuse slow transfers.
+        net_rate = size / max(seconds - self.round_trip_seconds, MIN_SLICE_SECONDS)
+        self._peak_download_rate = max(self._peak_download_rate, rate, net_rate)
 
     def send_request(
         self,

@@ -141,7 +141,8 @@ class WorkerMaintenance:
         await empty
         seconds = asyncio.get_running_loop().time() - start_time
         link.round_trip_seconds = min(seconds, link.round_trip_seconds or MAX_ROUND_TRIP_SECONDS)
-        if sample is not None and await sample:
+        if sample is not None:
+            await sample  # A task error must not leave the downlink unmeasured.
             link.record_download(size, start_time, is_queued)
 
     async def _synchronize_replicas(self, link: WorkerLink) -> None:

@@ -37,7 +37,7 @@ logger = logging.getLogger(__name__)
 FREE_TRANSFER_SECONDS = 0.05
 FREE_UPLOAD_FLOW_FRACTION = 0.1
 FREE_DELTA_FLOW_FRACTION = 0.5
-# Nor does a delta that takes at most this many times as long as on the fastest third of the
+# Nor does a delta that takes at most this many times as long as on over a third of the
 # downlinks. With fewer as the reference, colluders could exclude all honest workers.
 MAX_DELTA_RATIO = 8
 # In each step, a worker downloads a delta and about this many operands to audit.
@@ -150,7 +150,7 @@ class WorkerPool:
         budget_seconds = compute_transfer_budget(
             [link.downlink / MAX_DELTA_RATIO for link in links],
             self._download_size,
-            max(self._config.verification.min_worker_count, len(links) // 3),
+            max(self._config.verification.min_worker_count, len(links) // 3 + 1),
             self._compute_free_seconds(FREE_DELTA_FLOW_FRACTION),
         )
         return [link for link in links if self._download_size <= link.downlink * budget_seconds]
