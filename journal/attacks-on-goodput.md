@@ -137,4 +137,8 @@ Their absence left 81% of 30 steps, so most of the loss is capacity that the sta
 - **Not counting workers in backoff toward `scheduling.participation`.** With 2 of 20 workers withholding uploads in one stage,
   62% became 65%. With one of them, 78% became 80%.
 
-`tests/testing/test_goodput_promise.py` asserts the four fifths, and its case of two attackers is expected to fail.
+No defence can restore capacity that the attackers own, because an attacker that sends nothing is an absent worker.
+In the test, two attackers have 88% of their stage's uplink. The goodput is 33.0 with their honest work, 24.0 (73%) without
+them, and 20.4 (62%) while they withhold uploads. The attack thus leaves 85% of what the honest workers achieve alone.
+
+`tests/testing/test_goodput_promise.py` asserts four fifths of both references. With two attackers, the first is expected to fail.

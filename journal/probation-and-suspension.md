@@ -1,5 +1,7 @@
 # Attackers outlasted 20 attempts, and device faults evicted honest workers
 
+[A later fix](suspension-protected-attackers.md) replaced several of these limits.
+
 ## How it showed
 
 The project's benchmarks had both failures of [the policy of five strikes](eviction-policy.md): 34 attempts on a slow

@@ -20,4 +20,5 @@ the length of those steps. Of the emulated home uplinks, one in 100 is over 8 ti
 **The first fix was incomplete.** An independent model tester found that a selected slow worker often got no microbatch, because its
 expected share was below one. And one old strike excluded a worker during every later backoff, because its evidence is never cleared.
 The router's sequence therefore begins with these workers. If they outnumber the microbatches, those that have waited longest come first.
-`tests/verifier/test_periodic_selection.py` shows both.
+On real processes, an uplink of 0.3 Mbit/s still missed one of three periods: its deadlines assumed the stage's minimum rate.
+They follow its own estimates in these attempts. `tests/verifier/test_periodic_selection.py` shows all three.

@@ -39,3 +39,18 @@ def test_reconnection_gives_no_further_shadow_share():
     assert not maintenance._is_shadow_share_due(link)
     pool.detector.attempt_number = 1
     assert maintenance._is_shadow_share_due(link)
+
+
+@pytest.mark.parametrize("has_auditors", [False, True])
+def test_suspect_is_retested_on_old_weights_only_while_a_quorum_has_them(has_auditors):
+    pool = OpenPool(worker_count=4)
+    pool.detector.add_strike(0, AttemptId(1, 0, 0), "audit", "wrong")
+    feed = mock.Mock(retained_hashes=["newest"], archived_hashes=["replica"])
+    maintenance = WorkerMaintenance(pool, feed, 1024)
+    for pool.detector.attempt_number, replica_hash in ((0, "replica"), (30, "newest")):
+        attempt_id, active = AttemptId(1, pool.detector.attempt_number, 0), ActiveWorkers({}, [])
+        maintenance.begin_attempt(ShadowAttempt(attempt_id, active, replica_hash, mock.Mock()))
+    suspect, *peers = pool.links.values()
+    for link in peers:
+        link.replica_hashes, link.archived_hashes = ["newest"], ["replica"] * has_auditors
+    assert (maintenance._find_share_attempt(suspect) is not None) == has_auditors

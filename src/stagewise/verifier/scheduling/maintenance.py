@@ -194,9 +194,13 @@ class WorkerMaintenance:
         return detector.get_record(worker_id).needs_shadow_share and detector.is_suspect(worker_id)
 
     def _list_usable_attempts(self) -> list[ShadowAttempt]:
-        """Return the attempts whose weights the auditors have, newest first."""
+        """Return the newest attempt, and then those whose weights the auditors still have."""
         hashes = self._feed.retained_hashes + self._feed.archived_hashes
-        return [attempt for attempt in self._attempts if attempt.replica_hash in hashes]
+        return self._attempts[:1] + [
+            attempt
+            for attempt in self._attempts[1:]
+            if attempt.replica_hash in hashes and self._pool.can_audit(attempt.replica_hash)
+        ]
 
     def _find_newest_attempt(self, link: WorkerLink) -> ShadowAttempt | None:
         """A suspect may use older weights, because it may never reach the newest."""
