@@ -1,0 +1,64 @@
+# A suspension protected attackers
+
+**Found by** the project's own expected failures, and by an independent model review: the built-in attackers did not
+[suspend themselves](probation-and-suspension.md), so the tests of P4 measured a policy that no real attacker would choose.
+With a suspension as their default, about 30 tests failed.
+
+## Causes
+
+- One passed shadow share reset the count and ended all tests for 50 attempts. That spared a worker that recognizes shadow
+  shares, a false reviewer, a forger in every third step, and a worker that repeats its first, correct result.
+- Each retest needed newer weights, so a slow downlink waited for deltas, and a slow uplink outlasted the weights.
+- The first strike covered four attempts.
+
+## Fix
+
+- **Strikes for admitted shares have their own count**, which only a passed admitted share resets. Until then, for up to
+  50 attempts, the worker keeps getting admitted work. A late pass removes the strikes before it.
+- **Five attempts of retests precede a suspension.** A strike in them continues a *series*, whatever passed. Six evict, or five
+  of which the last four are consecutive.
+- **Open attempts can give separate strikes**, if a share began 1.25 steps after the last reply of the wrong one. The
+  gap is measured in seconds, because attempts can open at once. A strike covers at least two attempts.
+- **A suspect is retested on the weights that it has**, which its peers [keep](strike-without-an-audit.md). The size of a shadow
+  share follows the downlink too.
+- **The score's limit is 12.** With the shorter cover, 10 evicted a worker in the model of 48,000 faults.
+
+## What failed
+
+- A shadow share after each strike for admitted work: 22 and 23 attempts with four steps in flight. Only the first strike needs one.
+- Six strikes for every series: a repeated upload took 11 attempts where a test allows 10.
+
+Rejected without building: an honest program that repeats each retest locally, so that two strikes could evict everyone.
+Any path that the repetition misses, such as an encoder, would evict an honest worker for two faults.
+
+## Cost
+
+A worker with a strike takes part in a few more steps, and an attacker can spoil up to five of its shares in a row. Its backoff is
+multiplied by their number. One fault evicts if it lasts nine attempts and passes the self-tests, where it was eleven.
+
+## What no policy can evict in 20 attempts
+
+A verifier sees only messages and their times. Suppose that `k` transient faults explain all that an attacker sends in 20 attempts.
+An honest worker on the same link, with those faults, sends the same messages, so a policy evicts both or neither.
+
+At one fault in 100 steps, a worker has 100 faults in 10,000 steps. If a share is exposed for `e` steps, the next `k - 1` shares fail too with
+probability `(e / 100)^(k - 1)`. For P5's 1 in 1,000, that must be below 10⁻⁵. This needs `k ≥ 4` for `e = 1`, and `k ≥ 5` for a share with
+a forward pass, a backward pass and an upload in three different steps. These attackers stay below that:
+
+| Attacker | Why |
+|---|---|
+| It pauses after a strike: it is honest, declines its tasks or disconnects | `k = 1`. P9 forbids that eviction at any fault rate. |
+| It attacks in every eighth step | `k ≤ 3` |
+| Its shares take over 6 attempts each, by its link or by a delay | `k ≤ 4`. At 0.5 Mbit/s they take 9. It can answer any shorter test rightly. |
+| It corrupts only admitted uploads, with 8 steps in flight | A share is open for about 7 attempts, and one fault in the device's memory spoils all open shares, so `k ≤ 3`. |
+
+The last two are evicted by their fifth strike, only later. For the same reason, five strikes that are 10 attempts apart cannot
+evict if shares pass in between: four more faults follow within 40 attempts once in 1,300 faults.
+
+**One peer.** Let two workers A and B send different, plausible results. The same messages arise if A is hostile and if B is. Only a third
+computation can decide, and verifiers run none. Evicting either would break P7 in the other case, so the stage stalls.
+
+## Tests
+
+`tests/detection/test_eviction_policy.py`, `tests/verifier/test_share_times.py`, and `test_probation.py`, `test_slow_attackers.py` and
+`test_attack_matrix.py` in `tests/testing/`.
