@@ -8,6 +8,7 @@ from stagewise.coordinator.health import HealthMonitor
 from stagewise.coordinator.registry import WorkerRegistry
 from stagewise.storage.blob_id import get_blob_path
 from stagewise.storage.blobs import BlobStore
+from stagewise.storage.footprint import estimate_min_footprints, estimate_stage_sizes
 from stagewise.testing.simulator.capacity import compute_required_memory
 from stagewise.testing.simulator.loop import get_current_process
 from stagewise.testing.simulator.network import Socket
@@ -163,13 +164,18 @@ def test_response_to_a_failed_link_respects_the_memory(spare_index):
     run_episode(run, lambda cluster: len(cluster.verifiers) == len(cluster.stage_workers) == 3)
 
 
-def test_stage_leaves_a_verifier_whose_large_frames_reach_no_worker(monkeypatch):
+@pytest.mark.parametrize(
+    ("peer_name", "warning"), [(None, "cannot reach verifier-1"), ("verifier-0", "the link")]
+)
+def test_stage_leaves_a_link_that_drops_large_frames(monkeypatch, peer_name, warning):
     send_segment, hung_sockets = Socket._send_segment, set()
 
     async def run(simulation, owner):
         def drop_after_large_segment(socket, segment):
-            is_to_worker = socket.process is owner.process and socket.connection.peer_name is None
-            if is_to_worker and len(segment or b"") > 1400:
+            is_on_link = (
+                socket.process is owner.process and socket.connection.peer_name == peer_name
+            )
+            if is_on_link and len(segment or b"") > 1400:
                 hung_sockets.add(socket)
             if socket not in hung_sockets:
                 send_segment(socket, segment)
@@ -177,7 +183,7 @@ def test_stage_leaves_a_verifier_whose_large_frames_reach_no_worker(monkeypatch)
         await change_settings(simulation, {"scheduling.task_timeout_seconds": 60.0})
         monkeypatch.setattr(Socket, "_send_segment", drop_after_large_segment)
         await simulation.require_commits(6)
-        assert "cannot reach verifier-1" in str(get_status(simulation).warnings)
+        assert warning in str(get_status(simulation).warnings)
 
     run_episode(run)
 
@@ -247,3 +253,44 @@ def test_workers_that_leave_in_a_stall_do_not_block_a_takeover():
             and len(cluster.stage_workers[1]) == 4
         ),
     )
+
+
+def test_updates_leave_space_for_a_delayed_snapshot(monkeypatch):
+    write_in_background = BlobStore.write_in_background
+
+    async def run(simulation, owner):
+        async def write_late(*arguments):
+            while is_delayed:
+                await asyncio.sleep(0.1)
+            return await write_in_background(*arguments)
+
+        is_delayed = True
+        monkeypatch.setattr(BlobStore, "write_in_background", write_late)
+        footprints = estimate_min_footprints(simulation.cluster.config, 2)
+        owner.disk.size_bytes = sum(footprint.disk_bytes for footprint in footprints)
+        await simulation.require_stall("disk")
+        await asyncio.sleep(5)
+        snapshot_bytes = estimate_stage_sizes(simulation.cluster.config, 0).snapshot
+        assert owner.disk.get_free_bytes() > len(footprints) * snapshot_bytes
+        is_delayed = False
+        await simulation.require_commits(3)
+
+    run_episode(run, has_two_verifiers)
+
+
+def test_substitutes_stop_before_their_disks_are_full():
+    async def run(simulation, owner):
+        retention = {"storage.checkpoint_count": 8, "storage.snapshot_interval_steps": 1}
+        await change_settings(simulation, retention)
+        substitutes = [item for item in simulation.cluster.verifiers if item is not owner]
+        owner.kill_process()
+        await simulation.require_commits(2)
+        for machine in substitutes:
+            machine.disk.size_bytes = sum(map(len, machine.disk.files.values())) + 900_000
+        await simulation.require_stall("the substitute")
+        await asyncio.sleep(10)
+        assert "cannot write" not in str(get_status(simulation).warnings)
+        owner.start_process()
+        await simulation.require_commits(3)
+
+    run_episode(run, lambda cluster: len(cluster.verifiers) == len(cluster.stage_workers) == 3)

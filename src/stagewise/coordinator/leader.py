@@ -10,6 +10,7 @@ from stagewise.coordinator.attempt import Attempt
 from stagewise.coordinator.capacity import find_settings_shortage
 from stagewise.coordinator.copies import list_missing_copies
 from stagewise.coordinator.deferred_records import DeferredRecords
+from stagewise.coordinator.disk_reserve import DiskReserves
 from stagewise.coordinator.health import POLL_SECONDS, HealthMonitor
 from stagewise.coordinator.initialization import create_initialization, find_checkpoint_conflicts
 from stagewise.coordinator.placement import (
@@ -222,7 +223,10 @@ class Leader:
                 count = max(count, self._config.scheduling.min_workers_per_stage)
                 footprint = estimate_footprint(self._config, index, count, len(state.checkpoints))
                 footprints[index] = min(footprints[index], footprint)
-        return place_stages(state.placements, footprints, self._health.get_view(self._machines))
+        cluster = self._health.get_view(self._machines)
+        excess_stages = DiskReserves(self._config, state, cluster).excess_stages
+        cluster = dataclasses.replace(cluster, excess_stages=excess_stages)
+        return place_stages(state.placements, footprints, cluster)
 
     def _can_exclude(self, names: Collection[str]) -> bool:
         state, cluster = self._ledger.state, self._health.get_view(self._machines)
@@ -279,11 +283,14 @@ class Leader:
             return stalls
         causes = [self._find_stall_cause(index, item) for index, item in enumerate(placements)]
         stalls = [Stall(index, cause) for index, cause in enumerate(causes) if cause is not None]
-        return stalls or [
+        stalls = stalls or [
             Stall(index, f"no second copy: {fault}")
             for index, placement in enumerate(placements)
             if (fault := self._find_backup_fault(placement))
         ]
+        cluster = self._health.get_view(self._machines)
+        reserves = DiskReserves(self._config, self._ledger.state, cluster)
+        return stalls or reserves.find_stalls(self._list_stage_reports())
 
     def _find_backup_fault(self, placement: Placement) -> str | None:
         if placement.backup is None:

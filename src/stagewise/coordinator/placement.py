@@ -28,6 +28,8 @@ class ClusterView:
     """Healthy verifiers that could not serve when they last had to. The latest failure is last."""
     unwritable: Mapping[str, Capacity] = field(default_factory=dict)
     """The verifiers that answer and follow the ledger, but cannot store a step."""
+    excess_stages: Mapping[tuple[str, int], str] = field(default_factory=dict)
+    """See `DiskReserves`."""
 
     def get_failure_rank(self, name: str) -> int:
         return self.recently_failed.index(name) if name in self.recently_failed else -1
@@ -133,6 +135,7 @@ class _Planner:
                 self._owners[stage_index] = default_owner
         for stage_index, owner in enumerate(self._owners):
             is_declined = stage_index in cluster.declined_stages.get(owner, ())
+            is_declined |= (owner, stage_index) in cluster.excess_stages
             if is_declined or owner not in cluster.capacities:
                 self._replace_owner(stage_index, default_owners[stage_index])
         for stage_index in range(len(default_owners)):
@@ -204,7 +207,9 @@ class _Planner:
         return memory_shortage or self._find_holder_shortage(stage_index, name)
 
     def _find_holder_shortage(self, stage_index: int, name: str) -> str | None:
-        """A verifier that already stores the stage continues for as long as it is healthy."""
+        """A verifier that already stores the stage continues until the stage outgrows it."""
+        if shortage := self._cluster.excess_stages.get((name, stage_index)):
+            return shortage
         if name in (self._previous[stage_index].owner, self._previous[stage_index].backup):
             return None
         if (capacity := self._cluster.capacities.get(name)) is None:

@@ -171,6 +171,8 @@ class OpenRelay(Message, frozen=True):
 class Probe(Message, frozen=True):
     """A verifier's periodic check of its link to another verifier. The reply is `Done`."""
 
+    padding: bytes = b""
+
 
 class Application(msgspec.Struct, frozen=True):
     """A worker with a valid invitation that waits for its identity."""
@@ -211,6 +213,7 @@ class StageReport(msgspec.Struct, frozen=True):
     """A new snapshot that both holders have just confirmed."""
     last_snapshot: BlobId | None = None
     """The last one that the stage has written since its load."""
+    is_snapshot_due: bool = False
 
 
 class Capacity(msgspec.Struct, frozen=True):

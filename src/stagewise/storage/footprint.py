@@ -33,6 +33,8 @@ BACKGROUND_BYTES_PER_SECOND = 150e6
 takes about a seventh of the event loop's time."""
 LARGE_STEP_SECONDS = 10
 """Of a stage whose snapshot takes several steps. Their updates are retained meanwhile."""
+RESERVED_UPDATE_COUNT = 16
+"""Covers the open attempts, and the commits between two measurements of a disk."""
 FLOAT32_BYTES = 4
 STATE_TENSOR_COUNT = 4
 HEAP_OVERHEAD = 0.1
@@ -141,9 +143,13 @@ def estimate_current_footprints(
 ) -> list[Footprint]:
     """Return the footprints by stage index, for the workers of the last commit.
 
-    `checkpoint_count` defaults to the checkpoints that `ledger` has.
+    `checkpoint_count` defaults to the checkpoints that `ledger` has or is about to have.
     """
-    checkpoint_count = len(ledger.checkpoints) if checkpoint_count is None else checkpoint_count
+    if checkpoint_count is None:
+        step_count = ledger.committed_step_count + RESERVED_UPDATE_COUNT
+        checkpoint_count = _count_checkpoints(
+            config, ledger, min(step_count, config.training.step_count)
+        )
     min_count = config.scheduling.min_workers_per_stage
     return [
         estimate_footprint(config, stage_index, max(min_count, count), checkpoint_count)
@@ -157,6 +163,13 @@ def estimate_min_footprints(config: RunConfig, checkpoint_count: int = 0) -> lis
         estimate_footprint(config, index, config.scheduling.min_workers_per_stage, checkpoint_count)
         for index in range(config.model.stage_count)
     ]
+
+
+@functools.lru_cache(maxsize=1024)
+def estimate_reserve_bytes(config: RunConfig, stage_index: int) -> int:
+    """Return the free disk space with which a stage can still store its next snapshot."""
+    sizes = estimate_stage_sizes(config, stage_index)
+    return round(sizes.snapshot + RESERVED_UPDATE_COUNT * sizes.update)
 
 
 def estimate_rebuild_bytes(config: RunConfig, stage_index: int) -> int:
@@ -178,7 +191,11 @@ def list_default_holders(config: RunConfig) -> list[set[int]]:
 
 def count_final_checkpoints(config: RunConfig, ledger: LedgerState) -> int:
     """Return the number of checkpoints after the last step."""
-    interval, step_count = config.storage.checkpoint_interval_steps, config.training.step_count
+    return _count_checkpoints(config, ledger, config.training.step_count)
+
+
+def _count_checkpoints(config: RunConfig, ledger: LedgerState, step_count: int) -> int:
+    interval = config.storage.checkpoint_interval_steps
     added_count = max(0, step_count // interval - ledger.committed_step_count // interval)
     return min(config.storage.checkpoint_count, len(ledger.checkpoints) + added_count)
 

@@ -127,7 +127,10 @@ class HostedStage:
                 tokenizer_fingerprint=self._storage.tokenizer_fingerprint,
             )
         return msgspec.structs.replace(
-            report, adoption=self._storage.adoption, last_snapshot=self._storage.get_last_snapshot()
+            report,
+            is_snapshot_due=self._storage.is_snapshot_due(self._ledger),
+            adoption=self._storage.adoption,
+            last_snapshot=self._storage.get_last_snapshot(),
         )
 
     def export_pending_strikes(self) -> dict[int, bytes]:

@@ -15,6 +15,8 @@ from stagewise.verifier.supervision import run_with_restarts
 PROBE_INTERVAL_FACTOR = 0.25
 PROBE_TIMEOUT_FACTOR = 2
 """The interval and the timeout of a probe, in units of `failover_seconds`."""
+PROBE_PADDING = bytes(10_000)
+"""Exceeds a jumbo frame, because a link can drop only the packets of full size."""
 
 
 def find_linked_verifiers(placements: Sequence[Placement], name: str) -> list[str]:
@@ -82,7 +84,7 @@ class LinkProber:
         self._unanswered_since.setdefault(name, asyncio.get_running_loop().time())
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_FACTOR * self._failover_seconds):
-                await self._peers.call(name, Probe(), Done)
+                await self._peers.call(name, Probe(PROBE_PADDING), Done)
         except TimeoutError:
             self._timed_out_names.add(name)
             self._peers.disconnect(name)

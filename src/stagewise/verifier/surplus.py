@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 
+from stagewise.config import ClusterConfig, RunConfig
 from stagewise.storage.blobs import BlobStore
+from stagewise.storage.footprint import list_default_holders
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.mirror import LedgerMirror
 from stagewise.verifier.durability import STORAGE_ERRORS
@@ -41,7 +43,7 @@ async def _delete_stage_copies(
 
 
 def _is_kept(name: str, ledger: LedgerState, stage_index: int) -> bool:
-    """A stage returns to its default owner and to that verifier's successor."""
-    count = len(ledger.verifiers)
-    defaults = [f"verifier-{(stage_index + offset) % count}" for offset in (0, 1)]
+    """A stage returns to its default holders."""
+    config = RunConfig(model=ledger.model, cluster=ClusterConfig(verifiers=ledger.verifiers))
+    defaults = [f"verifier-{index}" for index in list_default_holders(config)[stage_index]]
     return name in (*ledger.placements[stage_index].holders, *defaults)
