@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import os
 import socket
 import ssl
 import weakref
@@ -294,3 +295,9 @@ def test_connect_tries_the_next_address_while_the_first_is_silent(run_with_serve
         await connection.call(Hello(1), Challenge)
 
     run_with_server(run_test)
+
+
+@pytest.mark.skipif(not hasattr(os, "memfd_create"), reason="needs memfd_create")
+def test_key_loads_without_a_usable_temporary_directory(monkeypatch, tmp_path):
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "missing"))
+    assert create_tls_context(OPERATOR, is_server=True).verify_mode == ssl.CERT_OPTIONAL

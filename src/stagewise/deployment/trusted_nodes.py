@@ -129,6 +129,7 @@ async def serve_verifier(
 
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(lock_node_directory(directory))
+        await host.disk.measure_free_space()  # Deletes incomplete files, which may fill the disk.
         local_log = open_local_log(directory)
         stack.push_async_callback(local_log.close)
         await run_verifier(

@@ -6,6 +6,7 @@ bounded number of those.
 """
 
 import asyncio
+import contextlib
 import functools
 import logging
 import os
@@ -15,7 +16,7 @@ import sys
 import tempfile
 import time
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import cast
 
@@ -59,13 +60,23 @@ def create_tls_context(identity: Credentials | bytes, is_server: bool) -> ssl.SS
         context.num_tickets = 0
     if isinstance(identity, Credentials):
         context.load_verify_locations(cadata=identity.authority_certificate)
-        with tempfile.TemporaryDirectory() as directory:  # `ssl` loads keys only from files.
-            path = Path(directory, "node.pem")
+        with _create_key_file() as path:
             path.write_bytes(identity.encode_certificate_and_key())
             context.load_cert_chain(path)
     else:
         context.load_verify_locations(cadata=identity)
     return context
+
+
+@contextlib.contextmanager
+def _create_key_file() -> Iterator[Path]:
+    """`ssl` loads keys only from files. On Linux this one needs no free disk space."""
+    if hasattr(os, "memfd_create"):
+        with os.fdopen(os.memfd_create("node.pem")) as file:
+            yield Path(f"/proc/self/fd/{file.fileno()}")
+    else:
+        with tempfile.TemporaryDirectory() as directory:
+            yield Path(directory, "node.pem")
 
 
 class _Channel(asyncio.BufferedProtocol):
