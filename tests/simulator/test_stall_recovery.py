@@ -11,6 +11,7 @@ from stagewise.storage.blobs import BlobStore
 from stagewise.storage.footprint import estimate_min_footprints, estimate_stage_sizes
 from stagewise.testing.simulator.capacity import compute_required_memory
 from stagewise.testing.simulator.loop import get_current_process
+from stagewise.testing.simulator.machine import FakeHost
 from stagewise.testing.simulator.network import Socket
 from stagewise.verifier import durability
 from stagewise.verifier.reachability import LinkProber
@@ -294,3 +295,21 @@ def test_substitutes_stop_before_their_disks_are_full():
         await simulation.require_commits(3)
 
     run_episode(run, lambda cluster: len(cluster.verifiers) == len(cluster.stage_workers) == 3)
+
+
+def test_leader_whose_data_reads_hang_is_named_and_replaced(monkeypatch):
+    run_blocking = FakeHost.run_blocking
+
+    async def run(simulation, owner):
+        async def hang_on_leader(host, *arguments):
+            if host.process.name == leader_name:
+                await asyncio.sleep(10**6)
+            return await run_blocking(host, *arguments)
+
+        leader_name = simulation.timeline.leader
+        record_exceptions(monkeypatch, simulation)
+        monkeypatch.setattr(FakeHost, "run_blocking", hang_on_leader)
+        await simulation.require_stall("the coordinator's data")
+        await simulation.require_commits(3)
+
+    run_episode(run, lambda cluster: len(cluster.coordinators) > 1)

@@ -44,6 +44,7 @@ from stagewise.protocol.trusted import (
 from stagewise.storage.blobs import create_blob_id
 from stagewise.storage.errors import RecordError
 from stagewise.storage.ledger import Ledger
+from stagewise.storage.timed_log import HUNG_DISK_FACTOR
 from stagewise.transport.connection import Reply
 from stagewise.transport.host import Host
 from stagewise.transport.peers import Peers
@@ -130,12 +131,22 @@ class Attempt:
         """Return the ID for the record. Its step is lower than planned after a refusal."""
         return msgspec.structs.replace(self._id, step=self._ledger.state.committed_step_count)
 
-    async def _seal_microbatches(self) -> AttemptSeal:
+    async def _read_samples(self) -> np.ndarray:
         samples = await self._host.run_blocking(self._sampler.get_samples, self._sample_ids)
         if held_out_count := self.plan.held_out_count:
             read_held_out = self._sampler.get_validation_samples
             held_out = await self._host.run_blocking(read_held_out, held_out_count)
             samples = np.concatenate([samples, held_out])
+        return samples
+
+    async def _seal_microbatches(self) -> AttemptSeal:
+        cluster = self._config.cluster
+        seconds = HUNG_DISK_FACTOR * cluster.failover_seconds if cluster.coordinators[1:] else None
+        try:
+            async with asyncio.timeout(seconds):
+                samples = await self._read_samples()
+        except TimeoutError as error:  # It ends the term, so that a standby leads.
+            raise TimeoutError("a read of the training data has timed out") from error
         plans = [
             Plan(
                 self._id,
@@ -143,7 +154,7 @@ class Attempt:
                 ledger_length=self._ledger.state.length,
                 weight_version=self.plan.weight_version,
                 sample_ids=self._sample_ids,
-                held_out_count=held_out_count,
+                held_out_count=self.plan.held_out_count,
                 typical_uplink=self.plan.typical_uplink,
                 tokens=encode_tokens(samples[:, :-1])
                 if stage_index == self._stage_indices[0]
