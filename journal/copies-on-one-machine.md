@@ -34,7 +34,7 @@ and `status` says so.
 | After `A, A, B` loses B, continue as soon as one verifier of A has moved elsewhere | A test first expected this. But A's old disk and B would still be a quorum of the old epoch, without the new records. B must be started, if necessary empty. |
 
 A boot ID changes at a reboot, so a silent verifier would look like a second machine beside its rebooted neighbours.
-`update_locations` gives it their IDs.
+`update_locations` gives it their IDs. A standby must also forget what it last heard from that verifier, as a later model tester suspected.
 
 ## Cost
 

@@ -9,6 +9,7 @@ Found by independent model testers of the ledger, of operations and of recovery,
 | `export --step 20` returned weights that a rollback had deleted. | `--step` skipped the quorum check, as if a step number always had the same weights. | It needs a certain ledger, or `--allow-outdated`. |
 | Copies of `nodes/` gave step 20 of 60 as the last. | Files in the run directory counted as the nodes' disks. | `status` says "at least", and other commands need `--allow-outdated`. |
 | With an old run file, a replaced verifier that still ran gave the last step. | It was current, and one of two mirrors intersects every quorum. | Without a live leader, the reader also asks the coordinators. |
+| In a unit test, a command failed although the leader accepted it. | A replaced leader's refusal came first. | A refusal waits up to 5 s for the other coordinators. |
 | `rollback` listed the retained steps of a coordinator's old disk. | It ignored `is_current`. | It refuses. |
 | In a unit test, an entry on a quorum counted although a silent log could outrank it. | A later leader can copy an old entry to a quorum without confirming it. | Unless all logs are read, a holder counts only if its promise is at most one epoch later. |
 | With etcd down, `backup` had one step more than a later `status`. | A quorum of mirrors passed for a confirmation. | The reader asks the leader whether it still waits for that entry. |

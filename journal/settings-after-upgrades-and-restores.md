@@ -11,6 +11,7 @@ Independent model testers of the tools and of earlier fixes showed the first six
 | An edit of `model.checkpoint` in a local run's file was accepted and ignored. | The file was compared with itself. | It is compared with the last launch. |
 | The repair of a standby that a restore had missed left the lost history in its event log. | The advice omitted `logs/`. | It names that directory. |
 | A restored coordinator ignored its run file's later settings. | The file's history began after the backup's revision. | Such a file descends from the backup. |
+| `init --set` on a backup's files changed settings without a new revision. | It compared only with a bundle. | It compares with the directory's file. |
 | An upgraded local run kept `min_live_workers = 1` with four workers. | Only the last launch's worker count was examined. | A value that changed together with a fall of that count is taken as derived. |
 | `local` discarded the edits of an outdated run file. | It assumed that `configure` had lost its reply. | It assumes that only if the file equals a recorded revision, and refuses otherwise. |
 | A source that was added at the first start of 0.5.0 made the others repeat samples. | The ledger has no earlier sources, so the new mixture was dated back to sample 0. | Each source starts after as many samples as the run has used. That skips some in its first pass. Refusing was rejected, because the old data may be gone. |

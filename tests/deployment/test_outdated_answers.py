@@ -15,7 +15,7 @@ from stagewise.deployment.control import NoLeaderError, _call_coordinators, call
 from stagewise.deployment.quorum_read import LedgerView, open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
-from stagewise.protocol.base import Done
+from stagewise.protocol.base import Done, RequestError
 from stagewise.protocol.status import GetStatus, RunStatus, SetPaused
 from stagewise.protocol.storage import CoordinatorStatus, LedgerPosition
 from stagewise.protocol.topology import NodeLocation
@@ -40,6 +40,17 @@ def test_distant_leader_is_preferred_to_a_cut_off_coordinator(first_state):
 
     peers, names = SimpleNamespace(call=call, close=lambda: None), ["near", "far"]
     assert asyncio.run(_call_coordinators(peers, names, GetStatus(), RunStatus, 60)) is expected
+
+
+def test_refusal_of_a_replaced_leader_does_not_hide_the_success_of_its_successor():
+    async def call(name, *_):
+        if name == "near":
+            raise RequestError("refused", "the worker is not enrolled")
+        await asyncio.sleep(0.1)
+        return Done()
+
+    peers, names = SimpleNamespace(call=call, close=lambda: None), ["near", "far"]
+    assert asyncio.run(_call_coordinators(peers, names, SetPaused(True), Done, 60)) == Done()
 
 
 @pytest.mark.parametrize("confirmed_length", [4, 5])

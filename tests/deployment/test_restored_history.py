@@ -3,12 +3,15 @@
 import asyncio
 import json
 import shutil
+import time
 
 import pytest
+from msgspec.structs import replace
 
 from stagewise.deployment.exclusions import read_exclusions
 from stagewise.deployment.quorum_read import read_current_state
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.survivors import SurvivingExclusions
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.files import read_state
@@ -113,6 +116,16 @@ def test_rotated_event_log_counts_only_if_it_is_of_the_run(
     assert ("does not name its run" in output) != is_identifiable
 
 
+def test_event_of_a_lost_history_evicts_no_worker_with_a_reused_id(lost_run):
+    root = lost_run[0].root
+    state = read_state(root / "first/backup")
+    state.is_restored = True
+    state.recent_steps.append(replace(state.recent_steps[-1], unix_time=time.time()))
+    exclusions = SurvivingExclusions(state, "")
+    exclusions.read_directory(root / "old-coordinator/logs")
+    assert exclusions.list_warnings() and not exclusions.invitations
+
+
 def test_later_backup_is_found_but_that_of_a_trial_is_not(lost_run, hidden_operator, tmp_path):
     root = lost_run[0].root
     backup = shutil.copytree(root / "first/backup", tmp_path / "backups/monday")
@@ -138,8 +151,10 @@ def test_trial_shares_no_address_or_external_name_with_the_original(lost_run, tm
     assert clusters[0].etcd_endpoints and not clusters[1].etcd_endpoints
     assert not set.intersection(*(set(get_node_addresses(item).values()) for item in clusters))
     assert trial.read_external_id() != original.read_external_id()
+    assert trial.read_config().local.verifier_count == len(clusters[0].verifiers)
     shutil.rmtree(trial.path / "nodes")
-    invoke_command("init", trial.path)
+    invoke_command("init", trial.path, "--set=optimizer.learning_rate=0.0001")
+    assert trial.read_config().training.settings_revision == 1
     assert trial.get_bundle("coordinator-0").read_external_id() == trial.read_external_id()
 
 

@@ -75,3 +75,16 @@ async def test_two_processes_with_one_name_do_not_give_two_majorities(copies_dis
     await cluster.assert_stalled()
     cluster.start("verifier-1")
     await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_standby_forgets_the_location_of_a_silent_verifier_after_a_reboot():
+    cluster = await start_with_locations("aaaa", coordinator_count=2)
+    cluster.start()
+    await cluster.check_convergence()
+    cluster.crash_node("coordinator-0", *cluster.verifiers)
+    start_on_machine(cluster, "a, rebooted", *cluster.verifiers[:3])
+    cluster.isolate_node("coordinator-1")
+    await asyncio.sleep(5)
+    cluster.cut_links.clear()
+    await cluster.check_convergence()

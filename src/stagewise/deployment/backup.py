@@ -170,7 +170,10 @@ def _create_copy(backup: RunDirectory, directory: Path) -> None:
         failover_seconds=config.cluster.failover_seconds,
     )
     text = _read_portable_run_file(backup)
-    text = update_run_file(text, config, msgspec.structs.replace(config, cluster=cluster))
+    local = msgspec.structs.replace(config.local, verifier_count=len(cluster.verifiers))
+    text = update_run_file(
+        text, config, msgspec.structs.replace(config, cluster=cluster, local=local)
+    )
     replace_file(output.copy_id_file, secrets.token_hex(8).encode())
     _copy_run_files(backup, output, get_node_addresses(cluster), text.encode())
 

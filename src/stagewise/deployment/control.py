@@ -173,6 +173,12 @@ async def _call_coordinators(
             unreachable_names.add(name)
         except RequestError as error:
             if error.code != "not_leader":
+                # A replaced leader can refuse a request that its successor accepts.
+                others = [call for call in calls if call is not asyncio.current_task()]
+                if others and not isinstance(request, StartRun):
+                    await asyncio.wait(
+                        others, timeout=min(STATUS_TIMEOUT_SECONDS, timeout_seconds / 2)
+                    )
                 raise DeploymentError(f"{name}: {error.detail}") from error
             causes[name] = error.detail
         return None

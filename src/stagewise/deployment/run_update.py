@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
 from stagewise.data.version import check_data_version
-from stagewise.deployment.checkpoint_metadata import resolve_checkpoint
+from stagewise.deployment.checkpoint_metadata import has_started, resolve_checkpoint
 from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import (
     PENDING_START,
@@ -38,7 +38,9 @@ def prepare_update(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
     """Return `config` with its revision. Refuse a change that a started run cannot take."""
     bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
     if not bundle.run_file.exists():
-        return config
+        if not (has_started(run_directory) and run_directory.run_file.exists()):
+            return config
+        bundle = run_directory  # It has the files of a backup or of a bundle.
     previous = bundle.read_config()
     if len(config.cluster.verifiers) < len(previous.cluster.verifiers) and detect_start(
         run_directory

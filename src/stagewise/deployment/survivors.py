@@ -130,11 +130,22 @@ class SurvivingExclusions:
                     names[worker_id] = name
                 case {"event": "eviction", "worker_id": worker_id, "evidence": evidence}:
                     worker = self._state.workers.get(worker_id)
+                    evidence = msgspec.convert(evidence, Evidence)
+                    if worker_id not in self._state.evictions and self._is_of_lost_history(
+                        evidence
+                    ):
+                        worker = None
                     if worker and worker.name == names[worker_id]:
-                        invitations[worker.invitation_id] = msgspec.convert(evidence, Evidence)
+                        invitations[worker.invitation_id] = evidence
                     else:
                         self._unknown_workers[worker_id] = names.get(worker_id, "")
         return Exclusions(self._state.run_id, copy_id, invitations)
+
+    def _is_of_lost_history(self, evidence: Evidence) -> bool:
+        """Release 0.4.0 reused the worker IDs of a lost history."""
+        if not (self._state.is_restored and self._state.recent_steps and evidence.unix_time):
+            return False
+        return evidence.unix_time < self._state.recent_steps[-1].unix_time
 
     def _identify_first_events(self, directory: Path) -> tuple[str | None, str]:
         """Return the run ID, if it is known, and the copy ID. Rotation deletes their events."""

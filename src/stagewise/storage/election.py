@@ -8,7 +8,7 @@ takeover is short and a coordinator with an unusable disk or etcd link deposes n
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Container, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -317,7 +317,7 @@ class Election:
                 statuses[name] = status
                 del errors[name]
                 if status.location is not None:
-                    self._locations[name] = status.location
+                    self._set_location(name, status.location, statuses.keys())
             except (OSError, RequestError) as error:
                 errors[name] = str(error)
                 if isinstance(error, RequestError) and error.code == STALE_EPOCH_CODE:
@@ -340,6 +340,16 @@ class Election:
             for task in tasks:
                 task.cancel()
         return dict(statuses), errors
+
+    def _set_location(self, name: str, location: NodeLocation, replied: Container[str]) -> None:
+        """After a reboot, an earlier report from the same machine would look like a second one."""
+        if (previous := self._locations.get(name, location)) != location:
+            self._locations = {
+                other: item
+                for other, item in self._locations.items()
+                if other in replied or not item.shares_machine(previous)
+            }
+        self._locations[name] = location
 
     def _get_wait_factor(self, statuses: dict[str, MirrorStatus], refusal_count: int) -> float:
         """Return the wait for the remaining replies, in units of `failover_seconds`."""
