@@ -57,7 +57,7 @@ more round trips and one more round, and a refusal three more round trips. Below
 of up to 64 microbatches are audited every 20 attempts, and in every attempt while a suspect is connected.
 
 An ally that corrupts a microbatch of a forged share takes the strike in place of the forger, whose upload is then
-discarded whatever its audit says. A hand-off whose auditors all collude counts as confirmed, unless another result of its worker is refuted in that attempt.
+discarded whatever its audit says. A hand-off whose auditors all colluded counted as confirmed, until that [needed a quorum](colluding-auditors.md).
 
 If more than a third of a stage is hostile, their strikes do not keep them from confirming each other.
 

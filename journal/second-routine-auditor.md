@@ -26,8 +26,4 @@ includes the limit on an auditor's weight.
 
 ## What remains
 
-Only a quorum for every claim makes the probability zero. That is 10 auditors in a stage of 30, or 11 times the computation.
-
-## Test
-
-`test_committed_claim_has_two_auditors_or_a_quorum` in `tests/testing/test_hostile_minority.py`.
+Two colluders could still be drawn, so there are [four auditors](colluding-auditors.md) since.

@@ -28,12 +28,10 @@ cannot do so for the weight gradient.
 
 ## What remains
 
-One ordinary block of a large upload is still only sampled. It is a sum over the share, so no group's auditor has its value, and at one bit a
-forged block is smaller than the codec's noise in its row. A dominant block cannot hide, and every row of the head is sampled.
+Uploads got [the same comparison](one-forged-block.md) later.
 
 No tolerance can be zero, because honest devices round differently. An error below it is indistinguishable from such a device.
 
 ## Tests
 
 `test_one_wrong_value_of_a_hand_off_is_never_committed` and `test_every_value_of_a_wide_hand_off_is_compared`.
-`test_one_forged_block_of_a_large_upload_is_rejected` is expected to fail.

@@ -27,8 +27,8 @@ attempts have opened.
 
 ## Cost
 
-A worker that is lost between its upload and its answer delays its stage by two repetitions of its share, one after the other. The
-operands of a share travel in one frame, as in a takeover, and a frame holds 2 GiB.
+A worker that is lost between its upload and its answer delays its stage by two repetitions of its share, one after the other.
+Since auditors [compare whole uploads](one-forged-block.md), only a prefix needs the second.
 
 ## Tests
 

@@ -2,9 +2,11 @@
 
 import json
 
+import numpy as np
 import pytest
 
 from stagewise.coordinator.validation import count_held_out_samples, create_validation
+from stagewise.data.sampler import Sampler
 from stagewise.protocol.records import Validation
 from stagewise.protocol.trusted import ReduceReport
 from tests.cluster import create_config, invoke_command, start_cluster
@@ -42,13 +44,18 @@ def test_run_without_held_out_data_has_no_validation():
     assert count_held_out_samples(create_config([*OVERRIDES, "data.validation_fraction=0"]), 2) == 0
 
 
-def test_held_out_loss_matches_evaluate_and_omits_corrupt_results(tmp_path):
-    attacks = ["drift,size=0.02,stage=0,target=activation,start_step=4"]
+def test_held_out_loss_matches_evaluate_and_omits_corrupt_results(tmp_path, tmp_path_factory):
     sizes = {"steps": 15, "stage_count": 2, "workers_per_stage": 4}
+    samples = Sampler(create_config(OVERRIDES, **sizes)).get_validation_samples(SAMPLE_COUNT)
+    np.save(sample_file := tmp_path_factory.mktemp("samples") / "held-out.npy", samples[:, :-1])
+    options = f"sample_file={sample_file},size=0.02,stage=0,start_step=4"
+    attacks = [f"tests.promises.adversaries:HeldOutDrift,{options}"]
     with start_cluster(tmp_path, attacks, OVERRIDES, **sizes) as cluster:
         status = cluster.wait_until_finished()
     validations = {item.step_count: item for item in status.validations}
     assert status.recent_steps[2].admitted_count == cluster.config.training.microbatch_count
+    # A measurement with a corrupt result is discarded, and repeated in the next step.
+    assert any(step % 2 for step in validations if step > 4)
     assert [step // 2 for step in validations][:6] == list(range(1, 7))
     assert {item.sample_count for item in validations.values()} == {SAMPLE_COUNT}
     for step in validations:

@@ -153,6 +153,10 @@ def test_dispute_costs_an_imprecise_party(
     assert (outcome.is_final, set(outcome.imprecise_ids)) == (is_final, expected_ids)
 
 
+def test_few_reviewers_of_a_violation_outvote_no_honest_reviewer():
+    assert decide_dispute(0, [1, 0.01, 0.01], 4, is_violation=True).outvoted == {}
+
+
 def test_violation_decides_between_two_workers_unless_it_is_reproduced():
     assert decide_dispute(1, [0], 2, is_violation=True, has_one_peer=True).outvoted.keys() == {
         CLAIMANT_ID
@@ -164,6 +168,10 @@ def test_violation_decides_between_two_workers_unless_it_is_reproduced():
 def test_identical_devices_do_not_outvote_a_rounding_error(rounding_error, is_confirmed):
     outcome = decide_dispute(rounding_error / 2, [0, 0, 0], 3, rounding_error)
     assert (outcome.outvoted, outcome.is_confirmed) == ({}, is_confirmed)
+
+
+def test_majority_does_not_confirm_a_hand_off_that_its_own_repetitions_contradict():
+    assert not decide_dispute(1, [1, 0], 2, rounding_error=0.3).is_confirmed
 
 
 def test_claim_of_zeros_does_not_magnify_the_rounding_errors_of_its_reviewers():

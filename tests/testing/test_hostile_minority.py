@@ -6,6 +6,7 @@ import pytest
 
 from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.attempt.reduction import Reduction
+from stagewise.verifier.attempt.tasks import StageTasks
 from tests.testing.harness_runs import create_harness, prefer_hostile_auditors
 
 TWO_STAGES = ("model.stage_count=2", "model.layer_count=2", "training.microbatch_count=16")
@@ -80,12 +81,7 @@ def count_corrupted_microbatches(harness):
     return sum(record.corrupted_microbatch_count for record in harness.get_worker_records())
 
 
-NO_QUORUM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="4 auditors are no quorum")
-
-
-@pytest.mark.parametrize(
-    ("worker_count", "colluder_count"), [(9, 3), (15, 4), pytest.param(15, 5, marks=NO_QUORUM)]
-)
+@pytest.mark.parametrize(("worker_count", "colluder_count"), [(9, 3), (15, 4)])
 def test_forgery_is_not_committed_if_the_draw_selects_only_colluders(
     monkeypatch, worker_count, colluder_count
 ):
@@ -95,6 +91,17 @@ def test_forgery_is_not_committed_if_the_draw_selects_only_colluders(
         prefer_hostile_auditors(monkeypatch, harness)
         harness.run_steps(6)
     assert count_corrupted_microbatches(harness) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="four auditors are no quorum")
+def test_forgery_is_not_committed_if_its_four_auditors_collude(monkeypatch):
+    with create_harness(*TWO_STAGES, "local.workers_per_stage=21") as harness:
+        harness.run_steps(3)
+        forgery = "upload_poisoning,size=0.005,reviewer=confirm,stage=0,count=7"
+        harness.add_attacks([forgery])
+        prefer_hostile_auditors(monkeypatch, harness)
+        harness.run_steps(6)
+    assert not any(record.corrupted_upload_count for record in harness.get_worker_records())
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only statistics check these losses")
@@ -120,3 +127,36 @@ def test_noisy_reviews_excuse_no_upload_that_the_checksum_doubts(monkeypatch):
         harness.add_attacks(["noise,target=weight_gradient,stage=2,count=3,start_step=5"])
         harness.run_steps(6, max_refusal_count=25)
         assert harness.totals.step_count == 5
+
+
+def test_upload_that_no_review_repeats_does_not_skip_its_checksum(monkeypatch):
+    inspect_upload = StageTasks.inspect_upload
+
+    async def inspect_after_an_honest_upload(tasks, *arguments):
+        tasks._has_confirmed_upload = True
+        return await inspect_upload(tasks, *arguments)
+
+    monkeypatch.setattr(StageTasks, "inspect_upload", inspect_after_an_honest_upload)
+    with create_harness(*TWO_STAGES, "local.workers_per_stage=3") as harness:
+        harness.add_attacks(["noise,target=weight_gradient,stage=0,count=3,start_step=2"])
+        harness.run_steps(3, max_refusal_count=2)
+        assert harness.totals.step_count == 2
+
+
+def test_step_gets_another_auditor_after_a_refusal_for_wrong_results(monkeypatch):
+    review_counts, compute_sums = collections.defaultdict(set), Reduction._compute_sums
+
+    def count_reviews(reduction):
+        cases = (case for audit in reduction.accepted for case in audit.list_cases())
+        stage_index = reduction._tasks.codecs.layout.stage_index
+        review_counts[stage_index].update(len(case.reviews) for case in cases)
+        return compute_sums(reduction)
+
+    overrides = ("training.min_admitted_fraction=1", "training.max_steps_in_flight=1")
+    with create_harness(*TWO_STAGES, "local.workers_per_stage=5", *overrides) as harness:
+        harness.add_attacks(["zeros,stage=0,start_step=3,reviewer=honest"])
+        harness.run_steps(3)
+        monkeypatch.setattr(Reduction, "_compute_sums", count_reviews)
+        harness.run_steps(4)
+    assert harness.totals.attempt_count > 4
+    assert (min(review_counts[0]), min(review_counts[1])) == (2, 1)

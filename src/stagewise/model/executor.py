@@ -113,6 +113,11 @@ class StageExecutor:
         """Keep only the arguments of each key, so that its next pass repeats the earlier ones."""
         self._saved, self._saved_keys = StagePasses(self.layout, self._operations), set[int]()
 
+    def release_arguments(self, keys: Sequence[int]) -> None:
+        """No pass of `keys` can be repeated afterwards. They stay in the partial sum."""
+        self._forward_arguments.discard_keys(keys)
+        self._backward_arguments.discard_keys(keys)
+
     def has_sum_on_device(self) -> bool:
         return (
             self._partial_sum is not None and self._partial_sum[1].device.type == self.device.type

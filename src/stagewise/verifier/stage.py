@@ -65,6 +65,8 @@ class Stage:
         self._attempts: dict[AttemptId, OpenAttempt] = {}
         self._prepared: StateUpdate | None = None
         self._shadow_sources = ShadowSources()
+        self._refusal_count = 0
+        """The refused attempts since the last step in which results failed at this stage."""
         self._has_committed_sources = False
         """Whether the routine audits of the last step confirmed its paths."""
         previous_version = detector.state.loaded_version
@@ -106,6 +108,7 @@ class Stage:
                 self._compute_audit_timeout(), only_suspects=not self._is_restart_repeated
             )
         attempt = self._get_open_attempt(request.attempt)
+        attempt.auditors.refusal_count = self._refusal_count
         return await attempt.run_round(
             request.admitted, lambda: self._needs_source_audit(request.attempt.number)
         )
@@ -140,6 +143,7 @@ class Stage:
         if divergence := await run_blocking(find_divergence, self.state, update.state):
             raise RequestError("stalled", DIVERGENCE_PREFIX + divergence)
         self._update_members(attempt, ledger)
+        self._refusal_count = 0
         self._has_committed_sources = request.are_paths_confirmed
         if request.are_paths_confirmed:
             path_length = get_path_length(self._layout.model.stage_count)
@@ -165,6 +169,7 @@ class Stage:
         problem = None
         if (attempt := self._attempts.get(request.attempt)) is not None:
             problem = await attempt.find_problem(self._compute_audit_timeout())
+            self._refusal_count += attempt.has_failed_results()
         self.workers.allow_settling()
         detector_state = self._update_detector(attempt, request.clean)
         backup = ledger.placements[request.stage_index].backup

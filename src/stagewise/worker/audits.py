@@ -170,6 +170,7 @@ def _measure_repetition(reviewer: StageExecutor, codecs: StageCodecs, request: A
             with reviewer.select_blocks(sampler.blocks if request.upload is None else None):
                 reviewer.add_weight_gradient(keys[rows])
         reviewer.release_intermediates()
+        reviewer.release_arguments(keys[rows])
     parts = [part for direction in zip(*batches, strict=True) for part in direction]
     if sampler is not None:
         gradient = reviewer.compute_weight_gradient(keys)

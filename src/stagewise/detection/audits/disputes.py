@@ -128,8 +128,9 @@ def _count_votes(
         if key in outvoted_by_reviewers or deviations.get(key, math.inf) > tolerance
     }
     is_refuted = claim.worker_id in outvoted
-    is_confirmed = not is_refuted and 2 * vote_count > len(reviews) + 1
-    is_final = is_refuted or (vote_count >= majority and bool(is_explained or imprecise_ids))
+    is_confirmed = is_reproducible and not is_refuted and 2 * vote_count > len(reviews) + 1
+    is_decided = is_reproducible and vote_count >= majority and bool(is_explained or imprecise_ids)
+    is_final = is_refuted or is_decided
     return DisputeOutcome(
         is_confirmed, is_final, outvoted, is_reproducible, imprecise_ids, vote_count
     )

@@ -13,8 +13,8 @@ from stagewise.testing.history.events import Digest, ResultSent, compute_digest
 from stagewise.testing.history.history import History
 from stagewise.testing.history.timeline import CommittedStep
 
-MAX_HARMLESS_COLLUDER_COUNT = 2
-"""One more can be the worker and both auditors of a microbatch."""
+MAX_HARMLESS_COLLUDER_COUNT = 4
+"""One more can be the worker and all auditors of a microbatch."""
 _EMPTY_DIGEST = compute_digest(b"")
 
 

@@ -54,6 +54,8 @@ class Auditors:
         """Fixed for the attempt, because later members do not get its weights."""
         self.suspects_collusion = False
         """Whether a dispute stayed undecided among so few workers that half can be hostile."""
+        self.refusal_count = 0
+        """The earlier tries of this step in which results failed here."""
         self.draw_count = 0
         """The auditors that were drawn so far."""
         self._refuted: set[tuple[int, str]] = set()

@@ -127,6 +127,10 @@ class OpenAttempt:
             or work.results[direction].worker_id in refuted_ids[direction]
         ]
 
+    def has_failed_results(self) -> bool:
+        work_items = self.shares.work_items.values()
+        return bool(self._list_violations()) or any(work.is_refuted for work in work_items)
+
     def _list_violations(self) -> list[tuple[WorkItem, Direction]]:
         return [(work, key) for key in Direction for work in list_violations(self.shares, key)]
 

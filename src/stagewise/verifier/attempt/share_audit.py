@@ -72,6 +72,8 @@ class ShareAudit:
         self._flag: Flag | None = None
         self._groups: list[_Group] = []
         self._routine_count = 0
+        self._relies_on_audits = False
+        """Whether the upload may have skipped its checksum."""
         self._is_sampled = False
         """Whether peers repeat the share as one group. Otherwise they audit doubtful groups."""
 
@@ -104,19 +106,26 @@ class ShareAudit:
         names = {claim.result_name for claims in results for claim in claims}
         if names == {"weight gradient"}:
             return Verdict.REDO_UPLOAD
+        is_repeated = all(map(_is_repeated, self.list_cases()))
+        if not (names or is_repeated) and self._relies_on_audits:
+            await self._inspect_upload(relies_on_audits=False)
         if names or self.is_violation:
             return Verdict.REJECT
-        if self._needs_exact_repetition() and not all(map(_is_repeated, self.list_cases())):
+        if self._needs_exact_repetition() and not is_repeated:
             return Verdict.REDO_UPLOAD
         self._tasks.pool.detector.confirm_share(self.link.worker_id, self._tasks.attempt)
         return Verdict.ACCEPT
 
     def _needs_exact_repetition(self) -> bool:
         """Reviewers can pass any difference off as rounding, so that excuses no likely forgery."""
+        return self._flag is not None and (
+            self._flag.is_significant or self._has_recent_violation()
+        )
+
+    def _has_recent_violation(self) -> bool:
         detector = self._tasks.pool.detector
         number = detector.violation_attempts.get(self.link.worker_id)
-        is_recent = number is not None and detector.attempt_number - number < STRIKE_DECAY_ATTEMPTS
-        return self._flag is not None and (self._flag.is_significant or is_recent)
+        return number is not None and detector.attempt_number - number < STRIKE_DECAY_ATTEMPTS
 
     async def _collect_claims(self) -> bool:
         tasks, generator = self._tasks, self._tasks.host.random
@@ -137,6 +146,7 @@ class ShareAudit:
             tasks.pool.detector.is_suspect(self.link.worker_id)
             or record.needs_shadow_share
             or record.needs_retest
+            or self._has_recent_violation()
         )
         relies_on_audits = self._is_sampled and not is_doubted
         inspection = asyncio.create_task(self._inspect_upload(relies_on_audits))
@@ -151,6 +161,7 @@ class ShareAudit:
         return bool(claims)
 
     async def _inspect_upload(self, relies_on_audits: bool) -> None:
+        self._relies_on_audits = relies_on_audits
         self._flag = await self._tasks.inspect_upload(self.share, self.encoded, relies_on_audits)
         if self.is_violation:
             self._tasks.pool.detector.add_violation(self.link.worker_id)
@@ -238,6 +249,9 @@ class ShareAudit:
         extra_count = max(map(detector.count_extra_auditors, worker_ids)) + norm_count + is_flagged
         auditor_count = self._routine_count + extra_count
         needs_audit = extra_count or self._is_sampled or group.case or len(worker_ids) > 1
+        # Each refusal gives a stage without an honest worker another try at agreeing by chance.
+        retry_count = self._routine_count + self._auditors.refusal_count
+        auditor_count = max(auditor_count, min(retry_count, self._auditors.quorum.size))
         if self._auditors.suspects_collusion:
             # With the claimant, that is a quorum.
             auditor_count = max(auditor_count, self._auditors.quorum.size - 1)
