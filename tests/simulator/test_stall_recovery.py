@@ -6,6 +6,8 @@ import pytest
 
 from stagewise.coordinator.health import HealthMonitor
 from stagewise.coordinator.registry import WorkerRegistry
+from stagewise.protocol.records import Rollback
+from stagewise.protocol.status import RequestRollback
 from stagewise.storage.blob_id import get_blob_path
 from stagewise.storage.blobs import BlobStore
 from stagewise.storage.footprint import estimate_min_footprints, estimate_stage_sizes
@@ -313,3 +315,29 @@ def test_leader_whose_data_reads_hang_is_named_and_replaced(monkeypatch):
         await simulation.require_commits(3)
 
     run_episode(run, lambda cluster: len(cluster.coordinators) > 1)
+
+
+def test_rollback_adopts_no_snapshot_with_ranges_of_removed_steps(monkeypatch):
+    write_in_background = BlobStore.write_in_background
+
+    async def run(simulation, owner):
+        async def write_after_last_step(*arguments):
+            while len(timeline.all_steps) < 10:
+                await asyncio.sleep(0.1)
+            return await write_in_background(*arguments)
+
+        timeline = simulation.timeline
+        monkeypatch.setattr("stagewise.training.snapshot.RANGE_SIZE", 500)
+        monkeypatch.setattr(BlobStore, "write_in_background", write_after_last_step)
+        settings = {
+            "storage.snapshot_interval_steps": 8,
+            "storage.checkpoint_count": 1,
+            "training.step_count": 10,
+        }
+        await change_settings(simulation, settings)
+        await asyncio.sleep(20)
+        simulation.cluster.start_operator(RequestRollback(8))
+        await simulation.require_commits(1)  # The checker rebuilds each commit from its files.
+        assert any(isinstance(record, Rollback) for record in timeline.records)
+
+    run_episode(run)

@@ -277,6 +277,8 @@ class SnapshotAdoption(Record, frozen=True):
     snapshot: BlobId
     snapshot_version: int
     holders: tuple[str, ...]
+    discarded_step_count: int = 0
+    """When the snapshot was written. Its later ranges can be of steps that a rollback removes."""
 
 
 class SnapshotRelease(Record, frozen=True):

@@ -150,6 +150,8 @@ def _validate_adoption(state: LedgerState, record: SnapshotAdoption) -> None:
         raise RecordError(f"snapshot_version {record.snapshot_version} is not a stored update's")
     if record.holders != placement.holders:
         raise RecordError(f"holders {record.holders} are not {placement}")
+    if record.discarded_step_count != state.discarded_step_count:
+        raise RecordError(f"snapshot {record.snapshot} was written before a rollback")
     _validate_new_blob(state, record.snapshot)
 
 

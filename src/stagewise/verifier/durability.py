@@ -54,7 +54,15 @@ class _Snapshot:
 class StageStorage:
     """Loads and stores the state of one stage."""
 
-    def __init__(self, host: Host, config: RunConfig, layout: StageLayout, blobs: BlobStore):
+    def __init__(
+        self,
+        host: Host,
+        config: RunConfig,
+        layout: StageLayout,
+        blobs: BlobStore,
+        discarded_step_count: int = 0,
+    ):
+        self._discarded_step_count = discarded_step_count
         self._host = host
         self._config = config
         self._layout = layout
@@ -223,7 +231,11 @@ class StageStorage:
             self._new_snapshot = None
         else:
             self.adoption = SnapshotAdoption(
-                stage_index, snapshot.blob_id, snapshot.version, placement.holders
+                stage_index,
+                snapshot.blob_id,
+                snapshot.version,
+                placement.holders,
+                self._discarded_step_count,
             )
 
     def _choose_expiry(self, ledger: LedgerState) -> int:

@@ -194,7 +194,9 @@ class HostedStage:
     async def _load_and_serve(self) -> None:
         self._config = self._ledger.resolve_config(self._config)
         self._generation = _get_generation(self._ledger)
-        storage = self._storage = StageStorage(self._host, self._config, self._layout, self._blobs)
+        storage = self._storage = StageStorage(
+            self._host, self._config, self._layout, self._blobs, self._ledger.discarded_step_count
+        )
         stage = await self._load_stage(storage)
         stage.workers.pool.on_strike = self._on_strike
         if self._delta_history is not None:
