@@ -7,6 +7,7 @@ Found by two independent model testers of the operator's tools.
 **Cause.** The first fix refused a larger fraction only while a source had the same fingerprint, and any added file changes that.
 
 **Fix.** The ledger stores the 64 lowest hashes of the beginnings of each source's files, or of its documents. A shared hash forbids the rise.
+The selection is weighted by length: without that, a tester displaced the hashes of five books with 5,000 short rows.
 Refusing every rise was rejected, because it is right for entirely new data.
 
 **Limits.** Data that one revision removes and a later one restores is not recognized. Nor is a token file that was rewritten with another beginning.

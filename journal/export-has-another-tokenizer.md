@@ -21,6 +21,7 @@ Replacing the original's end token in `generation_config.json` was rejected: a c
 The fingerprint covers only the vocabulary, so a tokenizer with another normalizer or start token passed. `prepare-data` records a hash
 of the token IDs of a fixed text, and `export` compares it. A hash of `tokenizer.json` was rejected, because another release of the library
 writes the same tokenizer differently. A difference that this text does not show still passes, as does any with older or deleted token files.
+A tokenizer that cannot encode the text gets an empty hash; the first version ended `prepare-data` with a traceback there.
 An export without a tokenizer also omitted the end token that the ledger knows.
 
 Tests: `test_export_refuses_the_same_vocabulary_with_other_token_ids` and `test_export_without_a_tokenizer_has_the_end_token`.

@@ -10,6 +10,6 @@ A shell inside an ordinary empty output directory saw no files afterwards.
 **Fix.** `stage_directory` stages inside a directory that exists, and moves the entries singly. The file that makes the result loadable,
 `config.json` or the manifest, moves last.
 
-**Cost.** A killed command leaves a hidden staging directory inside an existing output directory, which the user must delete.
+**Cost.** A killed command leaves a hidden staging directory there. At first that blocked the next attempt, as a tester of this fix showed. The next attempt deletes it.
 
 **Test.** `test_existing_output_directory_is_not_replaced`.

@@ -9,6 +9,7 @@ against 0.9998 with release 0.4.0. `evaluate` printed 7.0 where the loss on unse
 file. A text file is one document, so that removed every end token from training, and the held-out windows were spliced file ends.
 
 **The second attempt** held out evenly spaced ranges of the joined files. A revision that added one file then moved every range onto trained tokens.
+**The third** split by documents only if the source had several files. A tester added a second file, and the held-out loss fell from 8.06 to 0.63.
 
 **Fix.** Each document's own content decides. A short one is held out whole, with the probability `validation_fraction`. A long one gives
 whole windows from its middle. Holding out only whole files was rejected, because a directory of three books would validate on one of them.

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 import secrets
+import shutil
 import sys
 import tempfile
 from collections.abc import Iterator
@@ -15,6 +16,7 @@ import msgspec
 DEFAULT_MODE = 0o666
 PRIVATE_MODE = 0o600
 PRIVATE_DIRECTORY_MODE = 0o700
+STAGING_PREFIX = ".staging-"
 
 
 def replace_file(
@@ -112,7 +114,9 @@ def stage_directory(destination: Path, last_name: str, is_private: bool = False)
     create_directory(parent)
     if is_private and parent == destination:
         destination.chmod(PRIVATE_DIRECTORY_MODE)
-    with tempfile.TemporaryDirectory(prefix=".staging-", dir=parent) as temporary_directory:
+    for abandoned_directory in destination.glob(f"{STAGING_PREFIX}*"):
+        shutil.rmtree(abandoned_directory)
+    with tempfile.TemporaryDirectory(prefix=STAGING_PREFIX, dir=parent) as temporary_directory:
         directory = Path(temporary_directory, "contents")
         directory.mkdir(PRIVATE_DIRECTORY_MODE if is_private else 0o777)
         yield directory
@@ -121,6 +125,11 @@ def stage_directory(destination: Path, last_name: str, is_private: bool = False)
             return
         for path in sorted(directory.iterdir(), key=lambda path: path.name == last_name):
             rename_tree(path, destination / path.name)
+
+
+def has_contents(directory: Path) -> bool:
+    """Ignore what a killed `stage_directory` has left."""
+    return any(not path.name.startswith(STAGING_PREFIX) for path in directory.iterdir())
 
 
 def sync_descriptor(descriptor: int) -> None:

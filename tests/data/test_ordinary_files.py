@@ -288,12 +288,11 @@ def test_link_to_a_sibling_directory_duplicates_no_file(tmp_path):
         check_data(create_config(tmp_path))
 
 
-@pytest.mark.parametrize("length", [7, 18], ids=["never_read", "half_held_out"])
-def test_short_token_files_are_not_omitted_silently(tmp_path, length):
+def test_short_token_files_are_not_omitted_silently(tmp_path):
     np.save(tmp_path / "long.npy", np.arange(1000))
     check_data(create_config(tmp_path))
     for index in range(100):
-        np.save(tmp_path / f"{index}.npy", np.arange(length))
+        np.save(tmp_path / f"{index}.npy", np.arange(7))
     with pytest.raises(DataError, match="Concatenate"):
         check_data(create_config(tmp_path))
 
@@ -374,3 +373,30 @@ def test_cached_tokenizer_is_exported_without_the_hub(tmp_path, monkeypatch):
     monkeypatch.setattr("huggingface_hub.constants.HF_HUB_OFFLINE", True)
     files = load_tokenizer("example/model").get_files()
     assert files.keys() == {"tokenizer.json", "tokenizer_config.json"}
+
+
+@pytest.mark.parametrize("length", [40, 2000])
+def test_second_text_file_moves_no_trained_token_into_the_held_out_part(tmp_path, length):
+    write_documents(tmp_path, [1], length)
+    config = create_config(tmp_path, sequence_length=16)
+    trained = Sampler(config).get_samples(range(length)).astype(np.uint8).tobytes()
+    write_documents(tmp_path, [0], 2000)
+    held_out = Sampler(config).get_validation_samples(100).astype(np.uint8)
+    assert not [sample for sample in held_out if sample[:8].tobytes() in trained]
+
+
+def test_many_short_documents_do_not_allow_a_larger_validation_fraction(tmp_path):
+    write_documents(tmp_path, range(2), 50_000)
+    recorded = Sampler(create_config(tmp_path)).version
+    (tmp_path / "a.jsonl").write_text("".join(f'{{"text": "{row}"}}\n' for row in range(5000)))
+    version = Sampler(create_config(tmp_path, validation_fraction=0.5)).version
+    with pytest.raises(DataError, match="cannot rise"):
+        check_data_version(recorded, replace(version, revision=1))
+
+
+def test_tokenizer_without_an_unknown_token_prepares_the_text_that_it_covers(tmp_path):
+    model = tokenizers.models.Unigram([("</s>", 0.0), ("a", -1.0), ("b", -1.0)])
+    tokenizers.Tokenizer(model).save(str(tmp_path / "tokenizer.json"))
+    (tmp_path / "a.txt").write_text("abba")
+    file = prepare_tokens(tmp_path / "a.txt", "--tokenizer", tmp_path, "--end-token", "</s>")
+    assert np.fromfile(file, "<u2").tolist() == [1, 2, 2, 1, 0]

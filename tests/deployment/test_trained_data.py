@@ -136,3 +136,22 @@ def test_export_omits_the_end_token_of_deleted_steps(root):
     run_command("local", "--run-dir", root / "run", "--set=data.revision=1")
     invoke_command("export", root / "run", "-o", root / "model")
     assert json.loads((root / "model/config.json").read_text())["eos_token_id"] == 1
+
+
+@pytest.mark.parametrize("command", ["export", "backup"])
+def test_staged_files_of_a_killed_command_do_not_block_its_repetition(root, command):
+    (staged := root / "output/.staging-killed/contents").mkdir(parents=True)
+    invoke_command(command, root / "run", "-o", root / "output")
+    assert not staged.parent.exists()
+
+
+@pytest.mark.parametrize(("source", "expected"), [("a.txt", 1), ("b.txt", 2)])
+def test_new_run_keeps_the_stored_reader_only_for_the_same_data(tmp_path, source, expected):
+    for name in ("a.txt", "b.txt"):
+        (tmp_path / name).write_text(TEXT)
+    overrides = [f"data.sources={tmp_path / 'a.txt'}", "data.reader_version=1"]
+    with start_cluster(tmp_path / "run", overrides=overrides, steps=1, stage_count=1) as cluster:
+        cluster.wait_until_finished()
+    options = "--from-run", tmp_path / "run", f"--set=data.sources={tmp_path / source}"
+    invoke_command("init", tmp_path / "new", *options)
+    assert RunDirectory(tmp_path / "new").read_config().data.reader_version == expected

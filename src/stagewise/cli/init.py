@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import click
+import msgspec
 from msgspec.structs import replace
 from rich.filesize import decimal as format_bytes
 from rich.table import Table
@@ -17,7 +18,7 @@ from stagewise.cli.options import (
     outdated_option,
     override_option,
 )
-from stagewise.config import RunConfig
+from stagewise.config import DataConfig, RunConfig
 from stagewise.deployment.arguments import resolve_arguments
 from stagewise.deployment.checkpoint_metadata import (
     find_checkpoint_metadata,
@@ -129,6 +130,10 @@ def command(
         run_directory, base if is_started else None, config, run_file, own_overrides
     )
     config = resolved.config
+    if base and from_run and _list_source_paths(base).isdisjoint(_list_source_paths(config)):
+        # Only data that the weights were trained on needs its earlier held-out split.
+        data = msgspec.structs.replace(config.data, reader_version=DataConfig().reader_version)
+        config = msgspec.structs.replace(config, data=data)
     if base and from_run and config.model.checkpoint != base.model.checkpoint:
         raise click.UsageError("--from-run sets model.checkpoint.")
     if base and config.model.checkpoint and not base.model.checkpoint:
@@ -212,6 +217,10 @@ def _complete_addresses(arguments: Sequence[str], first_port: int) -> list[str]:
         addresses.append(host if has_port else f"{host}:{first_port + node_counts[host]}")
         node_counts[host] += 1
     return addresses
+
+
+def _list_source_paths(config: RunConfig) -> set[str]:
+    return {source.path for source in config.data.sources}
 
 
 def _export_initial_weights(

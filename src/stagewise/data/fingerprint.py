@@ -32,7 +32,7 @@ def compute_data_version(config: RunConfig, sources: list[Source]) -> DataVersio
         list(zip(weights, shard_descriptions, strict=True)),
     ]
     shards = [shard for source in sources for shard in source.shards]
-    description += [index for index, shard in enumerate(shards) if shard.is_concatenation]
+    description += [index for index, shard in enumerate(shards) if shard.is_text]
     metadata = [shard.metadata for shard in shards if shard.metadata]
     return DataVersion(
         config.data.revision,

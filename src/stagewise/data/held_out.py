@@ -22,22 +22,29 @@ class ShardSplit(NamedTuple):
 
 
 def split_shard(shard: Shard, fraction: float, window_length: int) -> ShardSplit:
-    """Holds out the shard's end, unless it joins text files whose documents give a window."""
-    if shard.is_concatenation:
-        split = _split_documents(_list_units(shard), fraction, window_length)
-        if any(len(tokens) >= window_length for tokens in split.held_out):
-            return split
-    held_out_count = round(len(shard.tokens) * fraction)
-    if fraction > 0 and len(shard.tokens) >= 2 * window_length:
-        held_out_count = max(held_out_count, window_length)
-    boundary = len(shard.tokens) - held_out_count
-    return ShardSplit([shard.tokens[:boundary]], [shard.tokens[boundary:]])
+    """Splits text by its documents, and holds out the end of a token file."""
+    if not shard.is_text:
+        return _split_end(shard.tokens, fraction, window_length)
+    split = _split_documents(_list_units(shard), fraction, window_length)
+    if any(len(tokens) >= window_length for tokens in split.held_out):
+        # Each run drops its partial window at the start, because it may finish with an end token.
+        runs = [run[(len(run) - 1) % (window_length - 1) :] for run in split.training]
+        return ShardSplit(runs, split.held_out)
+    return _split_end(split.training[0], fraction, window_length)
 
 
 def sample_prefix_hashes(shards: Iterable[Shard]) -> list[int]:
-    """Two sources that share many of their files or documents also share one of these hashes."""
-    hashes = {_hash_prefix(unit) for shard in shards for unit in _list_units(shard)}
-    return heapq.nsmallest(PREFIX_HASH_COUNT, hashes)
+    """Two sources that share many of their tokens also share one of these hashes."""
+    lengths = {_hash_prefix(unit): len(unit) for shard in shards for unit in _list_units(shard)}
+    return heapq.nsmallest(PREFIX_HASH_COUNT, lengths, key=lambda key: key / (lengths[key] + 1))
+
+
+def _split_end(tokens: np.ndarray, fraction: float, window_length: int) -> ShardSplit:
+    held_out_count = round(len(tokens) * fraction)
+    if fraction > 0 and len(tokens) >= 2 * window_length:
+        held_out_count = max(held_out_count, window_length)
+    boundary = len(tokens) - held_out_count
+    return ShardSplit([tokens[:boundary]], [tokens[boundary:]])
 
 
 def _split_documents(
@@ -59,15 +66,13 @@ def _split_documents(
             training_runs.append([document[start + length :]])
         else:
             training_runs[-1].append(document)
-    runs = map(np.concatenate, training_runs)
-    # Each run drops its partial window at the start, because its last token may be an end token.
-    training = [run[(len(run) - 1) % (window_length - 1) :] for run in runs]
+    training = list(map(np.concatenate, training_runs))
     return ShardSplit(training, [np.concatenate(whole_documents), *ranges])
 
 
 def _list_units(shard: Shard) -> list[np.ndarray]:
     """Returns the parts that are split independently: the documents, or the whole file."""
-    if not (shard.is_concatenation and shard.metadata):
+    if not (shard.is_text and shard.metadata):
         return [shard.tokens]
     ends = np.flatnonzero(shard.tokens[:-1] == shard.metadata.end_token_id) + 1
     return np.split(shard.tokens, ends)

@@ -27,7 +27,7 @@ from stagewise.protocol.records import DataPeriod
 
 STARTUP_CHECK_TOKEN_COUNT = 1 << 16
 """Checked in each shard on construction. This detects a wrong tokenizer without a full scan."""
-MIN_USED_FRACTION = 0.9
+MAX_UNUSED_FRACTION = 0.1
 
 
 class Sampler:
@@ -77,18 +77,15 @@ class Sampler:
         ]
 
     def check_short_files(self) -> None:
-        """Raises `DataError` if the ends of a source's files keep much of it from training."""
+        """Raises `DataError` if much of a source is in files that give no sample."""
         length = self._config.model.sequence_length
-        for source, split in zip(self.sources, self._training, strict=True):
-            token_count = sum(len(shard.tokens) for shard in source.shards)
-            expected_count = token_count * (1 - self._config.data.validation_fraction) / length
-            # Even a single file holds out one window, and ends in part of another.
-            is_short = split.window_count + 2 < expected_count * MIN_USED_FRACTION
-            if is_short and len(source.shards) > 1:
+        for source in self.sources:
+            counts = [len(shard.tokens) for shard in source.shards]
+            unused_fraction = sum(count for count in counts if count <= length) / sum(counts)
+            if unused_fraction > MAX_UNUSED_FRACTION:
                 raise DataError(
-                    f"the files of {source.name} are so short that only "
-                    f"{split.window_count * length / token_count:.0%} of their tokens would be "
-                    f"trained on at model.sequence_length = {length}. Concatenate them."
+                    f"{unused_fraction:.0%} of the tokens of {source.name} are in files that are "
+                    f"too short for a sample at model.sequence_length = {length}. Concatenate them."
                 )
 
     def _add_source(self, name: str, shards: list[Shard]) -> None:

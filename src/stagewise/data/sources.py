@@ -79,8 +79,8 @@ class Shard:
     metadata: TokenFileMetadata | None
     """None for a token file from another tool, whose tokenizer is unknown."""
     file: MappedFile | None = None
-    is_concatenation: bool = False
-    """Whether it joins text files in sorted order, so that its end is no sample of the whole."""
+    is_text: bool = False
+    """Whether it is a corpus that is read directly, and split by its documents."""
 
 
 @dataclass(frozen=True)
@@ -152,7 +152,7 @@ def _open_shards(
         raise_open_file_limit()  # Each memory map holds a file descriptor.
         return list(map(_open_token_shard, token_files))
     shard = _tokenize_files(path, files, get_tokenizer() or ByteTokenizer(), options)
-    return [replace(shard, is_concatenation=reader_version > 1 and len(files) > 1)]
+    return [replace(shard, is_text=reader_version > 1)]
 
 
 def _open_token_shard(file: Path) -> Shard:

@@ -103,7 +103,10 @@ def load_checkpoint_tokenizer(checkpoint: str | None) -> Tokenizer | None:
 
 def hash_encoding(tokenizer: Tokenizer) -> str:
     """Distinguishes tokenizers that share a vocabulary, but encode text differently."""
-    tokens = tokenizer.encode_fragments([Fragment(PROBE_TEXT, True, False)]).tokens
+    try:
+        tokens = tokenizer.encode_fragments([Fragment(PROBE_TEXT, True, False)]).tokens
+    except Exception:  # The library raises the base class if a character has no token.
+        return ""
     return hashlib.sha256(tokens.astype("<i4").tobytes()).hexdigest()
 
 

@@ -41,6 +41,7 @@ from stagewise.deployment.run_directory import (
 from stagewise.deployment.survivors import SurvivingExclusions
 from stagewise.files import (
     create_directory,
+    has_contents,
     replace_file,
     stage_directory,
     sync_directory,
@@ -352,4 +353,4 @@ def _write_ledger(directory: Path, entries: Iterable[Entry]) -> None:
 
 
 def _is_empty(directory: Path) -> bool:
-    return not directory.exists() or not any(directory.iterdir())
+    return not directory.exists() or not has_contents(directory)

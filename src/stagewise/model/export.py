@@ -15,7 +15,7 @@ import torch
 from torch import Tensor
 
 from stagewise.config import ModelConfig
-from stagewise.files import replace_file, stage_directory
+from stagewise.files import has_contents, replace_file, stage_directory
 from stagewise.model.errors import CheckpointError
 from stagewise.model.huggingface import (
     CONFIG_KEYS,
@@ -57,7 +57,7 @@ def export_model(
 
 def check_output_directory(path: Path) -> None:
     """Raises `CheckpointError` if an export to `path` would overwrite anything."""
-    if path.exists() and not (path.is_dir() and not any(path.iterdir())):
+    if path.exists() and (not path.is_dir() or has_contents(path)):
         raise CheckpointError(f"{path} exists and is not an empty directory. Choose another path.")
 
 
