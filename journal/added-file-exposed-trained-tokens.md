@@ -9,6 +9,7 @@ Found by two independent model testers of the operator's tools.
 **Fix.** The ledger stores the 64 lowest hashes of the beginnings of each source's files, or of its documents. A shared hash forbids the rise.
 The selection is weighted by length: without that, a tester displaced the hashes of five books with 5,000 short rows.
 Refusing every rise was rejected, because it is right for entirely new data.
+A revision is also refused if it replaces text by its token file, or changes `data.reader_version`, since the same tokens would be split differently.
 
 **Limits.** Data that one revision removes and a later one restores is not recognized. Nor is a token file that was rewritten with another beginning.
 

@@ -54,9 +54,10 @@ def test_fingerprint_covers_tokenized_text_between_the_blocks(tmp_path, monkeypa
         text_file.write_text("x" * 50_000 + character + "x" * 50_000)
         metadata = prepare_token_file([text_file], ReadOptions(), ByteTokenizer(), token_file)
         assert metadata.content_hash == blake3(token_file.read_bytes()).hexdigest()
-        assert compute_fingerprint(text_file) == compute_fingerprint(token_file)
-        fingerprints.add(compute_fingerprint(token_file))
-    assert len(fingerprints) == 2
+        text, tokens = (Sampler(create_config(file)).version for file in (text_file, token_file))
+        assert text.sources == tokens.sources
+        fingerprints |= {text.fingerprint, tokens.fingerprint}
+    assert len(fingerprints) == 4
 
 
 @pytest.mark.parametrize("new_tokens", [TOKENS[::-1], TOKENS[:100]], ids=["same_size", "truncated"])

@@ -400,3 +400,12 @@ def test_tokenizer_without_an_unknown_token_prepares_the_text_that_it_covers(tmp
     (tmp_path / "a.txt").write_text("abba")
     file = prepare_tokens(tmp_path / "a.txt", "--tokenizer", tmp_path, "--end-token", "</s>")
     assert np.fromfile(file, "<u2").tolist() == [1, 2, 2, 1, 0]
+
+
+def test_revision_cannot_split_the_same_tokens_differently(tmp_path):
+    write_documents(tmp_path, [0], 2000)
+    config = create_config(text := tmp_path / "000.txt")
+    stored_config = replace(config, data=replace(config.data, reader_version=1))
+    for old, new in [(config, create_config(prepare_tokens(text))), (stored_config, config)]:
+        with pytest.raises(DataError, match="another held-out part"):
+            check_data_version(Sampler(old).version, replace(Sampler(new).version, revision=1))

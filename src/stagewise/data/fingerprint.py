@@ -34,6 +34,7 @@ def compute_data_version(config: RunConfig, sources: list[Source]) -> DataVersio
     shards = [shard for source in sources for shard in source.shards]
     description += [index for index, shard in enumerate(shards) if shard.is_text]
     metadata = [shard.metadata for shard in shards if shard.metadata]
+    source_ids = list(_identify_sources(shard_descriptions))
     return DataVersion(
         config.data.revision,
         blake3(msgspec.msgpack.encode(description)).hexdigest(),
@@ -41,13 +42,14 @@ def compute_data_version(config: RunConfig, sources: list[Source]) -> DataVersio
         blake3(
             "".join(shard.file.content_hash for shard in shards if shard.file).encode()
         ).hexdigest(),
-        tuple(zip(_identify_sources(shard_descriptions), weights, strict=True)),
+        tuple(zip(source_ids, weights, strict=True)),
         metadata[0].tokenizer_fingerprint if metadata else "",
         tuple(dict.fromkeys(item.end_token_id for item in metadata)),
         float(config.data.validation_fraction),
         len(metadata) < len(shards)
         and config.model.vocabulary_size > ByteTokenizer.vocabulary_size,
         tuple(key for source in sources for key in sample_prefix_hashes(source.shards)),
+        tuple(key for key, item in zip(source_ids, sources, strict=True) if item.shards[0].is_text),
     )
 
 

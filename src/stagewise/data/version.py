@@ -18,6 +18,14 @@ def check_data_version(recorded: DataVersion | None, local: DataVersion | None) 
                 f"data.validation_fraction cannot rise above {recorded.validation_fraction} while "
                 "some data stays, because the run may have trained on the additional part."
             )
+        kept_ids = dict(local.sources).keys() & dict(recorded.sources).keys()
+        if local.validation_fraction and kept_ids & (
+            {*local.text_sources} ^ {*recorded.text_sources}
+        ):
+            raise DataError(
+                "a source has the same tokens as before, but another held-out part, on which the "
+                "run may have trained. Keep its earlier files and data.reader_version."
+            )
         becomes_bytes = recorded.has_foreign_tokens and local.tokenizer_fingerprint == "bytes"
         if (
             becomes_bytes

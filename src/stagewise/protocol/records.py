@@ -146,6 +146,8 @@ class DataVersion(msgspec.Struct, frozen=True):
     """Whether a file has an unknown tokenizer, in a vocabulary that is larger than bytes need."""
     prefix_hashes: tuple[int, ...] = ()
     """Of some files or documents of each source. They show whether a revision keeps data."""
+    text_sources: tuple[str, ...] = ()
+    """The fingerprints of the sources that are split by their documents."""
 
     def is_same_data(self, recorded: "DataVersion") -> bool:
         return recorded in (self, DataVersion(self.revision, self.fingerprint, self.token_count))
