@@ -207,6 +207,15 @@ def test_one_forged_block_of_a_large_upload_is_rejected(codec_name, factor):
         assert measure_upload_error(codec, codec.encode(forged, seed), seed, gradient) > TOLERANCE
 
 
+@pytest.mark.parametrize(("error", "is_rejected"), [(1.5e-3, False), (1.7e-3, True)])
+def test_tolerance_of_a_single_block(error, is_rejected):
+    codec = create_codecs().get_gradient_codec("float32")
+    gradient = torch.ones(codec.block_count * codec.block_size)
+    payload = codec.encode(gradient, 0)
+    gradient[: codec.block_size] += error
+    assert (measure_upload_error(codec, payload, 0, gradient) > TOLERANCE) == is_rejected
+
+
 @CODEC_CASES
 def test_block_of_zeros_cannot_be_replaced(codec_name):
     codec = create_codecs().get_gradient_codec(codec_name)

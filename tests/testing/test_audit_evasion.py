@@ -75,9 +75,9 @@ def test_one_wrong_value_of_a_hand_off_is_never_committed(target):
 
 
 class NegatedBlock:
-    """Forges one block of median size, and declares the forged values."""
+    """Forges one block of median size, and declares the true values."""
 
-    reviewer = "honest"
+    reviewer, declares_true_values = "honest", True
 
     def corrupt_weight_gradient(self, gradients, context):
         blocks = max(gradients.values(), key=torch.numel).view(-1, 64)

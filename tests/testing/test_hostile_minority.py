@@ -137,9 +137,10 @@ def test_upload_that_no_review_repeats_does_not_skip_its_checksum(monkeypatch):
         return await inspect_upload(tasks, *arguments)
 
     monkeypatch.setattr(StageTasks, "inspect_upload", inspect_after_an_honest_upload)
-    with create_harness(*TWO_STAGES, "local.workers_per_stage=3") as harness:
-        harness.add_attacks(["noise,target=weight_gradient,stage=0,count=3,start_step=2"])
-        harness.run_steps(3, max_refusal_count=2)
+    overrides = ("local.workers_per_stage=3", "compression.weight_gradient=float32")
+    with create_harness(*TWO_STAGES, *overrides) as harness:
+        harness.add_attacks(["noise,target=weight_gradient,stage=1,count=3,start_step=2"])
+        harness.run_steps(3, max_refusal_count=4)
         assert harness.totals.step_count == 2
 
 

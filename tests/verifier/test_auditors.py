@@ -8,12 +8,14 @@ import numpy as np
 import pytest
 
 from stagewise.detection.audits.claims import Claim
-from stagewise.detection.audits.disputes import DisputeOutcome, Review
+from stagewise.detection.audits.disputes import DisputeOutcome, Review, evaluate_dispute
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import Audit, Measurements, Operands
-from stagewise.verifier.attempt.audit_cases import AuditCase
+from stagewise.verifier.attempt.audit_cases import MAX_GROUP_SIZE, AuditCase, add_upload
 from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.attempt.blame import Blame
+from stagewise.verifier.attempt.challenge import split_into_groups
+from tests.detection.test_declaration import create_codecs
 from tests.verifier.test_pool import OpenPool
 
 ATTEMPT = AttemptId(1, 0, 0)
@@ -26,7 +28,13 @@ def create_auditors(pool):
 
     host = mock.Mock(random=random.Random(0), run_blocking=run_blocking)
     return Auditors(
-        mock.Mock(pool=pool, host=host, replica_hash="replica", blame=Blame(pool, ATTEMPT))
+        mock.Mock(
+            pool=pool,
+            host=host,
+            codecs=create_codecs(),
+            replica_hash="replica",
+            blame=Blame(pool, ATTEMPT),
+        )
     )
 
 
@@ -124,3 +132,37 @@ def test_hostile_reviewers_do_not_outvote_a_violation_if_the_others_decline(
     )
     assert asyncio.run(auditors.find_unconfirmed(case, 1)) == [claim]
     assert pool.detector.get_record(0).evidence is None
+
+
+@pytest.mark.parametrize(
+    ("share_size", "candidate_count", "auditor_count"), [(12, 29, 4), (40, 10, 10)]
+)
+def test_large_share_is_audited_by_the_workers_that_have_memory_for_it(
+    share_size, candidate_count, auditor_count
+):
+    auditors = create_auditors(pool := OpenPool(worker_count=30))
+    for worker_id in range(11, 30):
+        pool.links[worker_id].max_share_size = 4
+    request = Audit(ATTEMPT, "replica", Operands([b""] * share_size, [], None), 0, None, b"")
+    case = AuditCase(request, [mock.Mock(worker_id=0, indices=[0])])
+    assert len(auditors._draw_auditors(case, 29)) == candidate_count
+    assert auditors.count_routine_auditors(share_size) == auditor_count
+
+
+@pytest.mark.parametrize(
+    ("measured", "perturbed", "is_outvoted"),
+    [([1e-3, 1e-3], [1.01e-3, 1e-2], True), ([0.9, 0.4], [-5.0, 0.41], False)],
+    ids=["one uncertain block", "only rounding errors"],
+)
+def test_only_an_uncertain_gradient_excuses_errors_in_all_blocks(measured, perturbed, is_outvoted):
+    claim = Claim(0, "weight gradient", np.arange(1), np.zeros(1), np.zeros(1), np.ones(1), False)
+    add_upload(case := AuditCase(REQUEST, [claim]), memoryview(b""))
+    reviews = dict.fromkeys([1, 2, 3], Review(np.array(measured), np.array([perturbed])))
+    assert any(evaluate_dispute(item, reviews, 3).outvoted for item in case.claims) == is_outvoted
+
+
+@pytest.mark.parametrize("share_size", [1, 2, 21, 100])
+def test_small_groups_partition_a_share(share_size):
+    groups = split_into_groups(list(range(share_size)))
+    assert max(map(len, groups)) <= MAX_GROUP_SIZE
+    assert sorted(index for group in groups for index in group) == list(range(share_size))

@@ -321,7 +321,8 @@ class Attempt:
                     backup = self._placements[stage_index].backup
                     cause = f"the step is not stored with a copy on {backup} after {seconds:.0f} s"
                     return Stall(stage_index, cause)
-        return self.refusal
+        # Until the audits explain the removals, the previous refusal says more.
+        return None if self._has_too_few else self.refusal
 
     def describe_wait(self) -> Stall:
         return self._caller.describe_wait(asyncio.get_running_loop().time() - self.start_time)

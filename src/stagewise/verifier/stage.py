@@ -96,6 +96,7 @@ class Stage:
             self._config.verification,
         )
         attempt = self._attempts[plan.attempt] = OpenAttempt(plan, tasks, inbox, send)
+        attempt.auditors.refusal_count = self._refusal_count
         self._start_shadow_shares(attempt)
         return await attempt.run_flow()
 

@@ -54,7 +54,7 @@ class AuditCase:
 
     @property
     def measurement_count(self) -> int:
-        return sum(len(claim.indices) for claim in self.claims)
+        return max((int(claim.indices[-1]) + 1 for claim in self.claims), default=0)
 
     @property
     def claimant_ids(self) -> set[int]:
@@ -99,26 +99,29 @@ def add_payload_claim(case: AuditCase, sample: GradientSample, claim: Claim) -> 
 
 
 def add_upload(case: AuditCase, payload: memoryview) -> None:
-    """Extend the last claim, on a whole share's weight gradient: `payload` has no error."""
-    claim = case.claims[-1]
+    """Add the claim that `payload` has no error. The last claim is on its weight gradient.
+
+    The error alone hides its own rounding errors once they are large, so the new claim includes
+    the last one. That one stays, or the least certain block would set the tolerance of all.
+    """
+    last = case.claims[-1]
     case.request = msgspec.structs.replace(case.request, upload=payload)
-    case.claims[-1] = replace(
-        claim,
-        indices=np.append(claim.indices, case.measurement_count),
-        centers=np.append(claim.centers, 0),
-        radii=np.append(claim.radii, 0),
-        units=np.append(claim.units, 1),
+    claim = replace(
+        last,
+        indices=np.append(last.indices, case.measurement_count),
+        centers=np.append(last.centers, 0),
+        radii=np.append(last.radii, 0),
+        units=np.append(last.units, 1),
     )
+    case.claims.append(claim)
 
 
 def copy_without_upload(case: AuditCase) -> AuditCase:
     """Undo any `add_upload`. `case` stays unchanged, because reviews of it can still arrive."""
     if case.request.upload is None:
         return case
-    *claims, last = case.claims
-    columns = {name: getattr(last, name)[:-1] for name in ("indices", "centers", "radii", "units")}
     request = msgspec.structs.replace(case.request, upload=None)
-    return replace(case, request=request, claims=[*claims, replace(last, **columns)])
+    return replace(case, request=request, claims=case.claims[:-1])
 
 
 def _create_hand_off_claims(

@@ -155,7 +155,7 @@ class ShareAudit:
             await inspection
         finally:
             inspection.cancel()
-        self._routine_count = self._auditors.count_routine_auditors()
+        self._routine_count = self._auditors.count_routine_auditors(len(groups[0]))
         for group, claim in claims:
             self._groups.append(_Group(group, claim._replace(is_violation=self.is_violation)))
         return bool(claims)
@@ -223,7 +223,9 @@ class ShareAudit:
             )
             added = add_payload_claim(case, sample, replace(claim, is_violation=self.is_violation))
             self._attach_upload(case)
-            auditor_count = 1 if self._is_shadow else self._auditors.count_routine_auditors()
+            auditor_count = (
+                1 if self._is_shadow else self._auditors.count_routine_auditors(len(self.share))
+            )
             unconfirmed = await self._auditors.find_unconfirmed(case, auditor_count)
             if unconfirmed or not case.reviews:
                 return False
@@ -314,6 +316,7 @@ async def audit_unused_results(
 
     async def audit_group(group: list[WorkItem]) -> list[Claim]:
         case = await open_case(tasks, group, None)
-        return await auditors.find_unconfirmed(case, 1 + group[0].is_flagged)
+        extra_count = 1 + (auditors.refusal_count > 0) if group[0].is_flagged else 0
+        return await auditors.find_unconfirmed(case, 1 + extra_count)
 
     return not any(await asyncio.gather(*map(audit_group, groups.values())))
