@@ -10,7 +10,8 @@ launcher's own lock was rejected, because a probe at the wrong moment would make
 lock for 3 s instead.
 
 An independent model tester of the tools then showed that a plain copy still wrote to the original's etcd keys, from which the original adopted the
-copy's rollback. A launch stores the directory's first path, and at any other path the run has a copy ID. A moved run therefore refills etcd under
+copy's rollback. A launch stores the directory's path, and draws a copy ID if that has changed. The first fix derived the ID from the path, so a run that was
+moved to a deleted copy's path adopted that copy's rollback. A moved run therefore refills etcd under
 new keys, and starts a new run in Weights & Biases. A copy at the same path of another machine, or one made before the first launch of 0.5.0, is not recognized.
 Deriving every local run's keys from its path was rejected, because the keys are documented.
 

@@ -7,7 +7,7 @@ Independent model testers of the tools and of earlier fixes showed the first six
 | Repeating the first `init` after an upgrade undid a `configure`. | Release 0.4.0 did not store the arguments. | The ledger's first settings stand for them. If no verifier answers, arguments that change a setting are refused. |
 | After a restore and a `configure`, a standby exited. | The revision was one of the lost history, which its run file had with other values. | `configure` skips a revision of the run file that the ledger lacks. |
 | `init` accepted and ignored another checkpoint after a slow `start`. | A pending start counted as none. | It counts as a start. |
-| Long after a restore, a new copy of a coordinator's bundle applied a discarded `configure`. | Its revision was higher than the backup's. | `resume` records the settings in force with a still higher revision, rewrites the bundles, and lists the differences. |
+| Long after a restore, a new copy of a coordinator's bundle applied a discarded `configure`. | Its revision was higher than the backup's. | `resume` records the settings in force again, rewrites the bundles, and lists the differences. It and `configure` raise the revision to the Unix time of the restore. One above `my-run`'s was too low for a standby with a later file. |
 | An edit of `model.checkpoint` in a local run's file was accepted and ignored. | The file was compared with itself. | It is compared with the last launch. |
 | The repair of a standby that a restore had missed left the lost history in its event log. | The advice omitted `logs/`. | It names that directory. |
 | A restored coordinator ignored its run file's later settings. | The file's history began after the backup's revision. | Such a file descends from the backup. |

@@ -139,3 +139,15 @@ def test_record_that_waits_for_etcd_is_not_read_as_confirmed(tmp_path, etcd_clus
             call_leader(run_directory, SetPaused(True), Done, timeout_seconds=2)
         with open_ledger(run_directory) as ledger:
             assert not ledger.get_current_state().is_paused
+
+
+def test_two_copies_of_a_local_run_at_one_path_have_different_ids(tmp_path):
+    original, copy_ids = RunDirectory(tmp_path / "original"), set()
+    original.store_launch_path()
+    for _ in range(2):
+        copy = RunDirectory(shutil.copytree(original.path, tmp_path / "copy"))
+        for _ in range(2):
+            copy.store_launch_path()
+            copy_ids.add(copy.read_copy_id())
+        shutil.rmtree(copy.path)
+    assert len(copy_ids - {original.read_copy_id()}) == 2

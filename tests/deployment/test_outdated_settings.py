@@ -224,6 +224,7 @@ def test_new_bundle_applies_no_setting_that_a_restore_has_discarded(machines):
     expected = machines.get_status()["settings"][RATE_KEY]
     invoke_command("backup", machines.operator, "-o", machines.root / "backup")
     invoke_command("configure", machines.operator, f"--set={RATE_KEY}=0.05")
+    invoke_command("init", machines.operator, "--set=storage.checkpoint_count=5")
     machines.kill_nodes()
     for name in machines.names:
         shutil.rmtree(machines.root / name / "nodes")
@@ -233,4 +234,21 @@ def test_new_bundle_applies_no_setting_that_a_restore_has_discarded(machines):
     assert RATE_KEY in invoke_command("resume", machines.operator)
     config = RunDirectory(machines.operator).get_bundle("coordinator-0").read_config()
     assert config.optimizer.learning_rate == expected
-    assert machines.get_status()["settings"][REVISION_KEY] == config.training.settings_revision == 2
+    assert (
+        machines.get_status()["settings"][REVISION_KEY] == config.training.settings_revision > 10**6
+    )
+
+
+def test_outdated_file_changes_other_keys_if_the_mixture_is_valid(tmp_path):
+    directory = write_local_run(tmp_path, [[], ["optimizer.warmup_steps=500"]], 1)
+    base, path = read_existing_config(directory), tmp_path / "own.toml"
+
+    def resolve_file(decay_steps):
+        text = f"optimizer.warmup_steps = 20\noptimizer.decay_steps = {decay_steps}"
+        path.write_text(f"{REVISION_KEY} = 0\n{text}")
+        return resolve_arguments(directory, base, load_config(path, base=base), path, []).config
+
+    optimizer = resolve_file(777).optimizer
+    assert (optimizer.warmup_steps, optimizer.decay_steps) == (500, 777)
+    with pytest.raises(DeploymentError, match="warmup_steps"):
+        resolve_file(100)

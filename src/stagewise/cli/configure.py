@@ -15,7 +15,11 @@ from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.provisioning import update_run_files
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.deployment.run_file import load_config
-from stagewise.deployment.run_update import check_file_is_current, replace_history
+from stagewise.deployment.run_update import (
+    check_file_is_current,
+    replace_history,
+    request_min_revision,
+)
 from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.model.errors import CheckpointError
 from stagewise.protocol.settings import (
@@ -56,12 +60,14 @@ def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
     changes = describe_changes(recorded, get_shared_settings(config))
     check_file_is_current(run_directory, recorded, config)
     config = replace_history(_assign_next_revision(config, recorded), ())
+    revision = max(config.training.settings_revision, request_min_revision(run_directory))
+    config = replace(config, training=replace(config.training, settings_revision=revision))
     request = ChangeSettings(get_shared_settings(config), recorded.get(REVISION_KEY))
     if request.values == recorded:
         click.echo("The run already has these settings.")
     else:
         reply = request_change(run_directory, request, Applied)
-        revision, step = config.training.settings_revision, reply.committed_step_count
+        step = reply.committed_step_count
         click.echo("\n".join([*changes, f"Revision {revision} applies from step {step}."]))
     update_run_files(run_directory, config)
     addition = AddVerifiers(config.cluster.verifiers)

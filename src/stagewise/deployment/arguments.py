@@ -12,6 +12,7 @@ from typing import Any, Literal, NamedTuple
 import msgspec
 
 from stagewise.config import RunConfig
+from stagewise.deployment.constraints import check_relations
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.launch_settings import list_recorded_settings
 from stagewise.deployment.quorum_read import open_ledger
@@ -79,9 +80,13 @@ def resolve_arguments(
         return ResolvedArguments(config, [], None)
     kept = {key: value for key, value in current.items() if history.values.get(key, value) != value}
     if REVISION_KEY in list_explicit_keys(run_file, overrides):
-        kept = {key: value for key, value in kept.items() if key in override_keys}
         if requested[REVISION_KEY] < current[REVISION_KEY]:
-            kept = current | {HISTORY_KEY: base.training.settings_history}
+            kept |= {
+                REVISION_KEY: current[REVISION_KEY],
+                HISTORY_KEY: base.training.settings_history,
+            }
+        else:
+            kept = {key: value for key, value in kept.items() if key in override_keys}
     new_keys = {key for key, value in pairs if (key, value) not in history.overrides}
     kept = {key: value for key, value in kept.items() if key not in new_keys}
     values = requested | kept
@@ -91,7 +96,8 @@ def resolve_arguments(
     ]
     changed = {key: values[key] for key in current if values[key] != current[key]}
     history = _extend_history(history, changed, pairs)
-    return ResolvedArguments(apply_stored_settings(config, values), messages, history)
+    check_relations(config := apply_stored_settings(config, values))
+    return ResolvedArguments(config, messages, history)
 
 
 def _extend_history(

@@ -4,6 +4,7 @@ from stagewise.config import RunConfig
 from stagewise.deployment.rendering import render_run_file, update_run_file
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, OPERATOR_NAME, RunDirectory
 from stagewise.files import replace_file
+from stagewise.protocol.settings import SettingValues, apply_stored_settings
 from stagewise.transport.identity import Credentials
 from stagewise.transport.peers import get_coordinator_addresses, get_node_addresses
 
@@ -36,6 +37,13 @@ def update_run_files(run_directory: RunDirectory, config: RunConfig) -> None:
         provision_bundles(run_directory, config)
     else:
         _write_run_file(run_directory, config)
+
+
+def write_shared_settings(run_directory: RunDirectory, values: SettingValues) -> None:
+    """Set `values` in the run file and in each bundle's, and leave their other keys."""
+    for path in (run_directory.run_file, *run_directory.bundles_directory.glob("*/run.toml")):
+        directory = RunDirectory(path.parent)
+        _write_run_file(directory, apply_stored_settings(directory.read_config(), values))
 
 
 def _provision_operator(run_directory: RunDirectory, config: RunConfig) -> Credentials:

@@ -7,8 +7,8 @@
     new-run             present until the run's ledger is created; never in a bundle
     invitations/        the IDs of the invitations that each `invite` created
     exclusions/         the invitations that each `evict` and `revoke` banned, for a restored run
-    copy-id             present if `restore` created the directory
-    first-path          `local` only: the directory's path at its first launch
+    copy-id             present if `restore` created the directory, or `local` found it moved
+    launch-path         `local` only: the directory's path at its last launch
     logs/NAME/          a coordinator's event log and other monitoring output
     logs/NAME.log       `local` only, as are `nodes.json`, `summary.json` and `launcher/`
 
@@ -16,6 +16,7 @@ Credentials are outside `nodes/`, so a node whose data directory is lost can res
 """
 
 import os
+import secrets
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -139,19 +140,21 @@ class RunDirectory:
     def read_copy_id(self) -> str:
         """Return the `Restore.copy_id` of this directory, which is empty for an original."""
         copy_id = self.copy_id_file.read_text().strip() if self.copy_id_file.exists() else ""
-        path, file = os.fsencode(self.path.resolve()), self._first_path_file
+        path, file = os.fsencode(self.path.resolve()), self._launch_path_file
         if file.exists() and file.read_bytes() != path:
             return blake3(copy_id.encode() + path).hexdigest(8)
         return copy_id
 
-    def store_first_path(self) -> None:
-        """Make this local run a copy, for `read_copy_id`, at any other path."""
-        if not self._first_path_file.exists():
-            replace_file(self._first_path_file, os.fsencode(self.path.resolve()))
+    def store_launch_path(self) -> None:
+        """Give a copied or moved local run an ID that no earlier directory at its path had."""
+        path, file = os.fsencode(self.path.resolve()), self._launch_path_file
+        if file.exists() and file.read_bytes() != path:
+            replace_file(self.copy_id_file, secrets.token_hex(8).encode())
+        replace_file(file, path)
 
     @property
-    def _first_path_file(self) -> Path:
-        return self.path / "first-path"
+    def _launch_path_file(self) -> Path:
+        return self.path / "launch-path"
 
     def read_external_id(self) -> str:
         """Return the run's name in etcd and Weights & Biases, which a copy must not share."""

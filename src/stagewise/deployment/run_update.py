@@ -16,15 +16,16 @@ from stagewise.deployment.control import (
     call_leader,
     detect_start,
     request_change,
+    request_leader_state,
 )
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.provisioning import update_run_files
+from stagewise.deployment.provisioning import write_shared_settings
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.protocol.settings import (
+    HISTORY_KEY,
     REVISION_KEY,
     SettingValues,
-    apply_stored_settings,
     describe_changes,
     get_shared_settings,
 )
@@ -90,22 +91,28 @@ def check_file_is_current(
         )
 
 
-def discard_lost_settings(run_directory: RunDirectory) -> list[str]:
-    """Outdate the run files that a `configure` of a lost history wrote. Return its changes.
+def request_min_revision(run_directory: RunDirectory) -> int:
+    """Return the Unix time of the last restore, or 0. No lost history has so high a revision.
 
-    They would otherwise apply whenever a coordinator next leads with such a file.
+    A run file of that history would otherwise apply whenever its coordinator leads.
     """
-    bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
-    if not bundle.run_file.exists() or (config := bundle.read_config()).training.settings_history:
+    if run_directory.launcher_directory.exists():  # A local run has only one run file.
+        return 0
+    return request_leader_state(run_directory).history_id // 1000
+
+
+def discard_lost_settings(run_directory: RunDirectory) -> list[str]:
+    """Outdate all run files from before a restore. Return the changes that this one had."""
+    if not (revision := request_min_revision(run_directory)):
         return []
     recorded = call_leader(run_directory, GetStatus(), RunStatus).settings
-    revision = config.training.settings_revision
     if revision <= recorded.get(REVISION_KEY, revision):
         return []
-    values = recorded | {REVISION_KEY: revision + 1}
+    changes = describe_changes(recorded, get_shared_settings(run_directory.read_config()))
+    values = recorded | {REVISION_KEY: revision}
     request_change(run_directory, ChangeSettings(values, recorded[REVISION_KEY]), Applied)
-    update_run_files(run_directory, apply_stored_settings(config, values))
-    return describe_changes(recorded, get_shared_settings(config))
+    write_shared_settings(run_directory, values | {HISTORY_KEY: []})
+    return changes
 
 
 def _request_settings(run_directory: RunDirectory, config: RunConfig) -> SettingValues:

@@ -234,7 +234,7 @@ class LocalCluster:
         plan = extend_attack_plan(read_attack_plan(run_directory), self._attacks, config)
         write_launch_settings(run_directory, replace(launch, checkpoint=config.model.checkpoint))
         credentials = provision_run(run_directory, self.config)
-        run_directory.store_first_path()
+        run_directory.store_launch_path()
         store_checkpoint_metadata(run_directory, metadata_location)
         write_attack_plan(run_directory, plan)
         run_directory.nodes_file.unlink(missing_ok=True)
