@@ -4,9 +4,11 @@ Found by reading, during the work on the [limits for workers](worker-exhausts-it
 
 **Cause.** Only the number of unauthenticated connections was limited, so anyone could keep a node's event loop busy with handshakes.
 
-**Fix.** A token bucket delays the start of each handshake. Waiting addresses are served in turn. A limit for each address alone was rejected,
-because it grows with the number of attackers, and a local run has all its workers on one address.
+**Fix.** Each source address has a token bucket, and a connection beyond it is closed before its handshake.
 
-**Limits.** Clients can delay their first message, and so complete up to 4,096 admitted handshakes together. Many addresses can delay new connections.
+**The first fix was worse than the bug.** It had one bucket for the node, and served waiting addresses in turn. An independent model tester
+kept a restarted coordinator out with 400 empty connections a second from 3,000 addresses. A trusted node cannot be recognized before its handshake.
 
-**Test.** `test_handshakes_beyond_the_rate_wait_without_blocking_another_source`.
+**Limit.** Many addresses together can still occupy the event loop, which only a firewall prevents.
+
+**Test.** `test_handshakes_beyond_the_rate_are_refused_only_for_their_source`.

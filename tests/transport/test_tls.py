@@ -18,7 +18,6 @@ from stagewise.transport.link import LinkProfile
 from stagewise.transport.peers import Peers, parse_address
 from stagewise.transport.system import create_host, run_event_loop
 from stagewise.transport.tls import _SO_MAX_PACING_RATE, TlsNetwork, create_tls_context
-from stagewise.transport.token_bucket import TokenBucket
 
 OPERATOR = Credentials("operator", bytes(32))
 OTHER_RUN = Credentials("operator", bytes(range(32)))
@@ -163,33 +162,22 @@ def test_idle_anonymous_connections_do_not_lock_out_new_ones(run_with_server):
     run_with_server(run_test)
 
 
-def test_handshakes_beyond_the_rate_wait_without_blocking_another_source(run_with_server):
+def test_handshakes_beyond_the_rate_are_refused_only_for_their_source(run_with_server, monkeypatch):
+    monkeypatch.setattr("stagewise.transport.tls.MAX_HANDSHAKE_BURST_COUNT", 5, raising=False)
+    monkeypatch.setattr("stagewise.transport.tls.MAX_HANDSHAKES_PER_SECOND", 1e-9, raising=False)
+
     async def run_test(server):
-        def start_client(source):
-            return asyncio.create_task(
-                asyncio.open_connection(
-                    *address, ssl=context, server_hostname="verifier-0", local_addr=(source, 0)
-                )
-            )
-
-        async def wait_for_sockets(count):
-            while len(server.listener._channels) < count:
-                await asyncio.sleep(0.01)
-
-        address = parse_address(server.listener.address)
-        context = create_tls_context(OPERATOR.authority_certificate, is_server=False)
-        server.listener._handshakes._bucket = TokenBucket(5, 1e-9)
-        clients = [start_client("127.0.0.1") for _ in range(30)]
-        await wait_for_sockets(30)
-        clients.append(start_client("127.0.0.2"))
-        await wait_for_sockets(31)
-        server.listener._handshakes._bucket = TokenBucket(2, 1e-9)
-        await clients[-1]
-        await asyncio.sleep(0.2)
-        assert len(server.connections) <= 7
-        for client in clients:
-            if not client.cancel():
-                client.result()[1].transport.abort()
+        for _ in range(5):
+            await server.connect()
+        with pytest.raises(ConnectionError):
+            await server.connect()
+        _, writer = await asyncio.open_connection(
+            *parse_address(server.listener.address),
+            ssl=create_tls_context(OPERATOR, is_server=False),
+            server_hostname="verifier-0",
+            local_addr=("127.0.0.2", 0),
+        )
+        writer.transport.abort()
 
     run_with_server(run_test)
 

@@ -24,13 +24,15 @@ from aiohappyeyeballs import start_connection
 
 from stagewise.file_limit import raise_open_file_limit
 from stagewise.transport.connection import Connection
-from stagewise.transport.handshake_queue import HandshakeQueue
 from stagewise.transport.identity import Credentials
 from stagewise.transport.link import ClosedTransport, Link, ShapedStream
 from stagewise.transport.peers import parse_address
+from stagewise.transport.token_bucket import TokenBucket
 
 CONNECT_TIMEOUT_SECONDS = 20.0
 MAX_ANONYMOUS_CONNECTIONS = 4096
+# For each source address. A shared limit would let anyone lock out the trusted nodes.
+MAX_HANDSHAKE_BURST_COUNT, MAX_HANDSHAKES_PER_SECOND = 1000, 250
 
 _PROTOCOL_NAME = "stagewise/1"
 _X509_V_FLAG_NO_CHECK_TIME = 0x200000
@@ -243,7 +245,9 @@ class TlsListener:
         self._loop = asyncio.get_running_loop()
         self._channels: dict[_Channel, asyncio.Task[object]] = {}
         self._anonymous_sources: dict[_Channel, str] = {}
-        self._handshakes = HandshakeQueue()
+        self._get_handshake_bucket = functools.lru_cache(MAX_ANONYMOUS_CONNECTIONS)(
+            lambda source: TokenBucket(MAX_HANDSHAKE_BURST_COUNT, MAX_HANDSHAKES_PER_SECOND)
+        )
         self._task = asyncio.create_task(self._accept_sockets())
         self._task.add_done_callback(lambda _: self._socket.close())
 
@@ -260,6 +264,10 @@ class TlsListener:
                 logger.warning("Cannot accept a connection on %s: %s", self.address, error)
                 await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
                 continue
+            if not self._get_handshake_bucket(source).take_tokens():
+                accepted.close()
+                await asyncio.sleep(0)
+                continue
             if len(self._anonymous_sources) >= self.max_anonymous_count:
                 self._enforce_anonymous_limit()
             self._start_handshake(accepted, source)
@@ -267,23 +275,15 @@ class TlsListener:
 
     def _start_handshake(self, accepted: socket.socket, source: str) -> None:
         channel = _Channel(self._link, self._accept, self._release_channel)
-        handshake = self._run_handshake(channel, accepted, source)
-        self._anonymous_sources[channel] = source
-        self._channels[channel] = task = asyncio.create_task(handshake)
-        task.add_done_callback(functools.partial(self._finish_handshake, channel))
-
-    async def _run_handshake(self, channel: _Channel, accepted: socket.socket, source: str) -> None:
-        try:
-            await self._handshakes.wait_for_turn(source)
-        except asyncio.CancelledError:
-            accepted.close()
-            raise
-        await self._loop.connect_accepted_socket(
+        handshake = self._loop.connect_accepted_socket(
             lambda: channel,
             accepted,
             ssl=self._context,
             ssl_handshake_timeout=CONNECT_TIMEOUT_SECONDS,
         )
+        self._anonymous_sources[channel] = source
+        self._channels[channel] = task = asyncio.create_task(handshake)
+        task.add_done_callback(functools.partial(self._finish_handshake, channel))
 
     def _finish_handshake(self, channel: _Channel, task: asyncio.Task[object]) -> None:
         if task.cancelled() or task.exception() is not None:
