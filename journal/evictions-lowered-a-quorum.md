@@ -11,6 +11,9 @@ Suspected by an independent model tester of scheduling, from reading.
 **Rejected.** An evicted member could stay in the count for good. A stage that has evicted its attackers would then need as many
 live workers as before. And if the operator's evictions restored moved workers, the eviction of all absent workers could not end a stall.
 
+An independent model tester then found that evicting all absent workers did not end a stall if some had moved. Such evictions count
+again once all the stage's remaining workers are no quorum.
+
 **Cost.** After turnover, the operator must also evict the replaced workers to lower a quorum. The detector state grows by a few bytes for each.
 
 **Tests.** `tests/verifier/test_members.py`, and `test_eviction_of_a_newcomer_gives_colluders_no_quorum`.

@@ -70,3 +70,10 @@ def test_quorum_does_not_fall_below_min_live_workers(min_live_workers, expected_
     stage = Stage()
     stage.commit_step(range(12), min_live_workers)
     assert stage.count_members() == expected_count
+
+
+def test_eviction_of_moved_workers_counts_if_all_remaining_ones_are_no_quorum():
+    stage = Stage()
+    stage.move_workers(range(15))
+    stage.evict_workers([*range(25), *range(30, 60)], "operator")
+    assert stage.count_members() == 5

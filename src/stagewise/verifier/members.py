@@ -5,6 +5,7 @@ from collections.abc import Set
 from stagewise.config import VerificationConfig
 from stagewise.detection.membership import (
     compute_min_member_count,
+    compute_quorum,
     count_members,
     restore_members,
     update_members,
@@ -21,11 +22,17 @@ class StageMembers:
         self._state = state
         self._initial_ids = ledger.list_initial_members(stage_index)
         self._commit_count = ledger.committed_step_count + ledger.discarded_step_count
-        # An eviction at another stage removes no colluder from this one.
+        # An eviction at another stage removes no colluder from this one. It counts only if
+        # all remaining workers are no quorum, so that evicting the absent ones ends a stall.
+        count = count_members(state.members, self._initial_ids)
+        quorum = compute_quorum(count, 0, VerificationConfig())
+        has_quorum = len(ledger.eligible_worker_ids[stage_index]) >= quorum.size
+        if not has_quorum:
+            self._initial_ids -= ledger.evictions.keys()
         self._evicted_ids = {
             key
             for key in ledger.evictions.keys() & {*(state.members or ()), *state.replaced_members}
-            if ledger.workers[key].stage_index == stage_index
+            if ledger.workers[key].stage_index == stage_index or not has_quorum
         }
         operator_evicted_ids = {
             key
