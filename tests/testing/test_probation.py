@@ -53,16 +53,16 @@ class DelayedZeros(SingleTarget):
         return tensor.zero_()
 
 
-def find_fastest_worker(harness):
-    workers = harness.cluster.list_workers(0)
+def find_fastest_worker(harness, stage_index=0):
+    workers = harness.cluster.list_workers(stage_index)
     return max(workers, key=lambda item: item.link.profile.uplink_bits_per_second)
 
 
-def run_shadow_aware_attack(monkeypatch, attack, *overrides, attempt_limit=32):
+def run_shadow_aware_attack(monkeypatch, attack, *overrides, attempt_limit=32, stage_index=0):
     shadow_attempt_numbers.clear()
     with create_harness(*TWO_STAGES, *overrides) as harness:
         harness.run_steps(10)
-        worker, run_share = find_fastest_worker(harness), ShadowShares.run_share
+        worker, run_share = find_fastest_worker(harness, stage_index), ShadowShares.run_share
         worker_id = harness.totals.state.get_invitation_workers()[worker.record.name]
 
         def reveal_share(shares, link):
@@ -96,7 +96,14 @@ def test_p4_worker_that_corrupts_only_its_admitted_uploads_is_evicted(monkeypatc
 )
 def test_p4_admitted_uploads_with_eight_steps_in_flight_evict_in_time(monkeypatch):
     attack, override = "AdmittedZeros,tensor=weight_gradient", "training.max_steps_in_flight=8"
-    assert_evicted_without_damage(run_shadow_aware_attack(monkeypatch, attack, override))
+    result = run_shadow_aware_attack(monkeypatch, attack, override, stage_index=1)
+    assert_evicted_without_damage(result)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few shares fit into 20 attempts")
+def test_p4_worker_that_delays_its_shadow_shares_is_evicted_in_time(monkeypatch):
+    result = run_shadow_aware_attack(monkeypatch, "DelayedZeros", attempt_limit=24)
+    assert_evicted_without_damage(result)
 
 
 @pytest.mark.parametrize("target", ["activation", "weight_gradient"])

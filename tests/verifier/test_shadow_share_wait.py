@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 from stagewise.protocol.records import AttemptId
+from stagewise.testing.simulator.loop import run_in_virtual_time
 from stagewise.verifier.scheduling.link import WorkerLink
 from stagewise.verifier.scheduling.maintenance import ShadowAttempt, WorkerMaintenance
 from stagewise.verifier.scheduling.pool import ActiveWorkers
@@ -29,11 +30,18 @@ def test_step_waits_only_for_a_worker_that_has_weights(has_weights):
     assert asyncio.run(is_waiting()) == has_weights
 
 
+def begin_attempt(maintenance, attempt):
+    async def call_in_event_loop():
+        maintenance.begin_attempt(attempt)
+
+    asyncio.run(call_in_event_loop())
+
+
 def test_reconnection_gives_no_further_shadow_share():
     pool = OpenPool(worker_count=1)
     maintenance = WorkerMaintenance(pool, mock.Mock(), 1024)
     active = ActiveWorkers({}, [])
-    maintenance.begin_attempt(ShadowAttempt(AttemptId(1, 0, 0), active, "replica", mock.Mock()))
+    begin_attempt(maintenance, ShadowAttempt(AttemptId(1, 0, 0), active, "replica", mock.Mock()))
     pool.links[0].last_share_attempt = 0
     pool.add_link(link := WorkerLink(0, mock.Mock(), pool.links[0].declared))
     assert not maintenance._is_shadow_share_due(link)
@@ -49,8 +57,33 @@ def test_suspect_is_retested_on_old_weights_only_while_a_quorum_has_them(has_aud
     maintenance = WorkerMaintenance(pool, feed, 1024)
     for pool.detector.attempt_number, replica_hash in ((0, "replica"), (30, "newest")):
         attempt_id, active = AttemptId(1, pool.detector.attempt_number, 0), ActiveWorkers({}, [])
-        maintenance.begin_attempt(ShadowAttempt(attempt_id, active, replica_hash, mock.Mock()))
+        begin_attempt(maintenance, ShadowAttempt(attempt_id, active, replica_hash, mock.Mock()))
     suspect, *peers = pool.links.values()
     for link in peers:
         link.replica_hashes, link.archived_hashes = ["newest"], ["replica"] * has_auditors
     assert (maintenance._find_share_attempt(suspect) is not None) == has_auditors
+
+
+def test_first_retest_waits_for_a_step_although_attempts_open_at_once():
+    async def measure_gap():
+        pool, loop = OpenPool(worker_count=2), asyncio.get_running_loop()
+        feed = mock.Mock(retained_hashes=["replica"], archived_hashes=[])
+        maintenance, link = WorkerMaintenance(pool, feed, 1024), pool.links[0]
+        link.connection.is_closed = False
+
+        async def run_share(*arguments):
+            link.connection.is_closed = True
+
+        for number in range(9):
+            await asyncio.sleep(1 if number < 8 else 0)
+            pool.detector.attempt_number, active = number, ActiveWorkers({}, [])
+            attempt = ShadowAttempt(AttemptId(1, number, number), active, "replica", run_share)
+            maintenance.begin_attempt(attempt)
+        pool.adopt_records({}, {0, 1})
+        pool.add_strike(0, AttemptId(1, 5, 5), "review", "a transient fault")
+        pool.adopt_records(pool.export_pending_strikes(), {0, 1})
+        strike_time = loop.time()
+        await maintenance._run_shadow_shares(link)
+        return loop.time() - strike_time
+
+    assert 0.8 < run_in_virtual_time(measure_gap()) <= 1

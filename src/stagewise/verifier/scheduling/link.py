@@ -137,6 +137,8 @@ class WorkerLink:
         self.last_task_attempt = 0
         """The newest attempt that may have sent the worker a task or an audit."""
         self.share_times = ShareTimes()
+        self.strike_time: float | None = None
+        """When the worker was told of a new strike."""
         self.planned_uplink = 0.0
         """The uplink for which its last share was sized, or 0 if it has no admitted work."""
         self.min_rates = MIN_RATES

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
-from collections import Counter
+import itertools
+import statistics
+from collections import Counter, deque
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
@@ -27,6 +29,9 @@ MAX_ROUND_TRIP_SECONDS = 0.5
 RETRY_SECONDS = 1.0
 # A worker without admitted work gets a shadow share this often, which also measures its uplink.
 SHADOW_INTERVAL_ATTEMPTS = 10
+# After this many first strikes of a series, the retest waits for a step, so that a fault can end.
+DELAYED_RETEST_COUNT = 2
+STEP_SAMPLE_COUNT = 8
 
 
 class ShadowAttempt(NamedTuple):
@@ -49,6 +54,7 @@ class WorkerMaintenance:
         self._is_sample_long = self._sample_size > hand_off_size
         self._attempts: list[ShadowAttempt] = []
         """The newest attempt, and then the older ones that a suspect can still need."""
+        self._begin_times = deque[float](maxlen=STEP_SAMPLE_COUNT + 1)
         self._shadow_shares_changed = asyncio.Event()
         self._shadow_share_ended = asyncio.Event()
         self._replicas_outdated = asyncio.Event()
@@ -59,6 +65,7 @@ class WorkerMaintenance:
 
     def begin_attempt(self, attempt: ShadowAttempt) -> None:
         """Start the shadow shares that are due, at the same time as the admitted ones."""
+        self._begin_times.append(asyncio.get_running_loop().time())
         needed_ids = {item.id for item in self._list_needed_attempts()}
         self._attempts = [attempt] + [
             item
@@ -165,6 +172,10 @@ class WorkerMaintenance:
             if (attempt := self._find_share_attempt(link)) is None:
                 await self._shadow_shares_changed.wait()
                 continue
+            if (delay_seconds := self._compute_retest_delay(link)) > 0:
+                await asyncio.sleep(delay_seconds)
+                link.strike_time = None
+                continue
             link.last_share_attempt = self._pool.detector.attempt_number
             self._running_shares[link] = attempt.replica_hash
             attempt_id = msgspec.structs.replace(attempt.id, number=self._attempts[0].id.number)
@@ -187,6 +198,16 @@ class WorkerMaintenance:
                     await self._measure_uplink(link)
                     if is_downlink_slow:
                         await self._measure_downlink(link)
+
+    def _compute_retest_delay(self, link: WorkerLink) -> float:
+        """Attempts can open at once, so those that a strike covers may take no time."""
+        record, times = self._pool.detector.get_record(link.worker_id), self._begin_times
+        if link.strike_time is None or record.series_strike_count > DELAYED_RETEST_COUNT:
+            return 0.0
+        # The longest interval may be a stall.
+        intervals = sorted(end - start for start, end in itertools.pairwise(times))[:-1]
+        step_seconds = statistics.fmean(intervals or [0.0])
+        return link.strike_time + step_seconds - asyncio.get_running_loop().time()
 
     def _is_unconfirmed_suspect(self, link: WorkerLink) -> bool:
         """Return whether the worker has a recent strike, and must still pass a shadow share."""

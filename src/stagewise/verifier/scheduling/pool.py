@@ -1,5 +1,6 @@
 """The connected workers of one stage, and which of them each open attempt may use."""
 
+import asyncio
 import logging
 import math
 import statistics
@@ -360,6 +361,7 @@ class WorkerPool:
             elif was_pending:  # It may have had more tasks before it disconnected.
                 self.detector.extend_strike(worker_id, self.detector.attempt_number)
             if link:
+                link.strike_time = asyncio.get_running_loop().time() if was_pending else None
                 self.request_self_test(link)
 
     def request_self_test(self, link: WorkerLink) -> None:
