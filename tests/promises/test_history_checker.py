@@ -23,6 +23,7 @@ from stagewise.protocol.records import (
 from stagewise.testing.attack import AttackSpec
 from stagewise.testing.history.checker import (
     check_ownership,
+    check_served_weights,
     count_attempts_to_evict,
     find_violations,
 )
@@ -37,6 +38,7 @@ from stagewise.testing.history.events import (
     ResultSent,
     StatusReceived,
     StepPrepared,
+    StrikeReceived,
     TaskReceived,
     WorkersImpaired,
     compute_digest,
@@ -398,3 +400,23 @@ def test_another_verifier_may_give_a_task_only_to_a_worker_that_moves_to_its_sta
         record = Rebalance((WorkerMove(worker_id, stage_index, b""),))
         moved = insert_record(add_events(history, task), record, history.records.index(commit) + 1)
         assert len(list(check_ownership(moved))) == expected_count
+
+
+def test_only_a_retest_and_its_audits_may_have_older_weights(history):
+    old_hash = get_commit(history, STEP - 6).stages[1].replica_hash
+    task = TaskReceived("verifier-1", get_commit(history).attempt, old_hash, node="")
+    [suspect], peer = history.attacks, history.names[get_contributor(history)]
+    events = [event for event in history.events if not isinstance(event, StrikeReceived)]
+    strike, retest = StrikeReceived("wrong", node=suspect), replace(task, forward_inputs=("a",))
+    own, audit = replace(retest, node=suspect), replace(task, audit_inputs=("a",), node=peer)
+
+    def list_reported_names(*added):
+        details = check_served_weights(dataclasses.replace(history, events=[*events, *added]))
+        return [detail.split()[0] for detail in details if str(task.attempt) in detail]
+
+    assert list_reported_names(strike, own, audit) == []
+    assert list_reported_names(own, strike) == [suspect]
+    assert list_reported_names(strike, replace(own, replica_hash="uncommitted")) == [suspect]
+    assert list_reported_names(strike, own, replace(audit, audit_inputs=("a", "b"))) == [peer]
+    assert list_reported_names(strike, own, replace(retest, node=peer)) == [peer]
+    assert list_reported_names(replace(strike, node=peer), replace(retest, node=peer)) == [peer]

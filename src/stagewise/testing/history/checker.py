@@ -84,33 +84,44 @@ def check_confirmed_changes(history: History) -> Iterator[str]:
 def check_served_weights(history: History) -> Iterator[str]:
     """A task has the weights that were the last committed ones when its attempt opened.
 
-    Only the retest of a worker with a strike, which no commit uses, may have older committed ones.
+    Only a suspect's retest, which no commit uses, and its audits may have older committed ones.
     """
     timeline = history.timeline
-    struck_names = {event.node for event in history.select_events(StrikeReceived)}
+    suspect_tasks = _collect_suspect_tasks(history)
     for attempt, tasks in history.tasks.items():
         if history.get_min_attempt_count(attempt) > timeline.attempt_count:
             yield f"{attempt} has tasks, and the record of an earlier attempt is lost"
         outdated = [task for task in tasks if not _has_weights_of(history, task, attempt)]
-        retest_hashes = {
-            task.replica_hash
+        retests = [
+            task
             for task in outdated
-            if task.node in struck_names
-            and not _is_contributor(history, task.node, attempt)
-            and any(
-                item.replica_hash == task.replica_hash and _has_weights_of(history, task, earlier)
-                for earlier, items in history.tasks.items()
-                if earlier < attempt
-                for item in items
-            )
-        }
+            if task in suspect_tasks and _is_retest(history, task, attempt)
+        ]
+        operands = {(task.replica_hash, item) for task in retests for item in task.forward_inputs}
         for task in outdated:
-            is_admitted = _is_contributor(history, task.node, attempt) and any(
-                result.kind != "audit" and result.replica_hash == task.replica_hash
-                for result in history.results.get((attempt, task.node), ())
-            )
-            if is_admitted or task.replica_hash not in retest_hashes:
+            audited = {(task.replica_hash, item) for item in task.audit_inputs}
+            if task not in retests and not (audited and audited <= operands):
                 yield f"{task.node} got uncommitted or outdated weights in {attempt}"
+
+
+def _collect_suspect_tasks(history: History) -> set[TaskReceived]:
+    """Return the forward tasks that a worker received after it was told of a strike."""
+    struck_names, tasks = set(), set()
+    for event in history.events:
+        if isinstance(event, StrikeReceived):
+            struck_names.add(event.node)
+        elif isinstance(event, TaskReceived) and event.node in struck_names:
+            tasks.add(event)
+    return {task for task in tasks if task.forward_inputs}
+
+
+def _is_retest(history: History, task: TaskReceived, attempt: AttemptId) -> bool:
+    return not _is_contributor(history, task.node, attempt) and any(
+        item.replica_hash == task.replica_hash and _has_weights_of(history, task, earlier)
+        for earlier, items in history.tasks.items()
+        if earlier < attempt
+        for item in items
+    )
 
 
 def _has_weights_of(history: History, task: TaskReceived, attempt: AttemptId) -> bool:

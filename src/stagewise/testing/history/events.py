@@ -45,6 +45,8 @@ class TaskReceived(Event, frozen=True):
     attempt: AttemptId
     replica_hash: str | None
     """None in a task that continues an earlier one."""
+    forward_inputs: tuple[Digest, ...] = ()
+    audit_inputs: tuple[Digest, ...] = ()
 
 
 class ResultSent(Event, frozen=True):

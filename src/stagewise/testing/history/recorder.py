@@ -90,7 +90,14 @@ class MessageRecorder:
             )
         if isinstance(message, Task):
             replica_hash = getattr(message, "replica_hash", None)
-            return TaskReceived(verifier, message.attempt, replica_hash, node=self._name)
+            inputs = (
+                message.inputs if isinstance(message, Forward) else [],
+                message.operands.inputs if isinstance(message, Audit) else [],
+            )
+            forward, audit = map(_compute_digests, inputs)
+            return TaskReceived(
+                verifier, message.attempt, replica_hash, forward, audit, node=self._name
+            )
         if isinstance(message, SelfTest):
             return StrikeReceived(message.reason, node=self._name)
         if isinstance(message, Progress) and message.step != self._committed_step_count:
