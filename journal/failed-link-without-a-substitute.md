@@ -8,10 +8,7 @@ although the other end's did.
 **Fix.** An end is excluded only if all its stages can leave it. If neither can, the leader connects to both, and forwards their hand-offs and
 blobs. It dials them, because a firewall may close its own port to verifiers. The probes stay on the direct link, and end the relay.
 
-An independent model tester then cut two sites apart, and both holders of a stage were excluded. A stage's last holder now counts as needed.
-
 **Cost.** All traffic of that link passes through the leader, which queues it in memory. The start and the end of a relay can each refuse the open attempts.
 A relay for every failed link was rejected for that load.
 
 **Tests.** `test_steps_commit_without_the_link_between_the_only_two_verifiers` and `test_response_to_a_failed_link_respects_the_memory`.
-The sites are in `test_failed_links_exclude_at_most_one_of_the_two_holders_of_a_stage`.

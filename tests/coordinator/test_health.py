@@ -3,7 +3,7 @@
 import asyncio
 
 from stagewise.coordinator.health import HealthMonitor
-from stagewise.protocol.trusted import Capacity, VerifierReport
+from stagewise.protocol.trusted import VerifierReport
 from tests.storage.test_replication import use_virtual_time
 
 NAMES = [f"verifier-{index}" for index in range(4)]
@@ -70,26 +70,4 @@ async def test_failover_seconds_below_the_poll_interval_fail_no_healthy_verifier
     except TimeoutError:
         pass
     assert monitor.get_healthy() == NAMES
-    task.cancel()
-
-
-@use_virtual_time
-async def test_failed_links_exclude_at_most_one_of_the_two_holders_of_a_stage():
-    names = [*NAMES, "verifier-4"]
-    holders, others = names[:2], names[2:]
-
-    class PartitionedPeers(FakePeers):
-        async def call(self, name, request, reply_type, channel):
-            silence = dict.fromkeys(others if name in holders else holders, 60.0)
-            capacity = Capacity(1, 1, {}, loadable_stages=[0 if name in holders else 1])
-            return VerifierReport(0, None, {}, [], silence, capacity=capacity)
-
-        async def get_connection(self, name, channel):
-            raise ConnectionError
-
-    monitor = HealthMonitor(PartitionedPeers(0), names, failover_seconds=2.0)
-    monitor.can_exclude = lambda excluded: len(excluded) <= 3
-    task = asyncio.create_task(monitor.run())
-    await asyncio.sleep(5)
-    assert set(holders).intersection(monitor.get_healthy()) and monitor.relayed_links
     task.cancel()

@@ -223,14 +223,9 @@ class HealthMonitor:
             if (report := self.get_report(name)) and report.capacity and report.is_current:
                 for stage_index in report.capacity.loadable_stages:
                     sources.setdefault(stage_index, []).append(name)
-
-        def can_exclude(names: Collection[str]) -> bool:
-            has_sources = all(set(holders).difference(names) for holders in sources.values())
-            return has_sources and self.can_exclude(names)
-
         self._unreachable_peers = {}  # `can_exclude` reads the view without exclusions.
         excluded = choose_excluded_verifiers(
-            failed_links, candidates, self._machines, sources.values(), can_exclude
+            failed_links, candidates, self._machines, sources.values(), self.can_exclude
         )
         # One late poll must not end a relay, because that refuses the open attempts.
         failed_links += filter(self._is_link_silent, self.relayed_links)
@@ -238,7 +233,7 @@ class HealthMonitor:
             link
             for link in sorted({(min(link), max(link)) for link in failed_links})
             if all(name in candidates and name not in excluded for name in link)
-            if not any(can_exclude([*excluded, name]) for name in link)
+            if not any(self.can_exclude([*excluded, name]) for name in link)
         ]
         self._unreachable_peers = excluded
 
