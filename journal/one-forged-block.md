@@ -39,8 +39,8 @@ An independent model tester of this change found two faults in it.
 
 - The upload's error was part of the one claim on the weight gradient. In a dispute, the least certain block of a pretrained model thus set
   the tolerance of all blocks. The sampled values keep a claim of their own.
-- A whole share could exceed the memory of its auditor. An auditor releases each microbatch after its passes, and one whose
-  share limit is too small for the request is drawn only if the others are no quorum.
+- A whole share could exceed the memory of its auditor, which stalled a stage of two. Drawing only auditors with enough memory did not help there.
+  An auditor computes a share in slices, of at most 256 MiB and within its share limit. A dispute sends them three times, to save two gradients.
 
 On SmolLM2-135M with different kernels, 48 honest uploads had errors of up to 1.4e-4 and started no dispute. Their sampled values had up to 1.6e-4.
 
@@ -53,6 +53,6 @@ A dispute repeats a whole share. [Colluding auditors](colluding-auditors.md) has
 ## Tests
 
 `test_one_forged_block_of_a_large_upload_is_rejected`, `test_accepted_payload_is_close_to_the_honest_one_in_every_block`,
-`test_only_an_uncertain_gradient_excuses_errors_in_all_blocks`, `test_large_share_is_audited_by_the_workers_that_have_memory_for_it`,
+`test_only_an_uncertain_gradient_excuses_errors_in_all_blocks`, `test_audit_above_the_memory_limit_is_computed_in_slices`,
 `test_one_forged_block_is_never_committed`, `test_one_wrong_value_of_a_large_share_is_never_committed` and
 `test_audits_above_the_size_limit_arrive_in_parts`.

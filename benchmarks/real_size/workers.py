@@ -6,6 +6,7 @@ import math
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 
 from stagewise.codecs.stage import StageCodecs
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
@@ -81,8 +82,12 @@ class Replies:
                 projections = draw_floats(self._projection_count * len(request.groups))
                 return messages.Claims(values, projections, bytes(peak_count))
             case messages.AuditPart():
-                audit = self._audit_assembler.append_part(request)
-                return audit and self.create_reply(audit)
+                whole = self._audit_assembler.append_part(request)
+                return whole and self.create_reply(whole)
+            case messages.AuditSlice(audit=audit, total_row_count=count):
+                if request.first_row + len(audit.operands.inputs) == count:
+                    operands = replace(audit.operands, inputs=[b""] * count)
+                    return self.create_reply(replace(audit, operands=operands))
             case messages.Audit():
                 return messages.Measurements(draw_floats(self._count_measurements(request)))
             case messages.MeasureLink():

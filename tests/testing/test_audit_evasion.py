@@ -8,9 +8,10 @@ import torch
 
 from stagewise.detection.detector import StageDetector
 from stagewise.protocol.worker import MAX_TASK_SIZE
+from stagewise.verifier.attempt.audit_cases import MAX_GROUP_SIZE
 from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.worker import engine
-from stagewise.worker.audits import AuditAssembler
+from stagewise.worker.audits import AuditAssembler, SlicedAudit
 from tests.testing.harness_runs import assert_evicted_without_damage, create_harness, run_attacks
 
 TWO_STAGES = ("model.stage_count=2", "model.layer_count=2")
@@ -123,6 +124,27 @@ def test_audits_above_the_size_limit_arrive_in_parts(monkeypatch):
     assert (max(sizes), harness.totals.step_count) == (20_000, 4)
     assert len(harness.totals.state.worker_records) == 1
     assert not any(item.false_strike for item in harness.get_worker_records())
+
+
+@pytest.mark.parametrize("attack", ["upload_poisoning,size=0.01", "sparse_error,reviewer=honest"])
+def test_audit_above_the_memory_limit_is_computed_in_slices(monkeypatch, attack):
+    monkeypatch.setattr("stagewise.verifier.attempt.audit_requests.SLICE_BYTES_PER_SHARE_VALUE", 0)
+    requests, run_slice = [], SlicedAudit.run_slice
+
+    def record_slice(audit, weights, request):
+        requests.append(request)
+        return run_slice(audit, weights, request)
+
+    monkeypatch.setattr(SlicedAudit, "run_slice", record_slice)
+    with create_harness("local.workers_per_stage=4", "training.microbatch_count=64") as harness:
+        harness.add_attacks([f"{attack},stage=1"])
+        harness.run_steps(2)
+    assert max(len(item.audit.operands.inputs) for item in requests) == MAX_GROUP_SIZE
+    assert {item.repetition_index for item in requests} == {0, 1, 2}
+    assert (harness.totals.step_count, len(harness.totals.state.worker_records)) == (2, 1)
+    for record in harness.get_worker_records():
+        assert not record.false_strike
+        assert record.corrupted_microbatch_count == record.corrupted_upload_count == 0
 
 
 def test_true_payload_without_claims_gives_no_strike():

@@ -15,7 +15,6 @@ from stagewise.verifier.attempt.audit_cases import MAX_GROUP_SIZE, AuditCase, ad
 from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.attempt.blame import Blame
 from stagewise.verifier.attempt.challenge import split_into_groups
-from tests.detection.test_declaration import create_codecs
 from tests.verifier.test_pool import OpenPool
 
 ATTEMPT = AttemptId(1, 0, 0)
@@ -31,7 +30,6 @@ def create_auditors(pool):
         mock.Mock(
             pool=pool,
             host=host,
-            codecs=create_codecs(),
             replica_hash="replica",
             blame=Blame(pool, ATTEMPT),
         )
@@ -132,21 +130,6 @@ def test_hostile_reviewers_do_not_outvote_a_violation_if_the_others_decline(
     )
     assert asyncio.run(auditors.find_unconfirmed(case, 1)) == [claim]
     assert pool.detector.get_record(0).evidence is None
-
-
-@pytest.mark.parametrize(
-    ("share_size", "candidate_count", "auditor_count"), [(12, 29, 4), (40, 10, 10)]
-)
-def test_large_share_is_audited_by_the_workers_that_have_memory_for_it(
-    share_size, candidate_count, auditor_count
-):
-    auditors = create_auditors(pool := OpenPool(worker_count=30))
-    for worker_id in range(11, 30):
-        pool.links[worker_id].max_share_size = 4
-    request = Audit(ATTEMPT, "replica", Operands([b""] * share_size, [], None), 0, None, b"")
-    case = AuditCase(request, [mock.Mock(worker_id=0, indices=[0])])
-    assert len(auditors._draw_auditors(case, 29)) == candidate_count
-    assert auditors.count_routine_auditors(share_size) == auditor_count
 
 
 @pytest.mark.parametrize(

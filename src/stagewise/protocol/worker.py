@@ -369,8 +369,21 @@ class Audit(Message, frozen=True):
         return self.operands.get_payload_size() + sample_size + result_size + upload_size
 
 
+class AuditSlice(Message, frozen=True):
+    """Some microbatches of an audit that is too large for the worker's memory.
+
+    Each repetition has its own slices. The last of all gets the audit's reply.
+    """
+
+    audit: Audit
+    """With the rows from `first_row`. Any `upload` is empty before a repetition's last slice."""
+    repetition_index: int
+    first_row: int
+    total_row_count: int
+
+
 class AuditPart(Message, frozen=True):
-    """The bytes from `offset` of a large encoded `Audit`. The last part gets the audit's reply."""
+    """The bytes from `offset` of an encoded `Audit` or `AuditSlice`. The last gets its reply."""
 
     offset: int
     buffers: list[memoryview]

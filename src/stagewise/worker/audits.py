@@ -25,6 +25,7 @@ from stagewise.protocol.worker import (
     PERTURBATION_SIGNS,
     Audit,
     AuditPart,
+    AuditSlice,
     GradientSample,
     Measurements,
     Operands,
@@ -80,7 +81,7 @@ class GradientSampler:
 
 
 class AuditAssembler:
-    """Joins the parts of one `Audit` at a time. A first part discards an unfinished audit."""
+    """Joins the parts of one request at a time. A first part discards an unfinished request."""
 
     def __init__(self) -> None:
         self._content = bytearray()
@@ -103,14 +104,46 @@ class AuditAssembler:
 def run_audit(
     reviewer: StageExecutor, codecs: StageCodecs, weights: Tensor, request: Audit
 ) -> Measurements:
-    # No other pass runs between a reviewer's passes, so it can afford one saved microbatch.
-    reviewer.max_saved_count = max(reviewer.max_saved_count, 1)
-    reviewer.load_weights(weights)
-    rows = [_measure_repetition(reviewer, codecs, request)]
-    for sign in PERTURBATION_SIGNS if request.perturbation_seed is not None else ():
-        reviewer.unload_weights()
-        reviewer.load_weights(_perturb_weights(weights, request.perturbation_seed or 0, sign))
-        rows.append(_measure_repetition(reviewer, codecs, request))
+    rows = []
+    for index in range(_count_repetitions(request)):
+        repetition = _Repetition(reviewer, codecs, request, index)
+        repetition.add_rows(weights, request)
+        rows.append(repetition.collect_measurements(request))
+    return _encode_measurements(rows)
+
+
+class SlicedAudit:
+    """Computes each `AuditSlice` on arrival. Between them, `reviewer` holds only a partial sum."""
+
+    def __init__(self, reviewer: StageExecutor, codecs: StageCodecs) -> None:
+        self.reviewer, self._codecs = reviewer, codecs
+        self._repetition: _Repetition | None = None
+        self._rows: list[np.ndarray] = []
+        self._next_position: tuple[int, int, int] | None = None
+
+    def run_slice(self, weights: Tensor, request: AuditSlice) -> Measurements | None:
+        audit, index = request.audit, request.repetition_index
+        expected = self._next_position or (audit.hand_off_seed, 0, 0)
+        if (audit.hand_off_seed, index, request.first_row) != expected:
+            raise RequestError("unexpected_message", "an earlier slice of the audit is missing")
+        repetition = self._repetition or _Repetition(self.reviewer, self._codecs, audit, index)
+        repetition.add_rows(weights, audit)
+        if repetition.row_count < request.total_row_count:
+            self._repetition = repetition
+            self._next_position = audit.hand_off_seed, index, repetition.row_count
+        else:
+            self._rows.append(repetition.collect_measurements(audit))
+            self._repetition, self._next_position = None, (audit.hand_off_seed, index + 1, 0)
+        self.reviewer.unload_weights()
+        is_complete = len(self._rows) == _count_repetitions(audit)
+        return _encode_measurements(self._rows) if is_complete else None
+
+
+def _count_repetitions(request: Audit) -> int:
+    return 1 + len(PERTURBATION_SIGNS) * (request.perturbation_seed is not None)
+
+
+def _encode_measurements(rows: list[np.ndarray]) -> Measurements:
     return Measurements(np.stack(rows).astype("<f4").tobytes())
 
 
@@ -139,11 +172,16 @@ def _perturb_weights(weights: Tensor, seed: int, sign: int) -> Tensor:
 
 @np.errstate(over="ignore")
 def _measure_hand_offs(
-    codecs: StageCodecs, request: Audit, rows: slice, result_index: int, result: Tensor
+    codecs: StageCodecs,
+    request: Audit,
+    rows: slice,
+    first_row: int,
+    result_index: int,
+    result: Tensor,
 ) -> np.ndarray:
     """`result_index` is 0 for the outputs of `rows`, and 1 for their input gradients."""
     values = np.ascontiguousarray(result.numpy().reshape(*result.shape[:2], -1))
-    measured = HandOffProbe(request.hand_off_seed, values.shape, rows.start).measure_values(values)
+    measured = HandOffProbe(request.hand_off_seed, values.shape, first_row).measure_values(values)
     errors = np.zeros(len(values))
     if request.results:
         codec = codecs.hand_off if result_index else codecs.output
@@ -153,33 +191,57 @@ def _measure_hand_offs(
     return np.column_stack((measured, errors)).astype(np.float32).ravel()
 
 
-def _measure_repetition(reviewer: StageExecutor, codecs: StageCodecs, request: Audit) -> np.ndarray:
-    keys = list(range(len(request.operands.inputs)))
-    reviewer.begin_attempt(request.attempt.step, request.attempt.number)
-    batches, sample = [], request.gradient_sample
-    sampler = None if sample is None else GradientSampler(codecs, sample)
-    # Each batch fits the saved tensors, so no pass is repeated. A chunk stays in the cache.
-    batch_size = min(reviewer.max_saved_count, reviewer.chunk_size)
-    for start in range(0, len(keys), batch_size):
-        rows = slice(start, start + batch_size)
-        results = run_passes(reviewer, codecs, keys, request.operands, rows)
-        batches.append(
-            [_measure_hand_offs(codecs, request, rows, *item) for item in enumerate(results)]
-        )
-        if sampler is not None:
-            with reviewer.select_blocks(sampler.blocks if request.upload is None else None):
-                reviewer.add_weight_gradient(keys[rows])
-        reviewer.release_intermediates()
-        reviewer.release_arguments(keys[rows])
-    parts = [part for direction in zip(*batches, strict=True) for part in direction]
-    if sampler is not None:
-        gradient = reviewer.compute_weight_gradient(keys)
-        if request.returns_values:
-            parts.append(sampler.measure_values(gradient))
-        else:
-            values = sampler.sample_gradient(gradient)
-            parts.append(project_coordinates(values, sampler.sample, request.projection_key))
-        if request.upload is not None:
-            codec, seed = codecs.get_gradient_codec(sampler.sample.codec), sampler.sample.codec_seed
-            parts.append(np.array([measure_upload_error(codec, request.upload, seed, gradient)]))
-    return np.concatenate(parts)
+class _Repetition:
+    """One row of `Measurements`. All but that of index 0 are on perturbed weights."""
+
+    def __init__(
+        self, reviewer: StageExecutor, codecs: StageCodecs, request: Audit, index: int
+    ) -> None:
+        self._reviewer, self._codecs, self._index = reviewer, codecs, index
+        sample = request.gradient_sample
+        self._sampler = None if sample is None else GradientSampler(codecs, sample)
+        self._batches: list[list[np.ndarray]] = []
+        self.row_count = 0
+        # No other pass runs between a reviewer's passes, so it can afford one saved microbatch.
+        reviewer.max_saved_count = max(reviewer.max_saved_count, 1)
+        reviewer.begin_attempt(request.attempt.step, request.attempt.number)
+
+    def add_rows(self, weights: Tensor, request: Audit) -> None:
+        reviewer, codecs, sampler = self._reviewer, self._codecs, self._sampler
+        reviewer.unload_weights()
+        if self._index:
+            sign = PERTURBATION_SIGNS[self._index - 1]
+            weights = _perturb_weights(weights, request.perturbation_seed or 0, sign)
+        reviewer.load_weights(weights)
+        keys = list(range(self.row_count, self.row_count + len(request.operands.inputs)))
+        # Each batch fits the saved tensors, so no pass is repeated. A chunk stays in the cache.
+        batch_size = min(reviewer.max_saved_count, reviewer.chunk_size)
+        for start in range(0, len(keys), batch_size):
+            rows = slice(start, start + batch_size)
+            results = enumerate(run_passes(reviewer, codecs, keys, request.operands, rows))
+            self._batches.append(
+                [_measure_hand_offs(codecs, request, rows, keys[start], *item) for item in results]
+            )
+            if sampler is not None:
+                with reviewer.select_blocks(sampler.blocks if request.upload is None else None):
+                    reviewer.add_weight_gradient(keys[rows])
+            reviewer.release_intermediates()
+            reviewer.release_arguments(keys[rows])
+        self.row_count += len(keys)
+
+    def collect_measurements(self, request: Audit) -> np.ndarray:
+        parts = [part for direction in zip(*self._batches, strict=True) for part in direction]
+        if (sampler := self._sampler) is not None:
+            gradient = self._reviewer.compute_weight_gradient(list(range(self.row_count)))
+            if request.returns_values:
+                parts.append(sampler.measure_values(gradient))
+            else:
+                values = sampler.sample_gradient(gradient)
+                parts.append(project_coordinates(values, sampler.sample, request.projection_key))
+            if request.upload is not None:
+                codec = self._codecs.get_gradient_codec(sampler.sample.codec)
+                error = measure_upload_error(
+                    codec, request.upload, sampler.sample.codec_seed, gradient
+                )
+                parts.append(np.array([error]))
+        return np.concatenate(parts)

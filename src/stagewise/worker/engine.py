@@ -15,6 +15,7 @@ from stagewise.protocol.worker import (
     AddGradient,
     Audit,
     AuditPart,
+    AuditSlice,
     Backward,
     ChallengeUpload,
     DeltaPart,
@@ -22,6 +23,7 @@ from stagewise.protocol.worker import (
     Forward,
     LinkSample,
     MeasureLink,
+    Measurements,
     Ready,
     SelfTest,
     TakeOver,
@@ -31,7 +33,7 @@ from stagewise.protocol.worker import (
     WeightsDelta,
 )
 from stagewise.worker.attempt import WorkerAttempt
-from stagewise.worker.audits import AuditAssembler, run_audit
+from stagewise.worker.audits import AuditAssembler, SlicedAudit, run_audit
 from stagewise.worker.health import DeviceHealth
 from stagewise.worker.memory import MAX_GRADIENT_COUNT, MAX_MATERIALIZED_COUNT
 from stagewise.worker.replicas import ReplicaStore
@@ -89,6 +91,7 @@ class Engine:
         """The microbatches for which the machine had memory when it was last measured."""
         self._attempts: dict[AttemptId, WorkerAttempt] = {}
         self._audit_assembler = AuditAssembler()
+        self._sliced_audit: SlicedAudit | None = None
 
     @property
     def max_share_size(self) -> int:
@@ -166,6 +169,8 @@ class Engine:
             case Audit():
                 replica = self._replicas.get_replica(request.replica_hash)
                 return run_audit(self._executor.create_reviewer(), self.codecs, replica, request)
+            case AuditSlice():
+                return self._run_audit_slice(request)
             case WeightsDelta():
                 self._replicas.apply_delta(request)
             case WeightsChunk():
@@ -182,8 +187,20 @@ class Engine:
                 )
         return None
 
+    def _run_audit_slice(self, request: AuditSlice) -> Measurements | None:
+        """After an error, the remaining slices of the audit fail too."""
+        audit, self._sliced_audit = self._sliced_audit, None
+        if audit is None or request.repetition_index == request.first_row == 0:
+            audit = SlicedAudit(self._executor.create_reviewer(), self.codecs)
+        reply = audit.run_slice(self._replicas.get_replica(request.audit.replica_hash), request)
+        self._sliced_audit = audit if reply is None else None
+        return reply
+
     def _reserve_device_memory(self, request: Message) -> None:
         """Make room if `request` needs a whole weight gradient, or perturbed weights."""
+        reviewer = self._sliced_audit and self._sliced_audit.reviewer
+        if isinstance(request, AuditSlice):
+            request, reviewer = request.audit, None
         is_summing = isinstance(request, Backward | TakeOver | AddGradient | Upload)
         is_perturbing = isinstance(request, Audit) and request.perturbation_seed is not None
         is_comparing = isinstance(request, Audit) and request.upload is not None
@@ -193,6 +210,8 @@ class Engine:
             for attempt_id, attempt in self._attempts.items()
             if attempt_id != own_id and attempt.executor.has_sum_on_device()
         ]
+        if reviewer and reviewer.has_sum_on_device():
+            others.insert(0, reviewer)
         count = len(others) + is_summing + is_perturbing + is_comparing
         for executor in others[: max(0, count - MAX_GRADIENT_COUNT)]:
             executor.offload_partial_sum()

@@ -22,7 +22,7 @@ from stagewise.detection.audits.disputes import (
 )
 from stagewise.protocol.status import REPAIR_ADVICE
 from stagewise.protocol.worker import PERTURBATION_SIGNS, Measurements
-from stagewise.verifier.attempt.audit_cases import MAX_GROUP_SIZE, AuditCase
+from stagewise.verifier.attempt.audit_cases import AuditCase
 from stagewise.verifier.attempt.audit_requests import send_audit
 from stagewise.verifier.attempt.claim_operands import (
     get_case_operands,
@@ -38,8 +38,6 @@ MAX_WEIGHT_RATIO = 1.4
 """Of an auditor's weight to the mean. Workers control their links, and with them their weights."""
 RESERVE_WEIGHT = 4
 """Workers without admitted work are drawn more often, but not always: they may be the colluders."""
-AUDIT_BYTES_PER_SHARE_VALUE = 16
-"""A worker keeps twice this much memory free for each hand-off value of its share limit."""
 MIN_AUDIT_SECONDS = 0.01
 """Shorter transfers count as equal."""
 SLOWNESS_EXPONENT = 6
@@ -69,13 +67,13 @@ class Auditors:
         self.problem: str | None = None
         """Why a claim was not confirmed, unless the work itself is not reproducible."""
 
-    def count_routine_auditors(self, microbatch_count: int = 1) -> int:
+    def count_routine_auditors(self) -> int:
         """Attackers can keep honest workers out of the draw, by failures or by shadow shares."""
         prompt = self._pool.select_prompt_links(
             self._pool.list_live_links(self._tasks.replica_hash)
         )
         worker_ids = self._select_trusted(
-            link.worker_id for link in self._select_reliable_links(prompt, microbatch_count)
+            link.worker_id for link in self._select_reliable_links(prompt)
         )
         return compute_auditor_count(self.quorum.size, max(0, len(worker_ids) - 1))
 
@@ -185,7 +183,7 @@ class Auditors:
             request = msgspec.structs.replace(request, perturbation_seed=seed)
         self.draw_count += link.worker_id not in case.asked_ids
         case.asked_ids.add(link.worker_id)
-        return send_audit(link, request, _compute_cost(case, row_count))
+        return send_audit(link, request, _compute_cost(case, row_count), self._tasks.codecs)
 
     def _add_review(self, case: AuditCase, worker_id: int, rows: np.ndarray) -> None:
         if not np.isfinite(rows).all():
@@ -331,7 +329,7 @@ class Auditors:
         live = pool.list_live_links(case.request.replica_hash)
         prompt = pool.select_prompt_links(live)
         tiers = [
-            self._select_reliable_links(prompt, len(case.request.operands.inputs)),
+            self._select_reliable_links(prompt),
             prompt,
             live,
         ]
@@ -350,27 +348,15 @@ class Auditors:
         generator = self._tasks.host.random
         return sorted(candidates, key=lambda link: generator.expovariate(weights[link]))[:count]
 
-    def _select_reliable_links(
-        self, links: list[WorkerLink], microbatch_count: int
-    ) -> list[WorkerLink]:
+    def _select_reliable_links(self, links: list[WorkerLink]) -> list[WorkerLink]:
         """A neighbour can make honest workers need a retest, so that alone excludes no auditor."""
         reliable = set(self._pool.select_reliable_links(links))
-        links = [link for link in links if self._has_memory(link, microbatch_count)]
         records = {link: self._pool.detector.get_record(link.worker_id) for link in links}
         return [
             link
             for link, record in records.items()
             if link in reliable or (record.needs_retest and not record.needs_shadow_share)
         ]
-
-    def _has_memory(self, link: WorkerLink, microbatch_count: int) -> bool:
-        """An auditor holds the two operands and the two results of each microbatch."""
-        if microbatch_count <= max(link.max_share_size, MAX_GROUP_SIZE):
-            return True
-        codecs = self._tasks.codecs
-        value_count = codecs.layout.model.sequence_length * codecs.layout.model.hidden_size
-        max_size = AUDIT_BYTES_PER_SHARE_VALUE * value_count * link.max_share_size
-        return 4 * codecs.hand_off_size * microbatch_count <= max_size
 
     def _is_quorum(self, case: AuditCase, links: list[WorkerLink]) -> bool:
         worker_ids = case.claimant_ids.union(link.worker_id for link in links)

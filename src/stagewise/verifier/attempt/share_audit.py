@@ -155,7 +155,7 @@ class ShareAudit:
             await inspection
         finally:
             inspection.cancel()
-        self._routine_count = self._auditors.count_routine_auditors(len(groups[0]))
+        self._routine_count = self._auditors.count_routine_auditors()
         for group, claim in claims:
             self._groups.append(_Group(group, claim._replace(is_violation=self.is_violation)))
         return bool(claims)
@@ -223,9 +223,7 @@ class ShareAudit:
             )
             added = add_payload_claim(case, sample, replace(claim, is_violation=self.is_violation))
             self._attach_upload(case)
-            auditor_count = (
-                1 if self._is_shadow else self._auditors.count_routine_auditors(len(self.share))
-            )
+            auditor_count = 1 if self._is_shadow else self._auditors.count_routine_auditors()
             unconfirmed = await self._auditors.find_unconfirmed(case, auditor_count)
             if unconfirmed or not case.reviews:
                 return False
