@@ -207,3 +207,17 @@ def test_durable_eviction_deletes_the_record():
     detector.follow_ledger(5, {WORKER_ID})
     assert detector.state.records == {}
     assert detector.is_evicted(WORKER_ID)
+
+
+@pytest.mark.parametrize(("fault_count", "duration", "period"), [(3, 3, 8), (2, 5, 10), (5, 1, 5)])
+def test_burst_of_faults_with_correct_shares_in_between_evicts_no_worker(
+    fault_count, duration, period
+):
+    detector = create_detector()
+    for number in range(fault_count * period):
+        if number % period < duration:
+            add_strike(detector, number)
+            detector.suspend_worker(WORKER_ID)
+        else:
+            detector.confirm_share(WORKER_ID, AttemptId(1, number, number))
+    assert not detector.is_evicted(WORKER_ID)

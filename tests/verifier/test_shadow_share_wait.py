@@ -87,3 +87,30 @@ def test_first_retest_waits_for_a_step_although_attempts_open_at_once():
         return loop.time() - strike_time
 
     assert 0.8 < run_in_virtual_time(measure_gap()) <= 1
+
+
+@pytest.mark.parametrize(("hashes", "expected"), [([], []), (["outdated"], ["0"])])
+def test_suspect_without_usable_weights_pins_at_most_one_attempt(hashes, expected):
+    pool, feed = OpenPool(worker_count=4), mock.Mock(retained_hashes=[], archived_hashes=[])
+    pool.detector.add_strike(0, AttemptId(1, 0, 0), "audit", "wrong")
+    maintenance = WorkerMaintenance(pool, feed, 1024)
+    for worker_id, link in pool.links.items():
+        link.replica_hashes = feed.retained_hashes if worker_id else hashes
+    for number in range(10):
+        feed.retained_hashes.insert(0, str(number))
+        attempt_id, active = AttemptId(1, number, number), ActiveWorkers({}, [])
+        begin_attempt(maintenance, ShadowAttempt(attempt_id, active, str(number), mock.Mock()))
+    assert maintenance.get_pinned_hashes() == expected
+    assert len(maintenance._attempts) == 1 + len(expected)
+
+
+@pytest.mark.parametrize(("number", "is_due"), [(11, True), (30, False)])
+def test_shadow_shares_continue_at_the_start_of_a_suspension(number, is_due):
+    pool = OpenPool(worker_count=2)
+    pool.detector.add_strike(0, AttemptId(1, 0, 0), "audit", "wrong")
+    pool.detector.suspend_worker(0)
+    pool.detector.pass_shadow_share(0)
+    maintenance, pool.detector.attempt_number = WorkerMaintenance(pool, mock.Mock(), 1024), number
+    attempt_id, active = AttemptId(1, number, number), ActiveWorkers({}, [])
+    begin_attempt(maintenance, ShadowAttempt(attempt_id, active, "replica", mock.Mock()))
+    assert maintenance._is_shadow_share_due(pool.links[0]) == is_due

@@ -66,7 +66,7 @@ class WorkerRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     """A strike's backoff follows the probation, which would otherwise test no admitted work."""
     total_strike_count: int = 0
     series_strike_count: int = 0
-    """The last strikes of which each was for the retest of the one before."""
+    """The last strikes that each came in the previous retest. Consecutive ones count once."""
     admitted_strike_attempts: tuple[int, ...] = ()
     """The admitted shares that gave a strike, since the last admitted share that passed."""
 
@@ -98,17 +98,18 @@ def add_strike(
     consecutive_count = record.consecutive_strike_count + 1
     admitted_attempts = record.admitted_strike_attempts + (work_attempt,) * is_admitted
     admitted_count = len(admitted_attempts)
-    unbroken_count = max(consecutive_count, admitted_count)
-    series_count = 1 + record.series_strike_count * (work_attempt < record.retest_end)
+    series_count = max(1, record.series_strike_count)
+    if consecutive_count == 1:  # Consecutive strikes can have one cause.
+        series_count = 1 + record.series_strike_count * (work_attempt < record.retest_end)
     # A worker that repeats its first result passes one share before its consecutive strikes.
-    max_series_count = MAX_SERIES_STRIKE_COUNT - (consecutive_count == MAX_CONSECUTIVE_STRIKE_COUNT)
+    unbroken_count = max(consecutive_count + (series_count > 1), admitted_count)
     score, threshold = strikes.value, MAX_STRIKE_SCORE
     if record.probation_end and (work_attempt < record.probation_end or unbroken_count > 1):
         score, threshold = 2, 1
     elif unbroken_count > MAX_CONSECUTIVE_STRIKE_COUNT:
         score, threshold = unbroken_count, MAX_CONSECUTIVE_STRIKE_COUNT
-    elif series_count > max_series_count:
-        score, threshold = series_count, max_series_count
+    elif series_count > MAX_SERIES_STRIKE_COUNT:
+        score, threshold = series_count, MAX_SERIES_STRIKE_COUNT
     first = record.evidence if record.evidence and max(score, unbroken_count) > 1 else evidence
     probation_end = max(covered_attempt, newest_attempt) + PROBATION_ATTEMPT_COUNT
     # Otherwise a wrong shadow share would interrupt a backoff.

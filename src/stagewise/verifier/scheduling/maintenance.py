@@ -8,8 +8,6 @@ from collections import Counter, deque
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
-import msgspec
-
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import LinkSample, MeasureLink
@@ -29,9 +27,11 @@ MAX_ROUND_TRIP_SECONDS = 0.5
 RETRY_SECONDS = 1.0
 # A worker without admitted work gets a shadow share this often, which also measures its uplink.
 SHADOW_INTERVAL_ATTEMPTS = 10
-# After this many first strikes of a series, the retest waits for a step, so that a fault can end.
+# After up to this many consecutive strikes, the retest waits for a step, so that a fault can end.
 DELAYED_RETEST_COUNT = 2
 STEP_SAMPLE_COUNT = 8
+# After a strike, shadow shares continue for as long as five more strikes fit into 20 attempts.
+TESTED_ATTEMPT_COUNT = 10
 
 
 class ShadowAttempt(NamedTuple):
@@ -54,6 +54,7 @@ class WorkerMaintenance:
         self._is_sample_long = self._sample_size > hand_off_size
         self._attempts: list[ShadowAttempt] = []
         """The newest attempt, and then the older ones that a suspect can still need."""
+        self._needed_attempts: dict[WorkerLink, ShadowAttempt] = {}
         self._begin_times = deque[float](maxlen=STEP_SAMPLE_COUNT + 1)
         self._shadow_shares_changed = asyncio.Event()
         self._shadow_share_ended = asyncio.Event()
@@ -66,7 +67,7 @@ class WorkerMaintenance:
     def begin_attempt(self, attempt: ShadowAttempt) -> None:
         """Start the shadow shares that are due, at the same time as the admitted ones."""
         self._begin_times.append(asyncio.get_running_loop().time())
-        needed_ids = {item.id for item in self._list_needed_attempts()}
+        needed_ids = {item.id for item in self._update_needed_attempts()}
         self._attempts = [attempt] + [
             item
             for item in self._attempts
@@ -93,7 +94,7 @@ class WorkerMaintenance:
         """
         links = sorted(self._running_shares, key=lambda key: -self._outdated_counts[key.worker_id])
         hashes = [self._running_shares[link] for link in links]
-        hashes += [attempt.replica_hash for attempt in self._list_needed_attempts()]
+        hashes += [attempt.replica_hash for attempt in self._update_needed_attempts()]
         return list(dict.fromkeys(hashes))
 
     def is_verdict_pending(self, link: WorkerLink) -> bool:
@@ -178,10 +179,9 @@ class WorkerMaintenance:
                 continue
             link.last_share_attempt = self._pool.detector.attempt_number
             self._running_shares[link] = attempt.replica_hash
-            attempt_id = msgspec.structs.replace(attempt.id, number=self._attempts[0].id.number)
             try:
                 with link.ignore_delays(is_busy=False):
-                    await attempt.run_share(link, attempt_id)
+                    await attempt.run_share(link, self._attempts[0].id)
             except Exception as error:  # One worker's results must not end the whole stage.
                 context = {"message": "A shadow share failed", "exception": error}
                 asyncio.get_running_loop().call_exception_handler(context)
@@ -202,7 +202,7 @@ class WorkerMaintenance:
     def _compute_retest_delay(self, link: WorkerLink) -> float:
         """Attempts can open at once, so those that a strike covers may take no time."""
         record, times = self._pool.detector.get_record(link.worker_id), self._begin_times
-        if link.strike_time is None or record.series_strike_count > DELAYED_RETEST_COUNT:
+        if link.strike_time is None or record.consecutive_strike_count > DELAYED_RETEST_COUNT:
             return 0.0
         # The longest interval may be a stall.
         intervals = sorted(end - start for start, end in itertools.pairwise(times))[:-1]
@@ -229,12 +229,22 @@ class WorkerMaintenance:
         attempts = self._list_usable_attempts() if is_suspect else self._attempts[:1]
         return next((item for item in attempts if link.has_replica(item.replica_hash)), None)
 
-    def _list_needed_attempts(self) -> list[ShadowAttempt]:
+    def _update_needed_attempts(self) -> list[ShadowAttempt]:
         """Return the attempts on whose weights the unconfirmed suspects get their next shares."""
         suspects = filter(self._is_unconfirmed_suspect, self._pool.links.values())
-        attempts = list(map(self._find_newest_attempt, suspects))
-        hashes = self._feed.retained_hashes if None in attempts else []
-        return [item for item in self._attempts if item in attempts or item.replica_hash in hashes]
+        self._needed_attempts = {
+            link: self._find_newest_attempt(link) or self._select_target_attempt(link)
+            for link in suspects
+            if link.replica_hashes and self._attempts
+        }
+        return list(self._needed_attempts.values())
+
+    def _select_target_attempt(self, link: WorkerLink) -> ShadowAttempt:
+        """Return weights that a lagging suspect will reach, because they stay the same."""
+        usable = self._list_usable_attempts()
+        if (previous := self._needed_attempts.get(link)) is not None and previous in usable:
+            return previous
+        return next((item for item in reversed(usable) if item.active.links), usable[0])
 
     def _find_share_attempt(self, link: WorkerLink) -> ShadowAttempt | None:
         return self._find_newest_attempt(link) if self._is_shadow_share_due(link) else None
@@ -253,7 +263,8 @@ class WorkerMaintenance:
         if any(item.worker_id == link.worker_id for item in self._running_shares):
             return False  # Peers still audit the share of its previous connection.
         is_urgent = record.needs_shadow_share or record.needs_retest
-        if record.retest_end <= detector.attempt_number < record.suspension_end and not is_urgent:
+        last_tested_attempt = record.last_strike_attempt + TESTED_ATTEMPT_COUNT
+        if last_tested_attempt < detector.attempt_number < record.suspension_end and not is_urgent:
             return False
         if detector.is_suspect(link.worker_id):
             # Only an attempt without a task before the last strike can give another.
