@@ -15,8 +15,9 @@ With a suspension as their default, about 30 tests failed.
 
 - **Strikes for admitted shares have their own count**, which only a passed admitted share resets. Until then, for up to
   50 attempts, the worker keeps getting admitted work. A late pass removes the strikes before it.
-- **Five attempts of retests precede a suspension.** A strike in them continues a *series*, whatever passed. Six evict, or five
-  of which the last four are consecutive.
+- **Five attempts of retests precede a suspension.** A strike in them continues a *series*, although a share has passed. Six evict,
+  or five of which the last four are consecutive. Shadow shares continue for ten attempts.
+- **The first two retests wait for the time of a step**, so that a transient fault can end.
 - **Open attempts can give separate strikes**, if a share began 1.25 steps after the last reply of the wrong one. The
   gap is measured in seconds, because attempts can open at once. A strike covers at least two attempts.
 - **A suspect is retested on the weights that it has**, which its peers [keep](strike-without-an-audit.md). The size of a shadow
@@ -27,6 +28,10 @@ With a suspension as their default, about 30 tests failed.
 
 - A shadow share after each strike for admitted work: 22 and 23 attempts with four steps in flight. Only the first strike needs one.
 - Six strikes for every series: a repeated upload took 11 attempts where a test allows 10.
+- Retests without a wait: 8 of 76 detected faults gave two strikes. With it, none of 40 did.
+- Every strike counted in a series. An independent model tester of this fix showed on real processes that three faults of three steps,
+  or two of five, then evicted an honest worker. Consecutive strikes count once.
+- Shadow shares ended with the retest. In seed 108 of the simulator, a crash lost the second strike, and no further test followed.
 
 Rejected without building: an honest program that repeats each retest locally, so that two strikes could evict everyone.
 Any path that the repetition misses, such as an encoder, would evict an honest worker for two faults.
@@ -50,13 +55,18 @@ a forward pass, a backward pass and an upload in three different steps. These at
 | It pauses after a strike: it is honest, declines its tasks or disconnects | `k = 1`. P9 forbids that eviction at any fault rate. |
 | It attacks in every eighth step | `k ≤ 3` |
 | Its shares take over 6 attempts each, by its link or by a delay | `k ≤ 4`. At 0.5 Mbit/s they take 9. It can answer any shorter test rightly. |
-| It corrupts only admitted uploads, with 8 steps in flight | A share is open for about 7 attempts, and one fault in the device's memory spoils all open shares, so `k ≤ 3`. |
 
-The last two are evicted by their fifth strike, only later. For the same reason, five strikes that are 10 attempts apart cannot
+The last is evicted by its fifth strike, only later. For the same reason, five strikes that are 10 attempts apart cannot
 evict if shares pass in between: four more faults follow within 40 attempts once in 1,300 faults.
 
 **One peer.** Let two workers A and B send different, plausible results. The same messages arise if A is hostile and if B is. Only a third
 computation can decide, and verifiers run none. Evicting either would break P7 in the other case, so the stage stalls.
+
+## Open
+
+With 8 steps in flight, a worker that corrupts only its admitted shares took up to 27 attempts. Such a share can be open for
+7 attempts, and one fault in the device's memory spoils all open shares, so overlapping shares count once. Four strikes would
+be faster, but miss P5 by the calculation above. It is not shown that no other policy meets both.
 
 ## Tests
 
