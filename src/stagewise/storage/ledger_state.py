@@ -51,7 +51,16 @@ from stagewise.storage.record_rules import validate_record
 
 RECENT_STEP_COUNT = 200
 MAX_VALIDATION_COUNT = 512
-SCHEDULING_RECORDS = (Epoch, Assignment, Rebalance, Unpinning, Refusal, Pause)
+SCHEDULING_RECORDS = (
+    Epoch,
+    Assignment,
+    Rebalance,
+    Unpinning,
+    Refusal,
+    Pause,
+    SnapshotAdoption,
+    SnapshotRelease,
+)
 """A branch of the ledger that has only these can be abandoned without a loss."""
 
 
