@@ -44,6 +44,7 @@ class DurabilityChecker:
             self._adoptions.clear()
         if isinstance(record, SnapshotAdoption):
             self._adoptions[record.stage_index] = record
+            self.rebuild_states()
         elif isinstance(record, Commit):
             self._commits.append(record)
             self.detector_ids = [stage.detector for stage in record.stages]
@@ -68,7 +69,7 @@ class DurabilityChecker:
     def rebuild_states(self) -> list[StageState]:
         """Return the state of each stage after the last commit, from durable files."""
         states = []
-        for stage_index, stage in enumerate(self._commits[-1].stages):
+        for stage_index, stage in enumerate(self._timeline.steps[-1].commit.stages):
             snapshot, *logs = map(self.read_blob, self._list_state_blobs(stage_index))
             layout = create_layout(self._cluster.config.model, stage_index)
             try:
