@@ -3,6 +3,7 @@
 import pytest
 
 from stagewise.config import VerificationConfig
+from stagewise.detection.membership import compute_quorum
 from stagewise.detection.state import DetectorState, decode_state, encode_state
 from stagewise.protocol.records import Eviction, EvictionDecision, Evidence, Rebalance, WorkerMove
 from stagewise.verifier.members import StageMembers
@@ -77,3 +78,13 @@ def test_eviction_of_moved_workers_counts_if_all_remaining_ones_are_no_quorum():
     stage.move_workers(range(15))
     stage.evict_workers([*range(25), *range(30, 60)], "operator")
     assert stage.count_members() == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="moved workers stay members")
+def test_donor_that_has_shrunk_to_three_workers_can_spare_one():
+    run = Run(3, 6)
+    run.remove_workers(range(6, 18))
+    state = DetectorState(members=dict.fromkeys(range(6), 0))
+    assert len(run.advance_time(100)) >= 3
+    member_count = StageMembers(state, run.state, 0).member_count
+    assert compute_quorum(member_count, 3, VerificationConfig()).required_count == 2
