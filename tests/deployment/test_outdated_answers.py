@@ -151,3 +151,11 @@ def test_two_copies_of_a_local_run_at_one_path_have_different_ids(tmp_path):
             copy_ids.add(copy.read_copy_id())
         shutil.rmtree(copy.path)
     assert len(copy_ids - {original.read_copy_id()}) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Release 0.4.0 stored no path.")
+def test_local_run_that_was_copied_before_its_upgrade_has_another_id(tmp_path):
+    directories = [RunDirectory(tmp_path / name) for name in ("original", "copy")]
+    for directory in directories:
+        directory.store_launch_path()
+    assert len({directory.read_copy_id() for directory in directories}) == 2

@@ -117,3 +117,14 @@ def test_entry_that_a_silent_log_can_outrank_is_not_read_as_confirmed(promised_e
         ledger = LedgerView(runner, cluster, copies, {})
         assert ledger.state.length == 4 + is_certain
         assert (ledger.describe_uncertainty() is None) == is_certain
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="It looks like the survivor of a lost machine."
+)
+def test_replaced_verifier_of_two_does_not_answer_alone():
+    """The run file still has its address, and its successor holds the later records."""
+    cluster = ClusterConfig(coordinators=("a:1",), verifiers=("a:2", "b:1"))
+    copy = dataclasses.replace(create_copy(RECORDS, "verifier-1", *OLD), is_current=True)
+    with asyncio.Runner() as runner:
+        assert LedgerView(runner, cluster, [copy], {}).describe_uncertainty()
