@@ -31,6 +31,8 @@ The volunteers compute about five times as much as without audits, against three
 a clean run of 3 × 30 workers and 256 microbatches fell from a goodput of 252 and 233 to 166 and 137, over 20 steps on two seeds. That includes
 [the audits of whole shares](one-forged-block.md). In stages of over 14 workers, an attempt with a dispute also waits for a quorum on its operands.
 
+For the `7b` preset, `stagewise init` estimates that a verifier sends 25.8 GB in a step, against 8.3.
+
 ## What remains
 
 Any set of auditors that is no quorum with the claimant can be all hostile. A quorum for every claim makes each worker repeat a third of

@@ -50,6 +50,11 @@ The comparison takes 7 to 10 ns for each parameter on one core, of which the rot
 An auditor needs device memory for a whole gradient, and downloads the upload. The worker saves the gradients of its groups.
 A dispute repeats a whole share. [Colluding auditors](colluding-auditors.md) has the goodput.
 
+## What remains
+
+A block may be wrong by 0.16% of its size. In a dispute, that limit follows the least certain block: the tester measured a sensitivity
+of up to 50 times the tolerance at the last stage of SmolLM2-135M. A limit for each block would need three gradients in an auditor's memory at once.
+
 ## Tests
 
 `test_one_forged_block_of_a_large_upload_is_rejected`, `test_accepted_payload_is_close_to_the_honest_one_in_every_block`,

@@ -35,6 +35,8 @@ accept that whole range, or stall honest runs. A stage without an honest worker 
 confirm it in every audit. A microbatch with a known answer would need that pass too. The same holds for a weight gradient within the codec's
 noise of the checksum. A complete fix needs a trusted worker in each stage, or proofs of computation.
 
+Attackers that [agree only by chance](attackers-agreed-by-chance.md) are a separate case.
+
 ## Test
 
 `test_p6_stage_of_only_attackers_commits_no_wrong_loss` in `tests/testing/test_hostile_minority.py` is expected to fail.

@@ -13,7 +13,7 @@ from stagewise.worker.device import (
     explain_unusable_gpu,
 )
 from stagewise.worker.errors import WorkerError
-from stagewise.worker.memory import estimate_host_bytes
+from stagewise.worker.memory import estimate_audit_bytes, estimate_host_bytes
 
 LAYOUT = create_layout(ModelConfig(), 1)
 AMPLE_BYTES = 2**40
@@ -48,7 +48,8 @@ def test_memory_check_respects_the_limit_of_a_container(monkeypatch):
 
 
 def test_gpu_worker_needs_five_pinned_buffers_of_a_power_of_two():
-    buffer_size, remainder = divmod(estimate_host_bytes(LAYOUT, has_device_memory=True), 5)
+    size = estimate_host_bytes(LAYOUT, has_device_memory=True) - estimate_audit_bytes(LAYOUT)
+    buffer_size, remainder = divmod(size, 5)
     assert (buffer_size.bit_count(), remainder) == (1, 0)
     assert buffer_size / 2 < 4 * LAYOUT.parameter_count <= buffer_size
 

@@ -14,6 +14,8 @@ MAX_GRADIENT_COUNT = 2
 """The number of attempts whose partial sums the device holds. The others wait on the CPU."""
 HOST_BYTES_PER_PARAMETER = 16
 """In float32: the replica that is hashed, and up to three uploads that await their challenges."""
+AUDIT_BYTES_PER_HAND_OFF_VALUE = 2 * 6 * 4
+"""Two copies of the smallest slice of an audit, in int8. Its upload adds a byte a parameter."""
 
 
 def estimate_device_bytes(layout: StageLayout) -> int:
@@ -26,12 +28,20 @@ def estimate_device_bytes(layout: StageLayout) -> int:
     return flat_bytes + deltas_bytes + sample_bytes + saved_bytes + 2 * microbatch_bytes
 
 
+def estimate_audit_bytes(layout: StageLayout) -> int:
+    value_count = layout.model.sequence_length * layout.model.hidden_size
+    return layout.parameter_count + AUDIT_BYTES_PER_HAND_OFF_VALUE * value_count
+
+
 def estimate_host_bytes(layout: StageLayout, has_device_memory: bool) -> int:
     """Return the system memory that is independent of the share."""
+    audit_bytes = estimate_audit_bytes(layout)
     if not has_device_memory:
-        return HOST_BYTES_PER_PARAMETER * layout.parameter_count + estimate_device_bytes(layout)
+        replica_bytes = HOST_BYTES_PER_PARAMETER * layout.parameter_count
+        return replica_bytes + estimate_device_bytes(layout) + audit_bytes
     # The replica, and each attempt's upload or offloaded sum. PyTorch rounds a pinned buffer up.
-    return (1 + PLANNED_ATTEMPT_COUNT) << (4 * layout.parameter_count - 1).bit_length()
+    buffer_bytes = 1 << (4 * layout.parameter_count - 1).bit_length()
+    return (1 + PLANNED_ATTEMPT_COUNT) * buffer_bytes + audit_bytes
 
 
 def estimate_max_share_size(layout: StageLayout, has_device_memory: bool, usable_bytes: int) -> int:
