@@ -21,4 +21,5 @@ the length of those steps. Of the emulated home uplinks, one in 100 is over 8 ti
 expected share was below one. And one old strike excluded a worker during every later backoff, because its evidence is never cleared.
 The router's sequence therefore begins with these workers. If they outnumber the microbatches, those that have waited longest come first.
 On real processes, an uplink of 0.3 Mbit/s still missed one of three periods: its deadlines assumed the stage's minimum rate.
-They follow its own estimates in these attempts. `tests/verifier/test_periodic_selection.py` shows all three.
+They follow its own estimates in these attempts. Another tester then stopped all commits for 12.5 s with an uplink of 0.022 Mbit/s,
+because the limit on the transfers omitted the hand-offs and the challenge. It counts them. `tests/verifier/test_periodic_selection.py` shows all four.

@@ -65,21 +65,21 @@ def test_summary_and_attackers_persist_across_a_resume(tmp_path, monkeypatch):
     (tmp_path / "custom_adversary.py").write_text(ADVERSARY_SOURCE)
     monkeypatch.chdir(tmp_path)
     directory = tmp_path / "run"
-    attacks = ["--attack=zeros,stage=1", "--attack=custom_adversary:Negate,factor=9,start_step=8"]
-    output = run_command(*create_arguments(directory, 6, workers_per_stage=4), *attacks).stdout
+    attacks = ["--attack=zeros,stage=1", "--attack=custom_adversary:Negate,factor=9,start_step=14"]
+    output = run_command(*create_arguments(directory, 12, workers_per_stage=4), *attacks).stdout
     first = read_json(directory / "summary.json")
-    assert "step 5 committed" in output and "evicted worker" in output
+    assert "step 11 committed" in output and "evicted worker" in output
     assert re.search(r" UTC: [A-Z][a-z ,']+\.\n  Statistics: check .* strike count", output)
 
-    run_command("local", "--run-dir", directory, "--steps", 16)
+    run_command("local", "--run-dir", directory, "--steps", 28)
     summary = read_json(directory / "summary.json")
-    assert summary["committed_step_count"] == len(summary["step_seconds"]) == 16
-    assert summary["losses"][:6] == first["losses"]
+    assert summary["committed_step_count"] == len(summary["step_seconds"]) == 28
+    assert summary["losses"][:12] == first["losses"]
     assert summary["validation_loss"] < first["validation_loss"]
     assert summary["goodput"] > 0 and summary["dropped_microbatch_count"] > 0
     assert len(summary["stage_hashes"]) == 2 and len(summary["workers"]) == 8
     attackers = [worker for worker in summary["workers"] if worker["attack"]]
-    assert sorted(worker["first_attack_step"] for worker in attackers) == [0, 8]
+    assert sorted(worker["first_attack_step"] for worker in attackers) == [0, 14]
     for worker in summary["workers"]:
         if worker["attack"]:
             step_count = worker["evicted_step"] - worker["first_attack_step"] + 1
@@ -93,7 +93,7 @@ def test_summary_and_attackers_persist_across_a_resume(tmp_path, monkeypatch):
     assert len(nodes) == 11 and not any(node["is_running"] for node in nodes)
 
     status = json.loads(run_command("status", "--json", directory).stdout)
-    assert (status["state"], status["committed_step_count"]) == ("finished", 16)
+    assert (status["state"], status["committed_step_count"]) == ("finished", 28)
     assert [stage["weights_hash"] for stage in status["stages"]] == summary["stage_hashes"]
     refusal = run_command(
         "local", "--run-dir", directory, "--set=model.hidden_size=32", expected_status=1

@@ -6,6 +6,7 @@ import pytest
 
 from stagewise.detection.hand_offs.observation import Flag
 from stagewise.protocol.trusted import Direction
+from stagewise.testing.adversaries.base import WithheldResultError
 from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.cases import Case, create_gross_mixture
 from stagewise.testing.harness.matrix import run_case
@@ -41,6 +42,16 @@ class AdmittedZeros(SingleTarget):
 
     def transform_tensor(self, tensor, context):
         return tensor if context.attempt_number in shadow_attempt_numbers else tensor.zero_()
+
+
+class ZerosAndTaskError(AdmittedZeros):
+    """Fails its first admitted task after a shadow share, which starts a backoff."""
+
+    def transform_tensor(self, tensor, context):
+        if context.attempt_number > max(shadow_attempt_numbers, default=context.attempt_number):
+            shadow_attempt_numbers.clear()
+            raise WithheldResultError("a task error")
+        return super().transform_tensor(tensor, context)
 
 
 class DelayedZeros(SingleTarget):
@@ -106,6 +117,19 @@ def test_p4_worker_that_delays_its_shadow_shares_is_evicted_in_time(monkeypatch)
     assert_evicted_without_damage(result)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one fault explains what it sends")
+def test_p4_worker_that_fails_a_task_after_each_strike_is_evicted(monkeypatch):
+    result = run_shadow_aware_attack(monkeypatch, "ZerosAndTaskError", attempt_limit=24)
+    assert_evicted_without_damage(result)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no peer can audit its shares")
+def test_p4_late_shadow_shares_evict_although_no_peer_has_spare_memory(monkeypatch):
+    monkeypatch.setattr(replica_feed, "MAX_RETAINED_COUNT", 5)
+    monkeypatch.setattr(replica_feed, "MAX_ARCHIVED_COUNT", 0)
+    assert run_shadow_aware_attack(monkeypatch, "DelayedZeros", attempt_limit=40).attempts_to_evict
+
+
 @pytest.mark.parametrize("target", ["activation", "weight_gradient"])
 def test_p4_shadow_shares_that_outlast_the_recent_weights_are_audited(monkeypatch, target):
     monkeypatch.setattr(replica_feed, "MAX_RETAINED_COUNT", 5)
@@ -130,7 +154,7 @@ def test_p9_honest_violation_that_outlasts_all_weights_gives_no_strike(monkeypat
 
     monkeypatch.setattr(ShadowShares, "_flag_results", flag_late_violation)
     monkeypatch.setattr(replica_feed, "MAX_RETAINED_COUNT", 5)
-    monkeypatch.setattr(replica_feed, "MAX_ARCHIVED_COUNT", 0, raising=False)
+    monkeypatch.setattr(replica_feed, "MAX_ARCHIVED_COUNT", 0)
     with create_harness(*TWO_STAGES) as harness:
         harness.run_steps(5)
         worker = find_fastest_worker(harness)

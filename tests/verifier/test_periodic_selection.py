@@ -34,7 +34,7 @@ def test_each_slow_worker_gets_a_microbatch_in_a_period(slow_count, microbatch_c
         verification=pool._config.verification,
     )
     for worker_id in range(slow_count):
-        pool.links[worker_id].connection.receive_bytes_per_second = UPLINK_BYTES_PER_SECOND / 100
+        pool.links[worker_id].connection.receive_bytes_per_second = UPLINK_BYTES_PER_SECOND / 20
     for offset in range(-FAIRNESS_ATTEMPT_COUNT, 0):
         pool.detector.attempt_number = FAIRNESS_PERIOD_ATTEMPTS + offset
         pool.select_workers("replica")
@@ -47,8 +47,16 @@ def test_each_slow_worker_gets_a_microbatch_in_a_period(slow_count, microbatch_c
 def test_deadline_of_a_periodically_selected_worker_allows_for_its_link():
     pool = OpenPool(worker_count=10)
     link = pool.links[0]
-    link.connection.receive_bytes_per_second = UPLINK_BYTES_PER_SECOND / 100
+    link.connection.receive_bytes_per_second = UPLINK_BYTES_PER_SECOND / 20
     pool.detector.attempt_number = FAIRNESS_PERIOD_ATTEMPTS - 1
     pool.select_workers("replica")
     assert link in pool.begin_attempt()
     assert max(link.min_rates.uplink, link.planned_uplink) <= link.uplink
+
+
+def test_periodic_selection_counts_every_reply_of_a_share():
+    pool = OpenPool(worker_count=10)
+    pool.links[0].connection.receive_bytes_per_second = min(pool.upload_sizes.values())
+    pool.detector.attempt_number = FAIRNESS_PERIOD_ATTEMPTS - 1
+    pool.select_workers("replica")
+    assert 0 not in pool.selected

@@ -53,6 +53,8 @@ FAIRNESS_PERIOD_ATTEMPTS, FAIRNESS_ATTEMPT_COUNT = 256, 4
 FAIRNESS_TRANSFER_RATIOS = (8, 8, 8, 32)
 # Of the attempts before a first self-test, so that a fault that lasts until then cannot evict.
 MAX_UNCOVERED_COUNT = 4
+# Approximately, for a small stage. That of a large one is negligible beside its upload.
+CHALLENGE_REPLY_BYTES = 24 * 1024
 # The self-test repeats a microbatch on the worker's CPU.
 SELF_TEST_COST = RequestCost(RequestKind.WEIGHTS, microbatch_count=8)
 
@@ -77,6 +79,7 @@ class WorkerPool:
     def __init__(self, config: RunConfig, codecs: StageCodecs, detector: StageDetector) -> None:
         self._config = config
         self._download_size = codecs.replica.delta_size + AUDIT_OPERAND_COUNT * codecs.hand_off_size
+        self._result_size = 2 * codecs.hand_off_size + CHALLENGE_REPLY_BYTES
         self._recent_flow_seconds: deque[float] = deque(maxlen=FLOW_SAMPLE_COUNT)
         configured = config.compression.weight_gradient
         names = list_checkable_codecs(codecs.layout) if configured == "auto" else (configured,)
@@ -214,8 +217,8 @@ class WorkerPool:
         period_index, offset = divmod(number, FAIRNESS_PERIOD_ATTEMPTS)
         if offset < FAIRNESS_PERIOD_ATTEMPTS - FAIRNESS_ATTEMPT_COUNT:
             return
-        upload_size = min(self.upload_sizes.values())
-        cost = RequestCost(RequestKind.TRANSFER, self._download_size, upload_size)
+        reply_size = min(self.upload_sizes.values()) + self._result_size
+        cost = RequestCost(RequestKind.TRANSFER, self._download_size, reply_size)
         seconds = {link: link.compute_transfer_seconds(cost) for link in live}
         max_ratio = FAIRNESS_TRANSFER_RATIOS[period_index % len(FAIRNESS_TRANSFER_RATIOS)]
         max_seconds = max_ratio * statistics.median(seconds.values())
