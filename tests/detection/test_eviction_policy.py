@@ -221,3 +221,25 @@ def test_burst_of_faults_with_correct_shares_in_between_evicts_no_worker(
         else:
             detector.confirm_share(WORKER_ID, AttemptId(1, number, number))
     assert not detector.is_evicted(WORKER_ID)
+
+
+def test_one_passed_share_does_not_cancel_four_consecutive_strikes():
+    detector = create_detector()
+    for number in (0, 2, 4, 6):
+        add_strike(detector, number)
+        detector.suspend_worker(WORKER_ID)
+    detector.pass_shadow_share(WORKER_ID)
+    add_strike(detector, 10)
+    assert detector.is_evicted(WORKER_ID)
+
+
+@pytest.mark.parametrize(("number", "is_tested"), [(5, True), (30, False)])
+def test_early_failure_lengthens_the_backoff_but_admitted_tests_continue(number, is_tested):
+    detector = create_detector()
+    add_strike(detector, 0, is_admitted=True)
+    detector.suspend_worker(WORKER_ID)
+    detector.pass_shadow_share(WORKER_ID)
+    detector.attempt_number = number
+    detector.add_failure(WORKER_ID)
+    record = detector.get_record(WORKER_ID)
+    assert is_in_backoff(record, number + 1) != is_tested and is_in_backoff(record, 200)

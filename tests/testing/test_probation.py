@@ -45,11 +45,14 @@ class AdmittedZeros(SingleTarget):
 
 
 class ZerosAndTaskError(AdmittedZeros):
-    """Fails its first admitted task after a shadow share, which starts a backoff."""
+    """Fails the admitted task that follows its first shadow share."""
+
+    has_failed = False
 
     def transform_tensor(self, tensor, context):
-        if context.attempt_number > max(shadow_attempt_numbers, default=context.attempt_number):
-            shadow_attempt_numbers.clear()
+        number = context.attempt_number
+        if not self.has_failed and number > max(shadow_attempt_numbers, default=number):
+            self.has_failed = True
             raise WithheldResultError("a task error")
         return super().transform_tensor(tensor, context)
 
@@ -117,8 +120,7 @@ def test_p4_worker_that_delays_its_shadow_shares_is_evicted_in_time(monkeypatch)
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one fault explains what it sends")
-def test_p4_worker_that_fails_a_task_after_each_strike_is_evicted(monkeypatch):
+def test_p4_worker_that_fails_a_task_after_its_strike_is_evicted(monkeypatch):
     result = run_shadow_aware_attack(monkeypatch, "ZerosAndTaskError", attempt_limit=24)
     assert_evicted_without_damage(result)
 

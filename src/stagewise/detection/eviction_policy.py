@@ -22,6 +22,8 @@ MIN_COVERED_ATTEMPT_COUNT = 2
 RETEST_ATTEMPT_COUNT = 5
 """After the covered attempts. A strike for one of these continues a series, whatever passed."""
 MAX_SERIES_STRIKE_COUNT = 5
+MIN_TESTED_ATTEMPT_COUNT = 10
+"""After a strike, tests continue for as long as five more strikes fit into 20 attempts."""
 PROBATION_ATTEMPT_COUNT = 50
 MAX_CONSECUTIVE_STRIKE_COUNT = 4
 MAX_STRIKE_SCORE = 12
@@ -67,6 +69,8 @@ class WorkerRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     total_strike_count: int = 0
     series_strike_count: int = 0
     """The last strikes that each came in the previous retest. Consecutive ones count once."""
+    longest_strike_count: int = 0
+    """The most consecutive strikes in that series."""
     admitted_strike_attempts: tuple[int, ...] = ()
     """The admitted shares that gave a strike, since the last admitted share that passed."""
 
@@ -101,8 +105,9 @@ def add_strike(
     series_count = max(1, record.series_strike_count)
     if consecutive_count == 1:  # Consecutive strikes can have one cause.
         series_count = 1 + record.series_strike_count * (work_attempt < record.retest_end)
-    # A worker that repeats its first result passes one share before its consecutive strikes.
-    unbroken_count = max(consecutive_count + (series_count > 1), admitted_count)
+    # A worker that repeats its first result passes one share at its start, and at each restart.
+    longest_count = max(consecutive_count, record.longest_strike_count * (series_count > 1))
+    unbroken_count = max(longest_count + (series_count > 1), admitted_count)
     score, threshold = strikes.value, MAX_STRIKE_SCORE
     if record.probation_end and (work_attempt < record.probation_end or unbroken_count > 1):
         score, threshold = 2, 1
@@ -128,6 +133,7 @@ def add_strike(
         needs_shadow_share=record.needs_shadow_share or not is_repeated,
         needs_retest=False,
         series_strike_count=series_count,
+        longest_strike_count=longest_count,
         admitted_strike_attempts=admitted_attempts,
         strikes=strikes,
         evidence=msgspec.structs.replace(
@@ -193,7 +199,15 @@ def add_failure(record: WorkerRecord, attempt_number: int) -> WorkerRecord:
         return record
     if attempt_number == record.failures.attempt_number and attempt_number < record.backoff_start:
         return record  # This is the reassignment of the share that gave the strike.
-    return _start_backoff(record, attempt_number)
+    failed = _start_backoff(record, attempt_number)
+    is_early = attempt_number <= record.last_strike_attempt + MIN_TESTED_ATTEMPT_COUNT
+    if not (is_early and needs_admitted_share(record, attempt_number)):
+        return failed
+    # Otherwise one task error would end the tests of admitted work.
+    backoff_end = record.backoff_end + _get_backoff_count(failed.failures)
+    return msgspec.structs.replace(
+        failed, backoff_start=record.backoff_start, backoff_end=backoff_end
+    )
 
 
 def _start_backoff(record: WorkerRecord, attempt_number: int) -> WorkerRecord:

@@ -236,6 +236,7 @@ class OpenAttempt:
         return {key: counts[key] for key in counts if key in auditor_ids or not is_evicted(key)}
 
     def close(self) -> None:
+        self.reduction.confirm_passed_shares()
         self.reduction.cancel()
         self.release_uploads()
         self.tasks.pool.end_attempt(self.shares.active)

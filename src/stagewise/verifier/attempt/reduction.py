@@ -42,6 +42,8 @@ class Reduction:
         self.upload_requests = UploadRequests(shares)
         self.accepted: list[ShareAudit] = []
         self._rejected: set[int] = set()
+        self._verdicts: dict[int, set[Verdict]] = {}
+        """By worker ID, on all its uploads."""
         self._postponed_shares: list[list[WorkItem]] = []
         """Their uploads failed on operands that are not confirmed yet."""
         self._failed_shares: list[list[WorkItem]] = []
@@ -77,6 +79,17 @@ class Reduction:
         for task in self._background_tasks:
             task.cancel()
             task.add_done_callback(lambda task: task.cancelled() or task.exception())
+
+    def confirm_passed_shares(self) -> None:
+        """Call it once the attempt has ended, so that no audit can refute a result any more."""
+        detector = self._tasks.pool.detector
+        for worker_id, verdicts in self._verdicts.items():
+            if (
+                detector.get_record(worker_id).admitted_strike_attempts
+                and verdicts == {Verdict.ACCEPT}
+                and not self._has_rejected_result(worker_id)
+            ):
+                detector.confirm_admitted_share(worker_id, self._tasks.attempt)
 
     def list_required_operands(self) -> list[tuple[WorkItem, Direction]]:
         """Return the passes whose operands must be confirmed before peers redo an upload."""
@@ -231,7 +244,9 @@ class Reduction:
             await self._apply_verdict(ShareAudit(self._tasks, self._auditors, share, encoded))
 
     async def _apply_verdict(self, audit: ShareAudit) -> None:
-        match await audit.decide_verdict():
+        verdict = await audit.decide_verdict()
+        self._verdicts.setdefault(audit.link.worker_id, set()).add(verdict)
+        match verdict:
             case Verdict.ACCEPT:
                 self.accepted.append(audit)
                 self._resolve_earlier_failure(audit.link.worker_id)
@@ -243,14 +258,11 @@ class Reduction:
     def _resolve_earlier_failure(self, worker_id: int) -> None:
         """If no peer is reliable, a worker gets admitted work in place of its shadow share."""
         detector = self._tasks.pool.detector
-        record = detector.get_record(worker_id)
-        if record == self._initial_records[worker_id]:
+        if detector.get_record(worker_id) == self._initial_records[worker_id]:
             detector.pass_shadow_share(worker_id)
-        if record.admitted_strike_attempts and not self._has_rejected_result(worker_id):
-            detector.confirm_admitted_share(worker_id, self._tasks.attempt)
 
     def _has_rejected_result(self, worker_id: int) -> bool:
-        """An accepted share lacks the worker's dropped microbatches, whose strike comes later."""
+        """An accepted share lacks the worker's dropped microbatches."""
         return any(
             result.is_refuted or (result.flag and result.flag.is_violation)
             for work in self._shares.work_items.values()

@@ -8,6 +8,7 @@ from collections import Counter, deque
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
+from stagewise.detection.eviction_policy import MIN_TESTED_ATTEMPT_COUNT
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import LinkSample, MeasureLink
@@ -30,8 +31,6 @@ SHADOW_INTERVAL_ATTEMPTS = 10
 # After up to this many consecutive strikes, the retest waits for a step, so that a fault can end.
 DELAYED_RETEST_COUNT = 2
 STEP_SAMPLE_COUNT = 8
-# After a strike, shadow shares continue for as long as five more strikes fit into 20 attempts.
-TESTED_ATTEMPT_COUNT = 10
 
 
 class ShadowAttempt(NamedTuple):
@@ -263,7 +262,7 @@ class WorkerMaintenance:
         if any(item.worker_id == link.worker_id for item in self._running_shares):
             return False  # Peers still audit the share of its previous connection.
         is_urgent = record.needs_shadow_share or record.needs_retest
-        last_tested_attempt = record.last_strike_attempt + TESTED_ATTEMPT_COUNT
+        last_tested_attempt = record.last_strike_attempt + MIN_TESTED_ATTEMPT_COUNT
         if last_tested_attempt < detector.attempt_number < record.suspension_end and not is_urgent:
             return False
         if detector.is_suspect(link.worker_id):
