@@ -11,5 +11,6 @@ A shell inside an ordinary empty output directory saw no files afterwards.
 `config.json` or the manifest, moves last.
 
 **Cost.** A killed command leaves a hidden staging directory there. At first that blocked the next attempt, as a tester of this fix showed. The next attempt deletes it.
+Another tester showed that this deleted the files of a running backup, which then reported success. Each command therefore locks the directory first.
 
-**Test.** `test_existing_output_directory_is_not_replaced`.
+**Test.** `test_existing_output_directory_is_not_replaced`, and `tests/test_files.py`.

@@ -112,11 +112,14 @@ def stage_directory(destination: Path, last_name: str, is_private: bool = False)
     destination = destination.resolve()
     parent = destination if destination.exists() else destination.parent
     create_directory(parent)
-    if is_private and parent == destination:
-        destination.chmod(PRIVATE_DIRECTORY_MODE)
-    for abandoned_directory in destination.glob(f"{STAGING_PREFIX}*"):
-        shutil.rmtree(abandoned_directory)
-    with tempfile.TemporaryDirectory(prefix=STAGING_PREFIX, dir=parent) as temporary_directory:
+    # Only files that the lock protects may look abandoned to a command that writes to `parent`.
+    prefix = STAGING_PREFIX if parent == destination else ".partial-"
+    with (
+        _reserve_directory(destination, is_private)
+        if parent == destination
+        else contextlib.nullcontext(),
+        tempfile.TemporaryDirectory(prefix=prefix, dir=parent) as temporary_directory,
+    ):
         directory = Path(temporary_directory, "contents")
         directory.mkdir(PRIVATE_DIRECTORY_MODE if is_private else 0o777)
         yield directory
@@ -125,6 +128,28 @@ def stage_directory(destination: Path, last_name: str, is_private: bool = False)
             return
         for path in sorted(directory.iterdir(), key=lambda path: path.name == last_name):
             rename_tree(path, destination / path.name)
+
+
+@contextlib.contextmanager
+def _reserve_directory(directory: Path, is_private: bool) -> Iterator[None]:
+    """Lock an empty output directory, and delete what a killed command has staged in it."""
+    import fcntl  # Windows, which runs only workers, has no such module.
+
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise OSError(f"another command is writing to {directory}") from error
+        if has_contents(directory):
+            raise OSError(f"{directory} is not empty")
+        if is_private:
+            directory.chmod(PRIVATE_DIRECTORY_MODE)
+        for abandoned_directory in directory.glob(f"{STAGING_PREFIX}*"):
+            shutil.rmtree(abandoned_directory)
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def has_contents(directory: Path) -> bool:
