@@ -45,3 +45,6 @@ instead: no preset or file without the current revision changes a configured key
 | Never apply a file to a started run | An edit of one's own file, such as a larger `step_count`, is a documented way to change a run. |
 
 Without `arguments.json`, as after an upgrade, every key that has ever changed counts as configured.
+
+**Rollback.** A later tester showed that `rollback` of a stopped local run launched its nodes from the outdated file. It resolves the settings as
+`local` does: `test_rollback_with_an_outdated_run_file_undoes_no_configure`.

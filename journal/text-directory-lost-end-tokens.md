@@ -14,6 +14,7 @@ file. A text file is one document, so that removed every end token from training
 **Fix.** Each document's own content decides. A short one is held out whole, with the probability `validation_fraction`. A long one gives
 whole windows from its middle. Holding out only whole files was rejected, because a directory of three books would validate on one of them.
 
-**Cost.** Each held-out range leaves up to one window unused. A corpus too small for one such window holds out its end. Stored runs keep their split.
+**Cost.** Each held-out range leaves up to one window unused. A corpus too small for one such window uses the smallest fraction that gives one.
+It first held out its end, which a tester reached from trained text by lowering the fraction. Stored runs keep their split.
 
 **Tests.** `test_text_directory_is_split_into_disjoint_windows_of_consecutive_tokens` and `test_added_text_files_move_no_trained_token_into_the_held_out_part`.

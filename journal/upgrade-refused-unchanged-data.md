@@ -9,7 +9,8 @@ Found by an independent model tester of the upgrade. Unreleased fixes of the rea
 
 **Fix.** The version is a parameter of the functions that list files and tell their formats. One rule still applies to stored runs: a link gets
 its target's index. A run that misread 32-bit tokens as 16-bit ones therefore reports other data, and needs a higher `data.revision`.
-New runs also read a file once if a link gives it a second name. `init --from-run` inherited version 1, and so lost the new checks. It keeps it only if a source stays.
+New runs also read a file once if a link gives it a second name. `init --from-run` inherited version 1, and so lost the new checks. It keeps it only if the data may be the same.
+Comparing the paths failed on a moved corpus, so it compares the beginnings of the sources.
 
 **Cost.** None.
 

@@ -1,10 +1,12 @@
 """Files as users store them are read whole and rightly, or refused with the cause."""
 
 import bz2
+import contextlib
 import json
 import lzma
 import os
 import random
+import shutil
 
 import numpy as np
 import pytest
@@ -409,3 +411,34 @@ def test_revision_cannot_split_the_same_tokens_differently(tmp_path):
     for old, new in [(config, create_config(prepare_tokens(text))), (stored_config, config)]:
         with pytest.raises(DataError, match="another held-out part"):
             check_data_version(Sampler(old).version, replace(Sampler(new).version, revision=1))
+
+
+def count_trained_held_out_samples(old_config, new_config):
+    trained = Sampler(old_config).get_samples(range(1000)).astype(np.uint8).tobytes()
+    held_out = Sampler(new_config).get_validation_samples(20).astype(np.uint8)
+    return sum(
+        sample[:8].tobytes() in trained or sample[8:].tobytes() in trained for sample in held_out
+    )
+
+
+def test_lower_validation_fraction_holds_out_no_trained_text(tmp_path):
+    write_documents(tmp_path, range(2), 1000)
+    configs = [
+        create_config(tmp_path, validation_fraction=fraction, sequence_length=16)
+        for fraction in (0.1, 0.0001)
+    ]
+    assert not count_trained_held_out_samples(*configs)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new token file hides its origin.")
+def test_prepared_copy_of_grown_text_holds_out_no_trained_text(tmp_path):
+    (directory := tmp_path / "text").mkdir()
+    write_documents(directory, [1], 1000)
+    shutil.copytree(directory, grown := tmp_path / "grown")
+    write_documents(grown, [0], 1000)
+    old, new = (
+        create_config(path, sequence_length=16) for path in (directory, prepare_tokens(grown))
+    )
+    with contextlib.suppress(DataError):
+        check_data_version(Sampler(old).version, replace(Sampler(new).version, revision=1))
+        assert not count_trained_held_out_samples(old, new)

@@ -159,3 +159,14 @@ def test_local_run_that_was_copied_before_its_upgrade_has_another_id(tmp_path):
     for directory in directories:
         directory.store_launch_path()
     assert len({directory.read_copy_id() for directory in directories}) == 2
+
+
+def test_saved_copy_that_replaces_its_original_has_another_id(tmp_path):
+    original = RunDirectory(tmp_path / "run")
+    for _ in range(2):
+        original.store_launch_path()
+    assert not original.read_copy_id()
+    shutil.copytree(original.path, tmp_path / "saved")
+    shutil.rmtree(original.path)
+    (tmp_path / "saved").rename(original.path)
+    assert original.read_copy_id()

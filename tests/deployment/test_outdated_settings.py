@@ -252,3 +252,13 @@ def test_outdated_file_changes_other_keys_if_the_mixture_is_valid(tmp_path):
     assert (optimizer.warmup_steps, optimizer.decay_steps) == (500, 777)
     with pytest.raises(DeploymentError, match="warmup_steps"):
         resolve_file(100)
+
+
+def test_rollback_with_an_outdated_run_file_undoes_no_configure(tmp_path):
+    with start_cluster(tmp_path, steps=1, stage_count=1) as cluster:
+        cluster.wait_until_finished()
+        outdated_text = (tmp_path / "run.toml").read_text()
+        invoke_command("configure", tmp_path, f"--set={RATE_KEY}=0.001")
+    (tmp_path / "run.toml").write_text(outdated_text)
+    run_command("rollback", tmp_path, "--step=0", "--yes")
+    assert read_existing_config(RunDirectory(tmp_path)).optimizer.learning_rate == 0.001

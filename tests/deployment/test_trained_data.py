@@ -145,10 +145,10 @@ def test_staged_files_of_a_killed_command_do_not_block_its_repetition(root, comm
     assert not staged.parent.exists()
 
 
-@pytest.mark.parametrize(("source", "expected"), [("a.txt", 1), ("b.txt", 2)])
+@pytest.mark.parametrize(("source", "expected"), [("copy.txt", 1), ("b.txt", 2)])
 def test_new_run_keeps_the_stored_reader_only_for_the_same_data(tmp_path, source, expected):
-    for name in ("a.txt", "b.txt"):
-        (tmp_path / name).write_text(TEXT)
+    for name in ("a.txt", "copy.txt", "b.txt"):
+        (tmp_path / name).write_text(TEXT[::-1] if name == "b.txt" else TEXT)
     overrides = [f"data.sources={tmp_path / 'a.txt'}", "data.reader_version=1"]
     with start_cluster(tmp_path / "run", overrides=overrides, steps=1, stage_count=1) as cluster:
         cluster.wait_until_finished()

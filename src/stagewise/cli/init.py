@@ -6,7 +6,6 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import click
-import msgspec
 from msgspec.structs import replace
 from rich.filesize import decimal as format_bytes
 from rich.table import Table
@@ -19,6 +18,7 @@ from stagewise.cli.options import (
     override_option,
 )
 from stagewise.config import DataConfig, RunConfig
+from stagewise.data.errors import DataError
 from stagewise.deployment.arguments import resolve_arguments
 from stagewise.deployment.checkpoint_metadata import (
     find_checkpoint_metadata,
@@ -32,7 +32,7 @@ from stagewise.deployment.launch_settings import list_quorum_overrides, restore_
 from stagewise.deployment.provisioning import provision_bundles
 from stagewise.deployment.quorum_read import read_current_state
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
-from stagewise.deployment.run_file import CHECKPOINT_DEFAULTS, load_config
+from stagewise.deployment.run_file import CHECKPOINT_DEFAULTS, list_explicit_keys, load_config
 from stagewise.deployment.run_update import prepare_update, replace_history
 from stagewise.deployment.settings import format_value
 from stagewise.model.huggingface import check_checkpoint_weights, has_tied_embeddings
@@ -130,10 +130,15 @@ def command(
         run_directory, base if is_started else None, config, run_file, own_overrides
     )
     config = resolved.config
-    if base and from_run and _list_source_paths(base).isdisjoint(_list_source_paths(config)):
-        # Only data that the weights were trained on needs its earlier held-out split.
-        data = msgspec.structs.replace(config.data, reader_version=DataConfig().reader_version)
-        config = msgspec.structs.replace(config, data=data)
+    if (
+        base
+        and from_run
+        and "data.reader_version" not in list_explicit_keys(run_file, overrides)
+        and _replaces_stored_data(base, config)
+    ):
+        config = replace(
+            config, data=replace(config.data, reader_version=DataConfig().reader_version)
+        )
     if base and from_run and config.model.checkpoint != base.model.checkpoint:
         raise click.UsageError("--from-run sets model.checkpoint.")
     if base and config.model.checkpoint and not base.model.checkpoint:
@@ -219,8 +224,17 @@ def _complete_addresses(arguments: Sequence[str], first_port: int) -> list[str]:
     return addresses
 
 
-def _list_source_paths(config: RunConfig) -> set[str]:
-    return {source.path for source in config.data.sources}
+def _replaces_stored_data(base: RunConfig, config: RunConfig) -> bool:
+    """Only data that the weights may have been trained on needs its earlier held-out split."""
+    from stagewise.data.sampler import Sampler
+
+    if base.data.reader_version > 1:
+        return False
+    try:
+        hashes = set(Sampler(base).version.prefix_hashes)
+    except DataError:  # The files have moved, perhaps to the new sources.
+        return False
+    return hashes.isdisjoint(Sampler(config).version.prefix_hashes)
 
 
 def _export_initial_weights(

@@ -1,5 +1,7 @@
 """Splits a shard into training and held-out tokens. Adding files to a source moves no token."""
 
+import bisect
+import functools
 import heapq
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -12,6 +14,8 @@ from stagewise.data.sources import Shard
 PREFIX_TOKEN_COUNT = 1024
 HASH_BIT_COUNT = 48
 PREFIX_HASH_COUNT = 64
+FRACTION_COUNT = 1 << 24
+"""The resolution of the search for the smallest fraction that holds out a window."""
 
 
 class ShardSplit(NamedTuple):
@@ -25,12 +29,25 @@ def split_shard(shard: Shard, fraction: float, window_length: int) -> ShardSplit
     """Splits text by its documents, and holds out the end of a token file."""
     if not shard.is_text:
         return _split_end(shard.tokens, fraction, window_length)
-    split = _split_documents(_list_units(shard), fraction, window_length)
-    if any(len(tokens) >= window_length for tokens in split.held_out):
-        # Each run drops its partial window at the start, because it may finish with an end token.
-        runs = [run[(len(run) - 1) % (window_length - 1) :] for run in split.training]
-        return ShardSplit(runs, split.held_out)
-    return _split_end(split.training[0], fraction, window_length)
+    split_documents = functools.partial(_split_documents, _list_units(shard), window_length)
+
+    def has_window(arrays: list[np.ndarray]) -> bool:
+        return any(len(tokens) >= window_length for tokens in arrays)
+
+    split = split_documents(fraction)
+    if fraction and not has_window(split.held_out):
+        # The held-out parts are nested, so every fraction that gives a window includes this one.
+        index = bisect.bisect_left(
+            range(FRACTION_COUNT),
+            True,
+            key=lambda index: has_window(split_documents(index / FRACTION_COUNT).held_out),
+        )
+        split = split_documents(index / FRACTION_COUNT)
+    if not has_window(split.training):
+        return _split_end(shard.tokens, fraction, window_length)
+    # Each run drops its partial window at the start, because it may finish with an end token.
+    runs = [run[(len(run) - 1) % (window_length - 1) :] for run in split.training]
+    return ShardSplit(runs, split.held_out)
 
 
 def sample_prefix_hashes(shards: Iterable[Shard]) -> list[int]:
@@ -48,7 +65,7 @@ def _split_end(tokens: np.ndarray, fraction: float, window_length: int) -> Shard
 
 
 def _split_documents(
-    documents: list[np.ndarray], fraction: float, window_length: int
+    documents: list[np.ndarray], window_length: int, fraction: float
 ) -> ShardSplit:
     """Holds out short documents whole, and the middle of long ones, which keep their end tokens."""
     empty = documents[0][:0]

@@ -75,7 +75,7 @@ def resolve_arguments(
         if changes := describe_changes(current, requested):
             raise DeploymentError(
                 "no verifier answers to tell whether these arguments undo a later change "
-                f"({'; '.join(changes)}). Omit them, or edit {run_directory.run_file}."
+                f"({'; '.join(changes)}). Omit them, and use `stagewise configure` later."
             )
         return ResolvedArguments(config, [], None)
     kept = {key: value for key, value in current.items() if history.values.get(key, value) != value}

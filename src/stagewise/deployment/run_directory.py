@@ -25,7 +25,7 @@ from blake3 import blake3
 from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_file import read_stored_config
-from stagewise.files import replace_file, sync_directory
+from stagewise.files import create_directory, replace_file, sync_directory
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME
 from stagewise.transport.identity import Credentials, CredentialsError
 
@@ -140,17 +140,23 @@ class RunDirectory:
     def read_copy_id(self) -> str:
         """Return the `Restore.copy_id` of this directory, which is empty for an original."""
         copy_id = self.copy_id_file.read_text().strip() if self.copy_id_file.exists() else ""
-        path, file = os.fsencode(self.path.resolve()), self._launch_path_file
-        if file.exists() and file.read_bytes() != path:
-            return blake3(copy_id.encode() + path).hexdigest(8)
+        if self._is_copied():
+            return blake3(copy_id.encode() + self._identify_directory()).hexdigest(8)
         return copy_id
 
     def store_launch_path(self) -> None:
         """Give a copied or moved local run an ID that no earlier directory at its path had."""
-        path, file = os.fsencode(self.path.resolve()), self._launch_path_file
-        if file.exists() and file.read_bytes() != path:
+        if self._is_copied():
             replace_file(self.copy_id_file, secrets.token_hex(8).encode())
-        replace_file(file, path)
+        create_directory(self.path)
+        replace_file(self._launch_path_file, self._identify_directory())
+
+    def _is_copied(self) -> bool:
+        file = self._launch_path_file
+        return file.exists() and file.read_bytes() != self._identify_directory()
+
+    def _identify_directory(self) -> bytes:
+        return b"%d %b" % (self.path.stat().st_ino, os.fsencode(self.path.resolve()))
 
     @property
     def _launch_path_file(self) -> Path:

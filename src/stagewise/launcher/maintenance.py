@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.stored_status import read_stored_status
-from stagewise.launcher.cluster import LocalCluster
+from stagewise.launcher.cluster import LocalCluster, read_existing_config
 
 
 class _TrustedCluster(LocalCluster):
@@ -20,6 +20,7 @@ class _TrustedCluster(LocalCluster):
 def run_trusted_nodes(run_directory: RunDirectory) -> Iterator[None]:
     """Enter once a coordinator leads."""
     stored_epoch = read_stored_status(run_directory).epoch
-    with _TrustedCluster(run_directory.path, run_directory.read_config()) as cluster:
+    config = read_existing_config(run_directory) or run_directory.read_config()
+    with _TrustedCluster(run_directory.path, config) as cluster:
         cluster.wait_until(lambda status: status.epoch > stored_epoch)
         yield
