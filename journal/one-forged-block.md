@@ -42,6 +42,8 @@ An independent model tester of this change found two faults in it.
 - A whole share could exceed the memory of its auditor, which stalled a stage of two. Drawing only auditors with enough memory did not help there.
   An auditor computes a share in slices, of at most 256 MiB and within its share limit. A dispute sends them three times, to save two gradients.
 
+The download by which a worker counts as fast enough also omitted the upload.
+
 On SmolLM2-135M with different kernels, 48 honest uploads had errors of up to 1.4e-4 and started no dispute. Their sampled values had up to 1.6e-4.
 
 ## Cost

@@ -41,7 +41,7 @@ FREE_DELTA_FLOW_FRACTION = 0.5
 # Nor does a delta that takes at most this many times as long as on over a third of the
 # downlinks. With fewer as the reference, colluders could exclude all honest workers.
 MAX_DELTA_RATIO = 8
-# In each step, a worker downloads a delta and about this many operands to audit.
+# In each step, a worker downloads a delta, and an upload and about this many operands to audit.
 AUDIT_OPERAND_COUNT = 16
 FLOW_SAMPLE_COUNT = 64
 # A worker's estimates can fall after its selection, but its deadlines follow only by this ratio.
@@ -86,6 +86,7 @@ class WorkerPool:
         sizes = {name: codecs.get_gradient_codec(name).payload_size for name in names}
         max_size = max(MAX_AUTO_UPLOAD_BYTES, min(sizes.values()))
         self.upload_sizes = {name: size for name, size in sizes.items() if size <= max_size}
+        self._download_size += max(self.upload_sizes.values())
         self.upload_budget = UploadBudget()
         self.detector = detector
         self.capacity = CapacityModel(config, codecs, self.upload_sizes)
@@ -151,10 +152,13 @@ class WorkerPool:
         links = [link for link in links if not (link.is_busy or link.is_overdue)]
         if not links:
             return []
+        # More than a third of the members, whom slow newcomers do not join.
+        member_count = min(len(links), self.member_count or len(links))
+        reference_count = max(len(links) // 3, member_count // 3 + 1)
         budget_seconds = compute_transfer_budget(
             [link.downlink / MAX_DELTA_RATIO for link in links],
             self._download_size,
-            max(self._config.verification.min_worker_count, len(links) // 3 + 1),
+            max(self._config.verification.min_worker_count, reference_count),
             self._compute_free_seconds(FREE_DELTA_FLOW_FRACTION),
         )
         return [link for link in links if self._download_size <= link.downlink * budget_seconds]
