@@ -144,3 +144,11 @@ def test_scalar_loss_is_broadcast(custom_module):
         [0, 1], torch.ones(2, 8, 16), torch.zeros(2, 8, dtype=torch.int64)
     )
     assert torch.equal(losses, torch.full((2, 8), 0.25))
+
+
+def test_attack_continues_if_refusals_lower_the_expected_step():
+    _, attacker = create_executors("zeros,target=activation,start_step=3", 1, [])
+    inputs = torch.ones(1, MODEL.sequence_length, MODEL.hidden_size)
+    for step, attempt_number, is_honest in ((2, 4, True), (3, 5, False), (0, 7, False)):
+        attacker.begin_attempt(step, attempt_number)
+        assert attacker.run_forward([0], inputs, None).any() == is_honest

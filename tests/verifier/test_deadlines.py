@@ -88,6 +88,8 @@ def test_only_a_pause_beyond_the_task_timeout_is_a_failure(pause_seconds, failur
     assert run_in_virtual_time(measure_wait(pool, HAND_OFF, pause_seconds)) < 1
     pool.record_missing_reply(pool.links[0])
     assert pool.detector.get_record(0).failures.value == failure_count
+    assert pool.detector.get_record(0).needs_retest, "its late results are not examined"
+    pool.detector.pass_shadow_share(0)
     pool.select_workers("replica")
     assert (0 in pool.selected) == (failure_count == 0)
 

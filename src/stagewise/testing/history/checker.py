@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from stagewise.protocol.records import OPERATOR_CHECK, AttemptId, Commit, Epoch, Refusal
+from stagewise.protocol.records import OPERATOR_CHECK, AttemptId, Commit, Epoch, Evidence, Refusal
 from stagewise.testing.history.composition import (
     check_composition,
     check_honest_participation,
@@ -115,6 +115,12 @@ def _collect_suspect_tasks(history: History) -> set[TaskReceived]:
     return {task for task in tasks if task.forward_inputs}
 
 
+def _has_attack_started(history: History, name: str, evidence: Evidence) -> bool:
+    attempts = (task.attempt for task in history.select_events(TaskReceived) if task.node == name)
+    steps = [attempt.step for attempt in attempts if attempt.number <= evidence.attempt_number]
+    return max([evidence.last_step, *steps]) >= history.attacks[name].start_step
+
+
 def _is_retest(history: History, task: TaskReceived, attempt: AttemptId) -> bool:
     return not _is_contributor(history, task.node, attempt) and any(
         item.replica_hash == task.replica_hash and _has_weights_of(history, task, earlier)
@@ -206,7 +212,9 @@ def _find_wrongful_evictions(history: History) -> Iterator[tuple[bool, str]]:
         if evidence.check == OPERATOR_CHECK:
             is_justified = worker_id in requested
         else:
-            is_justified = bool(attack and not is_slow and evidence.last_step >= attack.start_step)
+            is_justified = bool(
+                attack and not is_slow and _has_attack_started(history, name, evidence)
+            )
         if not is_justified:
             yield is_slow or name in absent, f"{name} sent only honest results: {evidence}"
 

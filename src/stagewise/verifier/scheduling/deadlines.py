@@ -169,6 +169,9 @@ class Deadlines:
         is_excused = not is_timeout and self._pause_budget.charge_pause(
             link.worker_id, delay_seconds, len(self._pool.links)
         )
+        if is_excused and self._pool.is_active(link):
+            # Its late results are discarded, so only a shadow share can show that they are wrong.
+            self._pool.detector.require_retest(link.worker_id)
         self._pool.deactivate_link(link, is_excused)
 
 
