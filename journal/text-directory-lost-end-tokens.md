@@ -12,7 +12,7 @@ file. A text file is one document, so that removed every end token from training
 **The third** split by documents only if the source had several files. A tester added a second file, and the held-out loss fell from 8.06 to 0.63.
 
 **Fix.** Each document's own content decides. A short one is held out whole, with the probability `validation_fraction`. A long one gives
-whole windows from its middle. Holding out only whole files was rejected, because a directory of three books would validate on one of them.
+whole windows, selected by their index. One range in its middle would move when text is appended. Holding out only whole files was rejected, because a directory of three books would validate on one of them.
 
 **Cost.** Each held-out range leaves up to one window unused. A corpus too small for one such window uses the smallest fraction that gives one.
 It first held out its end, which a tester reached from trained text by lowering the fraction. Stored runs keep their split.

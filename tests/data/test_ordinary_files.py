@@ -149,7 +149,7 @@ def test_text_directory_is_split_into_disjoint_windows_of_consecutive_tokens(tmp
     training, held_out = positions
     assert training.isdisjoint(held_out)
     assert len(training) > len(corpus) - 2 * len(held_out) - 16
-    expected_count = fraction * len(corpus) / 17
+    expected_count = fraction * 300 * (80 // 17)
     assert len(held_out) / 17 == pytest.approx(expected_count, abs=2 * expected_count**0.5)
     end_token_count = sum(corpus[position] == 0 for position in training)
     assert end_token_count >= 300 * (1 - fraction)
@@ -442,3 +442,11 @@ def test_prepared_copy_of_grown_text_holds_out_no_trained_text(tmp_path):
     with contextlib.suppress(DataError):
         check_data_version(Sampler(old).version, replace(Sampler(new).version, revision=1))
         assert not count_trained_held_out_samples(old, new)
+
+
+def test_appended_text_moves_no_trained_token_into_the_held_out_part(tmp_path):
+    text = random.Random(0).randbytes(4000).hex()
+    for name, length in [("a.txt", 4000), ("b.txt", 6000)]:
+        (tmp_path / name).write_text(text[:length])
+    configs = (create_config(tmp_path / name, sequence_length=16) for name in ("a.txt", "b.txt"))
+    assert not count_trained_held_out_samples(*configs)

@@ -14,6 +14,8 @@ from stagewise.data.sources import Shard
 PREFIX_TOKEN_COUNT = 1024
 HASH_BIT_COUNT = 48
 PREFIX_HASH_COUNT = 64
+GOLDEN_RATIO = 1.618033988749895
+"""The fractional parts of its multiples spread the held-out windows evenly, at any fraction."""
 FRACTION_COUNT = 1 << 24
 """The resolution of the search for the smallest fraction that holds out a window."""
 
@@ -67,22 +69,21 @@ def _split_end(tokens: np.ndarray, fraction: float, window_length: int) -> Shard
 def _split_documents(
     documents: list[np.ndarray], window_length: int, fraction: float
 ) -> ShardSplit:
-    """Holds out short documents whole, and the middle of long ones, which keep their end tokens."""
+    """Holds out short documents whole, and windows of long ones, which keep their end tokens."""
     empty = documents[0][:0]
     training_runs, whole_documents, ranges = [[empty]], [empty], []
     for document in documents:
         rounding = _hash_prefix(document) / 2**HASH_BIT_COUNT
-        window_count = int(len(document) * fraction / window_length + rounding)
         if len(document) < 3 * window_length:
             (whole_documents if fraction + rounding >= 1 else training_runs[-1]).append(document)
-        elif window_count:
-            length = min(window_count * (window_length - 1) + 1, len(document))
-            start = (len(document) - length) // 2
-            training_runs[-1].append(document[:start])
-            ranges.append(document[start : start + length])
-            training_runs.append([document[start + length :]])
-        else:
-            training_runs[-1].append(document)
+            continue
+        indices, end = np.arange((len(document) - 1) // window_length), 0
+        is_held_out = (rounding + indices * GOLDEN_RATIO) % 1 < fraction
+        for start in indices[is_held_out] * window_length:
+            training_runs[-1].append(document[end:start])
+            training_runs.append([empty])
+            ranges.append(document[start : (end := start + window_length)])
+        training_runs[-1].append(document[end:])
     training = list(map(np.concatenate, training_runs))
     return ShardSplit(training, [np.concatenate(whole_documents), *ranges])
 
