@@ -16,7 +16,7 @@ With a suspension as their default, about 30 tests failed.
 - **Strikes for admitted shares have their own count**, which only a passed admitted share resets. Until then, for up to
   50 attempts, the worker keeps getting admitted work. A late pass removes the strikes before it.
 - **Five attempts of retests precede a suspension.** A strike in them continues a *series*, although a share has passed. Six evict,
-  or five of which the last four are consecutive. Shadow shares continue for ten attempts.
+  or five of which four are consecutive. Shadow shares continue for ten attempts.
 - **The first two retests wait for the time of a step**, so that a transient fault can end.
 - **Open attempts can give separate strikes**, if a share began 1.25 steps after the last reply of the wrong one. The
   gap is measured in seconds, because attempts can open at once. A strike covers at least two attempts.
@@ -32,6 +32,8 @@ With a suspension as their default, about 30 tests failed.
 - Every strike counted in a series. An independent model tester of this fix showed on real processes that three faults of three steps,
   or two of five, then evicted an honest worker. Consecutive strikes count once.
 - Shadow shares ended with the retest. In seed 108 of the simulator, a crash lost the second strike, and no further test followed.
+- One task error ended the tests of admitted work, as the same tester showed. In the first ten attempts it only lengthens the backoff.
+- An accepted upload cleared the strikes before the worker's dropped microbatches were audited. That waits for the attempt's end.
 
 Rejected without building: an honest program that repeats each retest locally, so that two strikes could evict everyone.
 Any path that the repetition misses, such as an encoder, would evict an honest worker for two faults.
@@ -64,9 +66,12 @@ computation can decide, and verifiers run none. Evicting either would break P7 i
 
 ## Open
 
-With 8 steps in flight, a worker that corrupts only its admitted shares took up to 27 attempts. Such a share can be open for
+A worker that corrupts only its admitted uploads took 23 attempts with 16 stages, and 27 with 8 steps in flight. Such a share can be open for
 7 attempts, and one fault in the device's memory spoils all open shares, so overlapping shares count once. Four strikes would
 be faster, but miss P5 by the calculation above. It is not shown that no other policy meets both.
+
+A worker that repeats its first result sends a correct share after each restart. With two restores of the run, in seed 528 of the
+simulator's `restore` scenario, it lasted 26 attempts. Three faults of six steps look the same.
 
 ## Tests
 

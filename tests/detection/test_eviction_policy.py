@@ -243,3 +243,15 @@ def test_early_failure_lengthens_the_backoff_but_admitted_tests_continue(number,
     detector.add_failure(WORKER_ID)
     record = detector.get_record(WORKER_ID)
     assert is_in_backoff(record, number + 1) != is_tested and is_in_backoff(record, 200)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="three faults explain its results")
+def test_p4_attacker_whose_restarts_give_correct_shares_is_evicted():
+    detector = create_detector()
+    for number in range(0, 20, 2):
+        if number % 8 == 6:
+            detector.pass_shadow_share(WORKER_ID)
+        else:
+            add_strike(detector, number)
+            detector.suspend_worker(WORKER_ID)
+    assert detector.is_evicted(WORKER_ID)
