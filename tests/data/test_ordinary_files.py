@@ -152,7 +152,7 @@ def test_text_directory_is_split_into_disjoint_windows_of_consecutive_tokens(tmp
     expected_count = fraction * 300 * (80 // 17)
     assert len(held_out) / 17 == pytest.approx(expected_count, abs=2 * expected_count**0.5)
     end_token_count = sum(corpus[position] == 0 for position in training)
-    assert end_token_count >= 300 * (1 - fraction)
+    assert end_token_count / 300 > 0.9 * len(training) / len(corpus)
 
 
 def test_text_directory_holds_out_a_part_of_each_file(tmp_path):

@@ -47,9 +47,10 @@ def split_shard(shard: Shard, fraction: float, window_length: int) -> ShardSplit
         split = split_documents(index / FRACTION_COUNT)
     if not has_window(split.training):
         return _split_end(shard.tokens, fraction, window_length)
-    # Each run drops its partial window at the start, because it may finish with an end token.
-    runs = [run[(len(run) - 1) % (window_length - 1) :] for run in split.training]
-    return ShardSplit(runs, split.held_out)
+    # The last run drops its partial window at the start, so that it keeps the last end token.
+    *runs, last_run = split.training
+    offset = (len(last_run) - 1) % (window_length - 1)
+    return ShardSplit([*runs, last_run[offset:]], split.held_out)
 
 
 def sample_prefix_hashes(shards: Iterable[Shard]) -> list[int]:
