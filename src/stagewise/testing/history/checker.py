@@ -123,10 +123,8 @@ def _has_attack_started(history: History, name: str, evidence: Evidence) -> bool
 
 def _is_retest(history: History, task: TaskReceived, attempt: AttemptId) -> bool:
     return not _is_contributor(history, task.node, attempt) and any(
-        item.replica_hash == task.replica_hash and _has_weights_of(history, task, earlier)
-        for earlier, items in history.tasks.items()
-        if earlier < attempt
-        for item in items
+        _has_weights_of(history, task, AttemptId(attempt.epoch, number, attempt.step))
+        for number in reversed(range(attempt.number))
     )
 
 
