@@ -122,9 +122,16 @@ def _has_attack_started(history: History, name: str, evidence: Evidence) -> bool
 
 
 def _is_retest(history: History, task: TaskReceived, attempt: AttemptId) -> bool:
-    return not _is_contributor(history, task.node, attempt) and any(
-        _has_weights_of(history, task, AttemptId(attempt.epoch, number, attempt.step))
-        for number in reversed(range(attempt.number))
+    """Only the tasks of the first attempts show the hashes of the initial weights."""
+    if _is_contributor(history, task.node, attempt):
+        return False
+    commits = (step.commit for step in history.timeline.all_steps if step.commit.attempt < attempt)
+    hashes = {stage.replica_hash for commit in commits for stage in commit.stages}
+    return task.replica_hash in hashes or any(
+        item.replica_hash == task.replica_hash and _has_weights_of(history, task, earlier)
+        for earlier, items in history.tasks.items()
+        if earlier < attempt
+        for item in items
     )
 
 
