@@ -29,6 +29,7 @@ With a suspension as their default, about 30 tests failed.
 - A shadow share after each strike for admitted work: 22 and 23 attempts with four steps in flight. Only the first strike needs one.
 - Six strikes for every series: a repeated upload took 11 attempts where a test allows 10.
 - Retests without a wait: 8 of 76 detected faults gave two strikes. With it, none of 40 did.
+- A wait of the mean interval between attempts: two stalls made it 14 attempts long in the simulator. It is at most two flows.
 - Every strike counted in a series. An independent model tester of this fix showed on real processes that three faults of three steps,
   or two of five, then evicted an honest worker. Consecutive strikes count once.
 - Shadow shares ended with the retest. In seed 108 of the simulator, a crash lost the second strike, and no further test followed.
@@ -42,6 +43,29 @@ Any path that the repetition misses, such as an encoder, would evict an honest w
 
 A worker with a strike takes part in a few more steps, and an attacker can spoil up to five of its shares in a row. Its backoff is
 multiplied by their number. One fault evicts if it lasts nine attempts and passes the self-tests, where it was eleven.
+
+## Measurements
+
+On the harness. Seeds 0 to 4 of this command, the odd ones with `training.max_steps_in_flight=8`, ran 950 to 1,100 steps each:
+
+```
+python benchmarks/detection/clean_run.py --no-disturbances --steps 1100 --set model.stage_count=2 --set model.layer_count=2 \
+    --set training.microbatch_count=8 --set training.overlap_ramp_steps=0 --set scenario.device_fault_probability=0.01
+```
+
+Their 3,112 faults gave 1,339 strikes and no eviction. Of these, 15 were a second consecutive strike, and 2 a third. The highest score was 3.4.
+The runs precede the limit on a retest's wait, and the [retest after a pause](late-results-were-not-examined.md).
+
+The attacks have one seed, and also precede the last two entries under *What failed*. The first two rows are cases of
+`attack_matrix.py --stages 3 --start-step 10 --set training.microbatch_count=64 --set training.overlap_ramp_steps=0`.
+The others are those of `test_slow_attackers.py`. All attackers suspend themselves.
+
+| Condition | Evicted | Most attempts |
+|---|--:|--:|
+| `hard/mixture`, `hard/restarts_slowest` and `hard/slowest_honest_audits` | 27/27 | 13 |
+| The first and the last, with 8 steps in flight | 18/18 | 18 |
+| Uplink of 2 Mbit/s, or downlink of 3 Mbit/s | 2/2 | 14 |
+| Uplink of 0.5 Mbit/s | 1/1 | **49** |
 
 ## What no policy can evict in 20 attempts
 

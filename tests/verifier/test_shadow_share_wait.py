@@ -64,18 +64,20 @@ def test_suspect_is_retested_on_old_weights_only_while_a_quorum_has_them(has_aud
     assert (maintenance._find_share_attempt(suspect) is not None) == has_auditors
 
 
-def test_first_retest_waits_for_a_step_although_attempts_open_at_once():
+@pytest.mark.parametrize("stall_seconds", [0, 60])
+def test_first_retest_waits_for_a_step_although_attempts_open_at_once(stall_seconds):
     async def measure_gap():
         pool, loop = OpenPool(worker_count=2), asyncio.get_running_loop()
         feed = mock.Mock(retained_hashes=["replica"], archived_hashes=[])
         maintenance, link = WorkerMaintenance(pool, feed, 1024), pool.links[0]
-        link.connection.is_closed = False
+        link.connection.is_closed, pool.flow_seconds = False, 0.45
 
         async def run_share(*arguments):
             link.connection.is_closed = True
 
         for number in range(9):
             await asyncio.sleep(1 if number < 8 else 0)
+            await asyncio.sleep(stall_seconds if number in (2, 4) else 0)
             pool.detector.attempt_number, active = number, ActiveWorkers({}, [])
             attempt = ShadowAttempt(AttemptId(1, number, number), active, "replica", run_share)
             maintenance.begin_attempt(attempt)

@@ -203,9 +203,9 @@ class WorkerMaintenance:
         record, times = self._pool.detector.get_record(link.worker_id), self._begin_times
         if link.strike_time is None or record.consecutive_strike_count > DELAYED_RETEST_COUNT:
             return 0.0
-        # The longest interval may be a stall.
+        # Some intervals may be stalls.
         intervals = sorted(end - start for start, end in itertools.pairwise(times))[:-1]
-        step_seconds = statistics.fmean(intervals or [0.0])
+        step_seconds = min(statistics.fmean(intervals or [0.0]), 2 * self._pool.flow_seconds)
         return link.strike_time + step_seconds - asyncio.get_running_loop().time()
 
     def _is_unconfirmed_suspect(self, link: WorkerLink) -> bool:
