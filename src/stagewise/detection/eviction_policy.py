@@ -122,8 +122,8 @@ def add_strike(
         record, work_attempt
     )
     failed = _start_backoff(record, newest_attempt)
-    # A shadow share would only delay the next test of admitted work.
-    is_repeated = is_admitted and admitted_count > 1 and not had_backoff
+    # If only admitted work is wrong, a shadow share would only delay its next test.
+    is_repeated = is_admitted and admitted_count >= max(2, longest_count) and not had_backoff
     # Each strike before a backoff costs the steps time, so a series must not share one backoff.
     factor = 1 if had_backoff else max(admitted_count, series_count)
     backoff_count = factor * _get_backoff_count(failed.failures)
