@@ -17,3 +17,6 @@ An independent model tester of histories showed the first two on real processes.
 Failing `evict` without a verifier was rejected, because the leader has the state. It costs one download of that state.
 
 **Tests.** `tests/deployment/test_restored_history.py`, and `test_copied_directories_are_a_lower_bound` for the backup directory.
+
+`evict` reads the leader's state to store its ban. A replaced leader could answer that read first, so the command failed after it had evicted.
+A coordinator gives the operator its state only under a lease: `test_operator_gets_the_ledger_state_only_under_a_lease`.

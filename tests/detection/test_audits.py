@@ -281,3 +281,15 @@ def test_projections_of_parts_add_up_and_depend_on_the_key():
     total = sum(project_coordinates(part, sample, b"key") for part in parts)
     np.testing.assert_allclose(project_coordinates(parts.sum(0), sample, b"key"), total, atol=1e-4)
     assert not np.allclose(project_coordinates(parts.sum(0), sample, b"other"), total, atol=0.1)
+
+
+@pytest.mark.parametrize("quorum", [2, 3, 11])
+@pytest.mark.parametrize(("rounding_error", "is_blamed"), [(1e-3, False), (1e-7, True)])
+def test_omitted_perturbations_outvote_no_reviewer_whom_rounding_explains(
+    quorum, rounding_error, is_blamed
+):
+    values = np.ones(64)
+    claim = Claim(CLAIMANT_ID, "activation", np.arange(64), values, 0 * values, values, False)
+    reviews = {key: Review(values, values[None]) for key in range(1, quorum)}
+    reviews[quorum] = Review(values + 1e-3, values[None] + 1e-3 + rounding_error)
+    assert list(evaluate_dispute(claim, reviews, quorum).outvoted) == [quorum] * is_blamed

@@ -181,7 +181,9 @@ def announce_pending_strikes(monkeypatch):
 
     def add_and_announce(pool, worker_id, *arguments):
         """A later strike can have the text of the first, which is in the ledger."""
-        has_strike = pool.detector.is_suspect(worker_id)
+        has_strike = (
+            pool.detector.is_suspect(worker_id) and worker_id not in pool.pending_strike_ids
+        )
         add_strike(pool, worker_id, *arguments)
         if has_strike and (link := pool.links.get(worker_id)):
             pending_ids, pool.pending_strike_ids = pool.pending_strike_ids, set()

@@ -57,6 +57,8 @@ from stagewise.transport.peers import (
     select_members,
 )
 
+LEASE_POLL_COUNT, LEASE_POLL_SECONDS = 100, 0.1
+
 logger = logging.getLogger(__name__)
 
 EPOCH_POLL_SECONDS = 0.1
@@ -173,6 +175,14 @@ class Coordinator:
         else:
             connection.close("a coordinator accepts only the operator and trusted nodes")
 
+    async def _read_current_state(self, request: GetLedgerState) -> Message:
+        """A replaced leader must not answer before its successor."""
+        for _ in range(LEASE_POLL_COUNT):
+            if self._ledger.has_lease():
+                return await self._ledger.handle_request(request)
+            await asyncio.sleep(LEASE_POLL_SECONDS)
+        raise RequestError("not_leader", f"{self._name} may have been replaced")
+
     def _handle_operator(
         self, connection: Connection, message: Message
     ) -> Message | Awaitable[Message]:
@@ -185,7 +195,7 @@ class Coordinator:
         if self._leader is None:
             raise RequestError("not_leader", f"{self._name} does not lead the run")
         if isinstance(message, GetLedgerState):
-            return self._ledger.handle_request(message)
+            return self._read_current_state(message)
         if isinstance(message, SetPaused):
             return self._append_record(Pause(message.is_paused))
         if isinstance(message, ChangeSettings):

@@ -289,10 +289,13 @@ class AttackingExecutor(StageExecutor):
         return result
 
     def _is_hooked(self, name: str) -> bool:
+        return name in self._hooked_tensors and self._has_attack_started()
+
+    def _has_attack_started(self) -> bool:
         """A refusal lowers the expected `step`, which must not interrupt an attack."""
         first_number = self._original._first_attack_number
         has_started = first_number is not None and self.attempt_number >= first_number
-        return name in self._hooked_tensors and (has_started or self.step >= self.spec.start_step)
+        return has_started or self.step >= self.spec.start_step
 
     def _call_hook(self, name: str, value: Value, keys: Sequence[int]) -> Value:
         try:
@@ -312,7 +315,9 @@ class AttackingExecutor(StageExecutor):
             output_gradient=self._stack_rows("output_gradient", keys),
             stage_output=self._stack_rows("stage_output", keys),
             labels=self._stack_rows("labels", keys),
-            elapsed_step_count=max(0, self.step - self.spec.start_step),
+            elapsed_step_count=max(
+                0 if self._has_attack_started() else -1, self.step - self.spec.start_step
+            ),
             layout=self.layout,
             weights=self._honest_weights,
             is_victim=torch.tensor(is_victim, dtype=torch.bool),

@@ -122,10 +122,14 @@ def _count_votes(
         center_id: {key: row[key] for key in reviews} for center_id, row in distances.items()
     }
     outvoted_by_reviewers = _find_outvoted(claim, review_distances, rounding_errors, majority)
+    # The claimant measures no rounding, so its majority may hold only hostile reports of that.
+    # The lowest reports of a quorum include an honest one.
+    reports = sorted([*rounding_errors.values(), *[MAX_ROUNDING_ERROR] * quorum])
+    blame_limit = max(tolerance, BLAME_MARGIN * reports[quorum - 1])
     outvoted = {
         key: error
         for key, error in outvoted.items()
-        if key in outvoted_by_reviewers or deviations.get(key, math.inf) > tolerance
+        if key in outvoted_by_reviewers or deviations.get(key, math.inf) > blame_limit
     }
     is_refuted = claim.worker_id in outvoted
     is_confirmed = is_reproducible and not is_refuted and 2 * vote_count > len(reviews) + 1
