@@ -30,6 +30,8 @@ With a suspension as their default, about 30 tests failed.
 - Six strikes for every series: a repeated upload took 11 attempts where a test allows 10.
 - Retests without a wait: 8 of 76 detected faults gave two strikes. With it, none of 40 did.
 - A wait of the mean interval between attempts: two stalls made it 14 attempts long in the simulator. It is at most two flows.
+- Admitted work alone after a second admitted strike, even if shadow shares had been wrong too: 21 and 23 attempts in the simulator.
+  Such a worker returns to shadow shares, which are faster.
 - Every strike counted in a series. An independent model tester of this fix showed on real processes that three faults of three steps,
   or two of five, then evicted an honest worker. Consecutive strikes count once.
 - Shadow shares ended with the retest. In seed 108 of the simulator, a crash lost the second strike, and no further test followed.
@@ -54,7 +56,7 @@ python benchmarks/detection/clean_run.py --no-disturbances --steps 1100 --set mo
 ```
 
 Their 3,112 faults gave 1,339 strikes and no eviction. Of these, 15 were a second consecutive strike, and 2 a third. The highest score was 3.4.
-The runs precede the limit on a retest's wait, and the [retest after a pause](late-results-were-not-examined.md).
+The runs precede the limit on a retest's wait, the return to shadow shares, and the [retest after a pause](late-results-were-not-examined.md).
 
 The attacks have one seed, and also precede the last two entries under *What failed*. The first two rows are cases of
 `attack_matrix.py --stages 3 --start-step 10 --set training.microbatch_count=64 --set training.overlap_ramp_steps=0`.

@@ -259,9 +259,9 @@ def test_p4_attacker_whose_restarts_give_correct_shares_is_evicted():
 
 def test_worker_with_wrong_shadow_shares_returns_to_them_after_an_admitted_strike():
     detector = create_detector()
-    for number in (0, 2, 4):
+    for number in (0, 2):
         add_strike(detector, number, is_admitted=number == 0)
         detector.suspend_worker(WORKER_ID)
     detector.pass_shadow_share(WORKER_ID)
-    add_strike(detector, 10, is_admitted=True)
+    add_strike(detector, 8, is_admitted=True)
     assert detector.get_record(WORKER_ID).needs_shadow_share

@@ -106,7 +106,8 @@ def add_strike(
     if consecutive_count == 1:  # Consecutive strikes can have one cause.
         series_count = 1 + record.series_strike_count * (work_attempt < record.retest_end)
     # A worker that repeats its first result passes one share at its start, and at each restart.
-    longest_count = max(consecutive_count, record.longest_strike_count * (series_count > 1))
+    previous_count = record.longest_strike_count * (series_count > 1)
+    longest_count = max(consecutive_count, previous_count)
     unbroken_count = max(longest_count + (series_count > 1), admitted_count)
     score, threshold = strikes.value, MAX_STRIKE_SCORE
     if record.probation_end and (work_attempt < record.probation_end or unbroken_count > 1):
@@ -123,7 +124,7 @@ def add_strike(
     )
     failed = _start_backoff(record, newest_attempt)
     # If only admitted work is wrong, a shadow share would only delay its next test.
-    is_repeated = is_admitted and admitted_count >= max(2, longest_count) and not had_backoff
+    is_repeated = is_admitted and admitted_count > max(1, previous_count) and not had_backoff
     # Each strike before a backoff costs the steps time, so a series must not share one backoff.
     factor = 1 if had_backoff else max(admitted_count, series_count)
     backoff_count = factor * _get_backoff_count(failed.failures)
