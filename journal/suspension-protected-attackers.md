@@ -99,6 +99,9 @@ be faster, but miss P5 by the calculation above. It is not shown that no other p
 A worker that repeats its first result sends a correct share after each restart. With two restores of the run, in seed 528 of the
 simulator's `restore` scenario, it lasted 26 attempts. Three faults of six steps look the same.
 
+While one of a stage's three members is absent, the remaining reviewer cannot outvote even a violation, because it could be the hostile
+one. In seed 539 of the simulator, a sender of zero uploads therefore lasted 29 attempts. The other seeds below 600 pass.
+
 ## Tests
 
 `tests/detection/test_eviction_policy.py`, `tests/verifier/test_share_times.py`, and `test_probation.py`, `test_slow_attackers.py` and

@@ -236,3 +236,12 @@ def test_p4_forward_pass_alone_does_not_end_the_tests_of_a_suspended_worker(monk
     monkeypatch.setattr(ShadowShares, "_draw_share", draw_first_share_without_gradients)
     attack = "noise,target=weight_gradient,suspends=true,reviewer=honest"
     assert_evicted_without_damage(run_attacks([attack], *TWO_STAGES, start_step=0))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one reviewer outvotes no claimant")
+def test_p4_attacker_is_evicted_while_one_of_its_two_peers_is_absent():
+    with create_harness(*TWO_STAGES, "local.workers_per_stage=3") as harness:
+        harness.run_steps(2)
+        harness.cluster.list_workers(0)[0].machine.kill_process()
+        result = run_case(harness, Case("", ("zeros,target=weight_gradient,stage=0",), 22))
+    assert_evicted_without_damage(result)
