@@ -13,6 +13,7 @@ None has a reproduction or a test, and a later fix may cover some.
 - A saturated verifier link gave 3 of 18 honest workers timeouts, in one run without a control.
 - An upload error just above the tolerance could start disputes without a strike. A checksum violation that auditors confirm has no penalty.
 - With 3 attackers of 5, one of ten seeds stayed `diverged` after the honest workers returned.
+- An error in one slice of an audit is reported as `unexpected_message`, which hides its cause.
 - Emulated devices charge no time for audits that arrive in parts.
 
 ## Eviction and scheduling
@@ -20,6 +21,7 @@ None has a reproduction or a test, and a later fix may cover some.
 - A worker does not release archived weights when its memory shrinks. A reconnection loses them, so a late share may get no verdict.
 - A device fault of five steps may cause a backoff of about 1,536 attempts.
 - The verifier's memory estimate omits the attempt that each suspect's shadow share keeps.
+- A task error more than 10 attempts after a strike ends the tests of admitted work. Nothing limits how many workers await a retest.
 - Subnormal gradients could make honest workers late on some processors.
 - False shortages can use up the budget of moves. Each leader has new budgets. An offline worker's failures do not follow a move.
 - A worker that is moved to a stage too large for its memory is not moved back, because attackers could steer with that.

@@ -157,11 +157,11 @@ def test_gradual_departure_gives_colluders_no_quorum(monkeypatch):
         assert_stalled(harness, "3 of 9 members are live, and a step needs 4")
 
 
-def test_second_honest_worker_ends_the_stall_of_three_attackers_among_four():
+@pytest.mark.parametrize("start_step", [0, 8])
+def test_second_honest_worker_ends_the_stall_of_three_attackers_among_four(start_step):
     with create_harness(*NINE_WORKERS, "local.workers_per_stage=4") as harness:
         harness.run_steps(3)
-        # In an open attempt, they would outvote true results before any of them has a violation.
-        harness.add_attacks(["zeros,stage=0,count=3,start_step=8"])
+        harness.add_attacks([f"zeros,stage=0,count=3,start_step={start_step}"])
         assert_stalled(harness, "add workers")
         harness.cluster.add_worker(0)
         assert_commits(harness)
