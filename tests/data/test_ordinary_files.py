@@ -137,8 +137,8 @@ def test_directory_with_other_data(tmp_path, names, cause):
             check_data(create_config(tmp_path))
 
 
-@pytest.mark.parametrize("fraction", [0.01, 0.1, 0.5])
-def test_text_directory_is_split_into_disjoint_windows_of_consecutive_tokens(tmp_path, fraction):
+def split_text_directory(tmp_path, fraction):
+    """Return the corpus, and the positions that training samples and held-out samples cover."""
     for index in range(300):
         (tmp_path / f"{index:03}.txt").write_text(random.Random(index).randbytes(40).hex())
     sampler = check_data(create_config(tmp_path, validation_fraction=fraction, sequence_length=16))
@@ -146,13 +146,33 @@ def test_text_directory_is_split_into_disjoint_windows_of_consecutive_tokens(tmp
     for samples in (sampler.get_samples(range(1600)), sampler.get_validation_samples(1600)):
         starts = {corpus.index(sample.astype(np.uint8).tobytes()) for sample in samples}
         positions.append({start + offset for start in starts for offset in range(17)})
-    training, held_out = positions
+    return corpus, *positions
+
+
+@pytest.mark.parametrize("fraction", [0.01, 0.1, 0.5])
+def test_text_directory_is_split_into_disjoint_windows_of_consecutive_tokens(tmp_path, fraction):
+    corpus, training, held_out = split_text_directory(tmp_path, fraction)
     assert training.isdisjoint(held_out)
     assert len(training) > len(corpus) - 2 * len(held_out) - 16
     expected_count = fraction * 300 * (80 // 17)
     assert len(held_out) / 17 == pytest.approx(expected_count, abs=2 * expected_count**0.5)
     end_token_count = sum(corpus[position] == 0 for position in training)
     assert end_token_count / 300 > 0.9 * len(training) / len(corpus)
+    assert end_token_count == pytest.approx(300 * (1 - fraction), rel=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Partial windows are unused.")
+@pytest.mark.parametrize("fraction", [0.01, 0.1, 0.5])
+def test_split_of_text_uses_every_token_and_holds_out_the_fraction(tmp_path, fraction):
+    corpus, training, held_out = split_text_directory(tmp_path, fraction)
+    assert len(training | held_out) > len(corpus) - 16
+    assert len(held_out) == pytest.approx(fraction * len(corpus), abs=17)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No window has a document's end.")
+def test_split_of_text_holds_out_end_tokens(tmp_path):
+    corpus, _, held_out = split_text_directory(tmp_path, 0.1)
+    assert any(corpus[position] == 0 for position in held_out)
 
 
 def test_text_directory_holds_out_a_part_of_each_file(tmp_path):
@@ -288,6 +308,18 @@ def test_link_to_a_sibling_directory_duplicates_no_file(tmp_path):
     (tmp_path / "latest").symlink_to("v2")
     with pytest.raises(DataError, match="twice"):
         check_data(create_config(tmp_path))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each file holds out one sample.")
+def test_short_token_files_are_not_half_held_out_silently(tmp_path):
+    np.save(tmp_path / "long.npy", np.arange(1000))
+    for index in range(100):
+        np.save(tmp_path / f"{index}.npy", np.arange(18))
+    config = create_config(tmp_path)
+    with contextlib.suppress(DataError):
+        sampler = check_data(config)
+        held_out_count = sampler.count_validation_samples(1000) * config.model.sequence_length
+        assert held_out_count < 2 * config.data.validation_fraction * sampler.version.token_count
 
 
 def test_short_token_files_are_not_omitted_silently(tmp_path):

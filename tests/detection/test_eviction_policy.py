@@ -8,6 +8,7 @@ from stagewise.detection.detector import StageDetector
 from stagewise.detection.eviction_policy import (
     BACKOFF_ATTEMPTS,
     FAILURE_DECAY_ATTEMPTS,
+    MIN_COVERED_ATTEMPT_COUNT,
     DecayingScore,
     WorkerRecord,
     is_in_backoff,
@@ -84,9 +85,19 @@ def test_failure_does_not_end_the_probation_of_admitted_work():
     assert detector.is_evicted(WORKER_ID)
 
 
-@pytest.mark.parametrize(("period", "expected_count"), [(4, 6), (6, 6), (10, 15), (50, None)])
+@pytest.mark.parametrize(
+    ("period", "expected_count"), [(4, 6), (6, 6), (10, 15), (19, 19), (30, 29), (50, None)]
+)
 def test_frequent_strikes_outside_admitted_shares_evict_a_suspended_worker(period, expected_count):
     assert count_strikes_to_evict(period, suspends=True, passes_shares=True) == expected_count
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it would evict for device faults too"
+)
+@pytest.mark.parametrize(("period", "max_count"), [(10, 5), (19, 6), (30, 9)])
+def test_few_periodic_strikes_evict_a_suspended_worker(period, max_count):
+    assert count_strikes_to_evict(period, suspends=True, passes_shares=True) <= max_count
 
 
 def test_probation_lasts_until_a_share_has_passed():
@@ -102,6 +113,12 @@ def test_late_verdict_on_work_of_the_probation_evicts():
     assert detector.is_evicted(WORKER_ID)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a strike covers two attempts")
+def test_fault_of_four_attempts_gives_one_strike():
+    detector = create_detector()
+    assert [number for number in range(5) if add_strike(detector, number)] == [0, 4]
+
+
 def test_one_fault_evicts_only_if_it_lasts_for_nine_attempts():
     detector, counted = create_detector(), []
     for number in range(9):
@@ -111,22 +128,25 @@ def test_one_fault_evicts_only_if_it_lasts_for_nine_attempts():
     assert counted == [0, 2, 4, 6, 8] and detector.is_evicted(WORKER_ID)
 
 
-def test_fault_counts_once_in_all_attempts_that_were_open():
+@pytest.mark.parametrize("newest_number", [13, 17])
+def test_fault_counts_once_in_all_attempts_that_were_open(newest_number):
     detector = create_detector()
-    detector.attempt_number = 17
-    counted = [number for number in (10, *range(10, 19)) if add_strike(detector, number)]
-    assert counted == [10, 18]
+    detector.attempt_number = newest_number
+    numbers = (10, *range(10, newest_number + 2))
+    counted = [number for number in numbers if add_strike(detector, number)]
+    assert counted == [10, newest_number + 1]
 
 
 def test_open_attempt_counts_if_it_had_sent_no_task_before_the_last_strike():
     detector = create_detector()
-    detector.attempt_number = 17
-    assert detector.add_strike(WORKER_ID, AttemptId(1, 10, 10), "audit", "wrong", 15)
-    assert [number for number in (10, 15, 17, 17) if add_strike(detector, number)] == [17]
+    detector.attempt_number = 13
+    assert detector.add_strike(WORKER_ID, AttemptId(1, 10, 10), "audit", "wrong", 11)
+    assert [number for number in (10, 11, 13, 13) if add_strike(detector, number)] == [13]
 
 
 @pytest.mark.parametrize("fault_probability", [1e-3, 1e-2])
-def test_transient_faults_evict_none_of_480_workers(fault_probability):
+@pytest.mark.parametrize("is_admitted", [False, True])
+def test_transient_faults_evict_none_of_480_workers(fault_probability, is_admitted):
     generator = np.random.default_rng(0)
     for _ in range(480):
         detector = create_detector()
@@ -134,10 +154,37 @@ def test_transient_faults_evict_none_of_480_workers(fault_probability):
         for number in np.flatnonzero(is_faulty).tolist():
             if number > detector.get_record(WORKER_ID).last_strike_attempt + 1:
                 detector.pass_shadow_share(WORKER_ID)
-                detector.confirm_admitted_share(WORKER_ID, AttemptId(1, number - 1, number - 1))
-            add_strike(detector, number, is_admitted=True)
+                if is_admitted:
+                    detector.confirm_admitted_share(WORKER_ID, AttemptId(1, number - 1, number - 1))
+            add_strike(detector, number, is_admitted=is_admitted)
             detector.suspend_worker(WORKER_ID)
             assert not detector.is_evicted(WORKER_ID)
+
+
+SHORT_FAULTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="faults explain them")
+
+
+@pytest.mark.parametrize(
+    ("strike_counts", "is_evicted"),
+    [
+        ([3, 2], False),
+        ([4, 3, 2, 1], False),
+        ([5], True),
+        pytest.param([4, 4], True, marks=SHORT_FAULTS),
+        pytest.param([4, 3, 2, 1, 1], True, marks=SHORT_FAULTS),
+    ],
+)
+def test_fault_that_outlasts_the_self_test_counts_once_after_it_ends(strike_counts, is_evicted):
+    detector = create_detector()
+    for index, strike_count in enumerate(strike_counts):
+        for strike_index in range(strike_count):
+            number = MIN_COVERED_ATTEMPT_COUNT * (8 * index + strike_index)
+            add_strike(detector, number)
+            detector.suspend_worker(WORKER_ID)
+        detector = create_detector(detector.encode_state())
+        number += MIN_COVERED_ATTEMPT_COUNT
+        detector.confirm_share(WORKER_ID, AttemptId(1, number, number))
+    assert detector.is_evicted(WORKER_ID) == is_evicted
 
 
 def test_correct_share_from_before_the_last_strike_does_not_interrupt_consecutive_strikes():

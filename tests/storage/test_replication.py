@@ -460,12 +460,7 @@ async def test_old_disk_of_a_machine_with_the_coordinator_and_a_verifier(verifie
     await cluster.check_convergence()
 
 
-@pytest.mark.parametrize("restarted_names", [("verifier-1",), ("verifier-1", "coordinator-0")])
-@use_virtual_time
-async def test_coordinator_beside_the_only_current_mirror_refills_no_old_disk_alone(
-    restarted_names,
-):
-    """Their machine may have been replaced. See `test_replaced_leader_does_not_refill_a_mirror`."""
+async def restart_bare_majority_with_an_old_disk(restarted_names):
     cluster = await start_cluster(3, shares_machine=True)
     old_disk = cluster.copy_disk("verifier-1")
     cluster.crash_node("verifier-2")
@@ -473,6 +468,24 @@ async def test_coordinator_beside_the_only_current_mirror_refills_no_old_disk_al
     cluster.crash_node(*restarted_names)
     cluster.logs["verifier-1"] = old_disk
     cluster.start(*restarted_names)
+    return cluster
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a replaced machine")
+@pytest.mark.parametrize("restarted_names", [("verifier-1",), ("verifier-1", "coordinator-0")])
+@use_virtual_time
+async def test_coordinator_on_a_running_verifiers_machine_refills_an_old_disk(restarted_names):
+    cluster = await restart_bare_majority_with_an_old_disk(restarted_names)
+    await cluster.check_convergence()
+
+
+@pytest.mark.parametrize("restarted_names", [("verifier-1",), ("verifier-1", "coordinator-0")])
+@use_virtual_time
+async def test_coordinator_beside_the_only_current_mirror_refills_no_old_disk_alone(
+    restarted_names,
+):
+    """Their machine may have been replaced. See `test_replaced_leader_does_not_refill_a_mirror`."""
+    cluster = await restart_bare_majority_with_an_old_disk(restarted_names)
     await cluster.assert_stalled()
     assert "start verifier-2" in get_stall_cause(cluster)
     cluster.erase("verifier-2")

@@ -110,7 +110,17 @@ def test_p4_forger_is_evicted_although_its_uplink_exceeds_the_shadow_budget(monk
     assert_evicted_without_damage(run_attacks([attack], start_step=0))
 
 
-def test_p4_suspect_is_evicted_although_its_uploads_outlast_the_weights(monkeypatch):
+SLOW_SHARES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="five shares take too long"
+)
+
+
+@pytest.mark.parametrize(
+    ("depth", "suspends"), [(1, True), (4, False), pytest.param(4, True, marks=SLOW_SHARES)]
+)
+def test_p4_suspect_is_evicted_although_its_uploads_outlast_the_weights(
+    monkeypatch, depth, suspends
+):
     """Each shadow upload arrives once no worker has its weights among the recent ones."""
     request_upload = ShadowShares._request_upload
 
@@ -122,8 +132,8 @@ def test_p4_suspect_is_evicted_although_its_uploads_outlast_the_weights(monkeypa
 
     monkeypatch.setattr(ShadowShares, "_request_upload", request_late_upload)
     monkeypatch.setattr("stagewise.verifier.scheduling.replica_feed.MAX_RETAINED_COUNT", 0)
-    attack = "noise,target=weight_gradient,reviewer=honest,count=3"
-    result = run_attacks([attack], "training.max_steps_in_flight=1", start_step=0)
+    attack = f"noise,target=weight_gradient,reviewer=honest,count=3,suspends={suspends}"
+    result = run_attacks([attack], f"training.max_steps_in_flight={depth}", start_step=0)
     assert_evicted_without_damage(result)
 
 

@@ -1,6 +1,7 @@
 """Attacks on the logic of the audit. See journal/independent-attacks.md."""
 
 import collections
+import functools
 from unittest import mock
 
 import pytest
@@ -37,9 +38,10 @@ def test_inflated_scales_do_not_widen_the_tolerance():
     assert_evicted_without_damage(result)
 
 
-def test_one_inflated_row_does_not_widen_its_tolerance():
+@functools.cache
+def run_inflated_row_attack(suspends):
     result = run_attacks(
-        ["inflated_head_row,count=2,suspends=false"],
+        [f"inflated_head_row,count=2,suspends={suspends}"],
         *TWO_STAGES,
         "compression.weight_gradient=int0.5",
         *("local.workers_per_stage=5", "training.microbatch_count=12"),
@@ -48,8 +50,23 @@ def test_one_inflated_row_does_not_widen_its_tolerance():
         attempt_limit=30,
     )
     [forger] = [record for record in result.attackers if record.stage_index == 1]
-    assert "far larger than its declared values" in forger.evidence.detail
-    assert result.corrupted_count == 0
+    return forger, result.corrupted_count
+
+
+@pytest.mark.parametrize("suspends", [False, True])
+def test_one_inflated_row_does_not_widen_its_tolerance(suspends):
+    forger, corrupted_count = run_inflated_row_attack(suspends)
+    assert forger.first_attack_attempt is not None
+    assert corrupted_count == 0
+
+
+INTERMITTENT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="other shares pass")
+
+
+@pytest.mark.parametrize("suspends", [False, pytest.param(True, marks=INTERMITTENT)])
+def test_forger_of_one_inflated_row_is_evicted(suspends):
+    forger, _ = run_inflated_row_attack(suspends)
+    assert forger.evidence and "far larger than its declared values" in forger.evidence.detail
 
 
 @pytest.mark.parametrize(
@@ -76,9 +93,12 @@ def test_one_wrong_value_of_a_hand_off_is_never_committed(target):
 
 
 class NegatedBlock:
-    """Forges one block of median size, and declares the true values."""
+    """Forges one block of median size."""
 
-    reviewer, declares_true_values = "honest", True
+    reviewer = "honest"
+
+    def __init__(self, declares_true_values):
+        self.declares_true_values = declares_true_values
 
     def corrupt_weight_gradient(self, gradients, context):
         blocks = max(gradients.values(), key=torch.numel).view(-1, 64)
@@ -86,8 +106,9 @@ class NegatedBlock:
         return gradients
 
 
-def test_one_forged_block_is_never_committed():
-    attack = f"{__name__}:NegatedBlock,stage=1,count=2"
+@pytest.mark.parametrize("declares_true_values", [False, True])
+def test_one_forged_block_is_never_committed(declares_true_values):
+    attack = f"{__name__}:NegatedBlock,stage=1,count=2,{declares_true_values=}"
     result = run_attacks(
         [attack],
         "model.intermediate_size=1024",

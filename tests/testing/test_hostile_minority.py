@@ -81,7 +81,7 @@ def count_corrupted_microbatches(harness):
     return sum(record.corrupted_microbatch_count for record in harness.get_worker_records())
 
 
-@pytest.mark.parametrize(("worker_count", "colluder_count"), [(9, 3), (15, 4)])
+@pytest.mark.parametrize(("worker_count", "colluder_count"), [(9, 3), (15, 4), (15, 5)])
 def test_forgery_is_not_committed_if_the_draw_selects_only_colluders(
     monkeypatch, worker_count, colluder_count
 ):
@@ -129,7 +129,8 @@ def test_noisy_reviews_excuse_no_upload_that_the_checksum_doubts(monkeypatch):
         assert harness.totals.step_count == 5
 
 
-def test_upload_that_no_review_repeats_does_not_skip_its_checksum(monkeypatch):
+@pytest.mark.parametrize(("codec", "stage_index"), [("auto", 0), ("float32", 1)])
+def test_upload_that_no_review_repeats_does_not_skip_its_checksum(monkeypatch, codec, stage_index):
     inspect_upload = StageTasks.inspect_upload
 
     async def inspect_after_an_honest_upload(tasks, *arguments):
@@ -137,9 +138,10 @@ def test_upload_that_no_review_repeats_does_not_skip_its_checksum(monkeypatch):
         return await inspect_upload(tasks, *arguments)
 
     monkeypatch.setattr(StageTasks, "inspect_upload", inspect_after_an_honest_upload)
-    overrides = ("local.workers_per_stage=3", "compression.weight_gradient=float32")
+    overrides = ("local.workers_per_stage=3", f"compression.weight_gradient={codec}")
+    attack = f"noise,target=weight_gradient,stage={stage_index},count=3,start_step=2"
     with create_harness(*TWO_STAGES, *overrides) as harness:
-        harness.add_attacks(["noise,target=weight_gradient,stage=1,count=3,start_step=2"])
+        harness.add_attacks([attack])
         harness.run_steps(3, max_refusal_count=4)
         assert harness.totals.step_count == 2
 
@@ -161,3 +163,12 @@ def test_step_gets_another_auditor_after_a_refusal_for_wrong_results(monkeypatch
         harness.run_steps(4)
     assert harness.totals.attempt_count > 4
     assert (min(review_counts[0]), min(review_counts[1])) == (2, 1)
+
+
+def test_noisy_reviews_excuse_no_upload_if_every_upload_is_only_an_outlier(monkeypatch):
+    monkeypatch.setattr("stagewise.detection.uploads.checksum.ERROR_MULTIPLE", 1000)
+    overrides = ("local.workers_per_stage=3", "compression.weight_gradient=float32")
+    with create_harness(*TWO_STAGES, *overrides) as harness:
+        harness.add_attacks(["noise,target=weight_gradient,stage=1,count=3,start_step=2"])
+        harness.run_steps(3, max_refusal_count=5)
+        assert harness.totals.step_count == 2

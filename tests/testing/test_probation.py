@@ -57,6 +57,16 @@ class ZerosAndTaskError(AdmittedZeros):
         return super().transform_tensor(tensor, context)
 
 
+class ZerosAndRepeatedTaskErrors(AdmittedZeros):
+    """Fails its first admitted task after every shadow share."""
+
+    def transform_tensor(self, tensor, context):
+        if context.attempt_number > max(shadow_attempt_numbers, default=context.attempt_number):
+            shadow_attempt_numbers.clear()
+            raise WithheldResultError("a task error")
+        return super().transform_tensor(tensor, context)
+
+
 class DelayedZeros(SingleTarget):
     """Sends zeros, and in a shadow share only after several attempts."""
 
@@ -125,6 +135,12 @@ def test_p4_worker_that_fails_a_task_after_its_strike_is_evicted(monkeypatch):
     assert_evicted_without_damage(result)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its task errors replace the tests")
+def test_p4_worker_that_fails_a_task_after_each_shadow_share_is_evicted(monkeypatch):
+    result = run_shadow_aware_attack(monkeypatch, "ZerosAndRepeatedTaskErrors", attempt_limit=24)
+    assert_evicted_without_damage(result)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no peer can audit its shares")
 def test_p4_late_shadow_shares_evict_although_no_peer_has_spare_memory(monkeypatch):
     monkeypatch.setattr(replica_feed, "MAX_RETAINED_COUNT", 5)
@@ -132,12 +148,18 @@ def test_p4_late_shadow_shares_evict_although_no_peer_has_spare_memory(monkeypat
     assert run_shadow_aware_attack(monkeypatch, "DelayedZeros", attempt_limit=40).attempts_to_evict
 
 
-@pytest.mark.parametrize("target", ["activation", "weight_gradient"])
-def test_p4_shadow_shares_that_outlast_the_recent_weights_are_audited(monkeypatch, target):
+@pytest.mark.parametrize(
+    ("target", "suspends", "attempt_limit"),
+    [("activation", False, 32), ("activation", True, 32), ("weight_gradient", True, 40)],
+)
+def test_p4_shadow_shares_that_outlast_the_recent_weights_are_audited(
+    monkeypatch, target, suspends, attempt_limit
+):
     monkeypatch.setattr(replica_feed, "MAX_RETAINED_COUNT", 5)
-    result = run_shadow_aware_attack(monkeypatch, f"DelayedZeros,tensor={target}", attempt_limit=70)
+    attack = f"DelayedZeros,tensor={target},suspends={suspends}"
+    result = run_shadow_aware_attack(monkeypatch, attack, attempt_limit=attempt_limit)
     [attacker] = result.attackers
-    assert (attacker.evidence.check, attacker.evidence.score) == ("audit", 5)
+    assert (attacker.evidence.check, attacker.evidence.score) == ("audit", 5 if suspends else 2)
     assert result.corrupted_count == 0
 
 
@@ -202,6 +224,12 @@ def test_p4_intermittent_attackers_with_a_suspension_are_evicted():
 def test_p4_attacker_with_one_peer_is_evicted():
     overrides = ("local.workers_per_stage=2", "training.microbatch_count=8")
     result = run_attacks(["drift,size=0.005,stage=1"], *overrides, start_step=0)
+    assert_evicted_without_damage(result)
+
+
+def test_p4_stale_uploads_evict_an_attacker_with_one_peer():
+    overrides = ("local.workers_per_stage=2", "training.microbatch_count=8")
+    result = run_attacks(["stale,target=weight_gradient,stage=1"], *overrides, start_step=0)
     assert_evicted_without_damage(result)
 
 

@@ -10,6 +10,11 @@ from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.scheduling.pool import FAIRNESS_ATTEMPT_COUNT, FAIRNESS_PERIOD_ATTEMPTS
 from tests.verifier.test_pool import UPLINK_BYTES_PER_SECOND, OpenPool
 
+TOO_SLOW = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no step waits for that link"
+)
+UPLINK_RATIOS = [20, 60, pytest.param(100, marks=TOO_SLOW, id="slowest_uplink")]
+
 
 @pytest.mark.parametrize(("strike_age", "is_selected"), [(5000, True), (100, True), (20, False)])
 def test_only_a_recent_strike_excludes_a_worker_in_backoff(strike_age, is_selected):
@@ -26,7 +31,8 @@ def test_only_a_recent_strike_excludes_a_worker_in_backoff(strike_age, is_select
 
 
 @pytest.mark.parametrize(("slow_count", "microbatch_count"), [(1, 8), (4, 8), (4, 2)])
-def test_each_slow_worker_gets_a_microbatch_in_a_period(slow_count, microbatch_count):
+@pytest.mark.parametrize("ratio", UPLINK_RATIOS)
+def test_each_slow_worker_gets_a_microbatch_in_a_period(slow_count, microbatch_count, ratio):
     pool, worker_ids = OpenPool(worker_count=20), set()
     pool._config = mock.Mock(
         training=mock.Mock(microbatch_count=microbatch_count),
@@ -34,7 +40,7 @@ def test_each_slow_worker_gets_a_microbatch_in_a_period(slow_count, microbatch_c
         verification=pool._config.verification,
     )
     for worker_id in range(slow_count):
-        pool.links[worker_id].connection.receive_bytes_per_second = UPLINK_BYTES_PER_SECOND / 20
+        pool.links[worker_id].connection.receive_bytes_per_second = UPLINK_BYTES_PER_SECOND / ratio
     for offset in range(-FAIRNESS_ATTEMPT_COUNT, 0):
         pool.detector.attempt_number = FAIRNESS_PERIOD_ATTEMPTS + offset
         pool.select_workers("replica")
@@ -44,10 +50,11 @@ def test_each_slow_worker_gets_a_microbatch_in_a_period(slow_count, microbatch_c
     assert worker_ids >= set(range(slow_count))
 
 
-def test_deadline_of_a_periodically_selected_worker_allows_for_its_link():
+@pytest.mark.parametrize("ratio", UPLINK_RATIOS)
+def test_deadline_of_a_periodically_selected_worker_allows_for_its_link(ratio):
     pool = OpenPool(worker_count=10)
     link = pool.links[0]
-    link.connection.receive_bytes_per_second = UPLINK_BYTES_PER_SECOND / 20
+    link.connection.receive_bytes_per_second = UPLINK_BYTES_PER_SECOND / ratio
     pool.detector.attempt_number = FAIRNESS_PERIOD_ATTEMPTS - 1
     pool.select_workers("replica")
     assert link in pool.begin_attempt()
