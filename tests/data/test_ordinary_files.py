@@ -353,7 +353,7 @@ def test_added_file_does_not_allow_a_larger_validation_fraction(tmp_path, is_tex
         if is_text:
             write_documents(tmp_path, [index], 500)
         else:
-            write_nanogpt_file(tmp_path / f"{index:03}.bin", range(index, 1000))
+            write_nanogpt_file(tmp_path / f"{index:03}.bin", range(index, 2000, 2))
 
     def revise_data():
         version = Sampler(create_config(tmp_path, validation_fraction=0.5)).version
@@ -462,7 +462,6 @@ def test_lower_validation_fraction_holds_out_no_trained_text(tmp_path):
     assert not count_trained_held_out_samples(*configs)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A new token file hides its origin.")
 def test_prepared_copy_of_grown_text_holds_out_no_trained_text(tmp_path):
     (directory := tmp_path / "text").mkdir()
     write_documents(directory, [1], 1000)

@@ -50,3 +50,19 @@ def test_source_that_is_added_together_with_an_upgrade_repeats_no_sample(tmp_pat
     new.follow_periods(state.data_periods)
     assert trained_tokens.isdisjoint(new.get_samples(state.plan_samples(256))[:, 0])
     assert len(new.get_samples([0])) == 1
+
+
+def test_lower_validation_fraction_applies_from_the_next_pass(tmp_path):
+    web = write_nanogpt_file(tmp_path / "web.bin", range(10_000))
+    old, new = (
+        Sampler(create_config(web, sequence_length=8, validation_fraction=fraction))
+        for fraction in (0.5, 0.1)
+    )
+    state = create_state(create_first_records())
+    state.apply(Epoch(2, "coordinator-0", data=old.version))
+    state.apply(create_commit(state))
+    state.apply(Epoch(3, "coordinator-0", data=replace(new.version, revision=1)))
+    new.follow_periods(state.data_periods)
+    offsets = new.get_samples(range(624 + 1124))[:, 0].tolist()
+    assert offsets[:624] == old.get_samples(range(624))[:, 0].tolist()
+    assert sorted(offsets[624:]) == list(range(0, 8 * 1124, 8))

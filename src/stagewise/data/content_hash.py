@@ -1,8 +1,9 @@
-"""Hashes all tokens of a shard. The hash of a large file is cached until the file changes."""
+"""Hashes all tokens of a shard. Results for a large file are cached until the file changes."""
 
 import contextlib
 import os
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -16,21 +17,26 @@ MIN_CACHED_AGE_SECONDS = 3.0
 """Exceeds the resolution of file times, so any later write changes them."""
 
 
-def hash_tokens(tokens: np.ndarray, file_status: os.stat_result | None) -> str:
+def hash_tokens(tokens: np.ndarray, file_status: os.stat_result) -> str:
     """Return a hash that is independent of the dtype. `file_status` is of the mapped file."""
+    key = ("content", tokens.dtype.str, len(tokens))
+    return compute_cached(lambda: _compute_hash(tokens), file_status, key).hex()
+
+
+def compute_cached(compute: Callable[[], bytes], file_status: os.stat_result, key: object) -> bytes:
+    """Return `compute()`, which depends only on the file's content and on `key`."""
     if (
-        file_status is None
-        or file_status.st_size < MIN_CACHED_BYTES
+        file_status.st_size < MIN_CACHED_BYTES
         or time.time() - file_status.st_ctime < MIN_CACHED_AGE_SECONDS
     ):
-        return _compute_hash(tokens)
-    path = _get_cache_path(tokens, file_status)
+        return compute()
+    path = _get_cache_path(repr((get_change_marker(file_status), key)))
     with contextlib.suppress(OSError):
-        return path.read_text()
-    digest = _compute_hash(tokens)
+        return path.read_bytes()
+    result = compute()
     with contextlib.suppress(OSError):  # A service may have no home directory.
-        replace_file(path, digest.encode())
-    return digest
+        replace_file(path, result)
+    return result
 
 
 def get_change_marker(status: os.stat_result) -> tuple[int, ...]:
@@ -38,14 +44,13 @@ def get_change_marker(status: os.stat_result) -> tuple[int, ...]:
     return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
 
 
-def _compute_hash(tokens: np.ndarray) -> str:
+def _compute_hash(tokens: np.ndarray) -> bytes:
     hasher = blake3()
     for start in range(0, len(tokens), CHUNK_TOKEN_COUNT):
         hasher.update(tokens[start : start + CHUNK_TOKEN_COUNT].astype("<u4").view(np.uint8).data)
-    return hasher.hexdigest()
+    return hasher.digest()
 
 
-def _get_cache_path(tokens: np.ndarray, status: os.stat_result) -> Path:
-    key = repr((get_change_marker(status), tokens.dtype.str, len(tokens)))
+def _get_cache_path(key: str) -> Path:
     directory = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
     return Path(directory, "stagewise", "token-hashes", blake3(key.encode()).hexdigest())

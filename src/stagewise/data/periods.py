@@ -2,7 +2,7 @@
 
 import bisect
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from stagewise.data.mixture import Mixture
 from stagewise.protocol.records import DataPeriod
@@ -40,3 +40,28 @@ class MixtureHistory:
         # A requeued sample of a removed or unknown source. No other has a negative position.
         index, position = self._mixtures[-1].locate_sample(sample_id)
         return index, -1 - position
+
+    def locate_pass(
+        self, source_index: int, position: int, count_windows: Callable[[int, float], int]
+    ) -> tuple[float, int, int]:
+        """Returns the `validation_fraction` and the index of a pass, and the position in it.
+
+        A pass keeps the fraction at which it began, because its order depends on its length.
+        """
+        last = self.periods[-1]
+        key = last.sources[source_index][0]
+        (_, fraction), *changes = [
+            (offsets[key], max(period.validation_fraction, last.validation_fraction))
+            for period, offsets in zip(self.periods, self._offsets, strict=True)
+            if key in dict(period.sources)
+        ]
+        start = pass_index = 0
+        for offset, next_fraction in changes:
+            size = count_windows(source_index, fraction)
+            pass_count = len(range(start, offset, size))
+            if position < start + pass_count * size:
+                break
+            start, pass_index = start + pass_count * size, pass_index + pass_count
+            fraction = next_fraction
+        pass_count, index = divmod(position - start, count_windows(source_index, fraction))
+        return fraction, pass_index + pass_count, index

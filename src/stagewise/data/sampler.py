@@ -12,7 +12,9 @@ import bisect
 import itertools
 from collections.abc import Sequence
 from dataclasses import replace
+from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from stagewise.config import RunConfig
@@ -20,6 +22,7 @@ from stagewise.data.errors import DataError
 from stagewise.data.fingerprint import compute_data_version
 from stagewise.data.held_out import split_shard
 from stagewise.data.mixture import Mixture
+from stagewise.data.passages import sample_passages
 from stagewise.data.periods import MixtureHistory
 from stagewise.data.permutation import permute_indices
 from stagewise.data.sources import Shard, open_sources
@@ -36,13 +39,23 @@ class Sampler:
     def __init__(self, config: RunConfig) -> None:
         self._config = config
         self.sources = open_sources(config)
-        self._training: list[_Split] = []
-        self._validation: list[_Split] = []
-        for source in self.sources:
-            self._add_source(source.name, source.shards)
-        self.version = compute_data_version(config, self.sources)
+        self._splits: dict[tuple[int, float], _SourceSplit] = {}
+        fraction = config.data.validation_fraction
+        splits = [self._split_source(index, fraction) for index in range(len(self.sources))]
+        self._training = [split.training for split in splits]
+        self._validation = [split.validation for split in splits]
+        trained, held_out = sample_passages(
+            (shard for split in self._training for shard in split.shards),
+            (shard for split in self._validation for shard in split.shards),
+            config.model.sequence_length,
+        )
+        self.version = msgspec.structs.replace(
+            compute_data_version(config, self.sources),
+            trained_passages=trained,
+            held_out_passages=held_out,
+        )
         self._history = self._initial_history = MixtureHistory(
-            [DataPeriod(0, self.version.sources)]
+            [DataPeriod(0, self.version.sources, validation_fraction=fraction)]
         )
 
     def follow_periods(self, periods: list[DataPeriod]) -> None:
@@ -52,7 +65,7 @@ class Sampler:
 
     def get_samples(self, sample_ids: Sequence[int]) -> np.ndarray:
         """Returns int64 tokens of shape `[len(sample_ids), sequence_length + 1]`."""
-        return self._read_mixture(self._history, self._training, sample_ids)
+        return self._read_mixture(self._history, sample_ids, is_held_out=False)
 
     def get_validation_samples(self, count: int) -> np.ndarray:
         """Returns `count` held-out samples, independent of `training.seed`.
@@ -61,7 +74,7 @@ class Sampler:
         """
         if self._config.data.validation_fraction == 0:
             raise DataError("there is no held-out data, because data.validation_fraction = 0")
-        return self._read_mixture(self._initial_history, self._validation, range(count))
+        return self._read_mixture(self._initial_history, range(count), is_held_out=True)
 
     def count_validation_samples(self, count: int) -> int:
         """Returns how many of the first `count` held-out samples are not repetitions."""
@@ -88,8 +101,11 @@ class Sampler:
                     f"too short for a sample at model.sequence_length = {length}. Concatenate them."
                 )
 
-    def _add_source(self, name: str, shards: list[Shard]) -> None:
-        model, fraction = self._config.model, self._config.data.validation_fraction
+    def _split_source(self, source_index: int, fraction: float) -> "_SourceSplit":
+        if cached := self._splits.get((source_index, fraction)):
+            return cached
+        name, shards = self.sources[source_index].name, self.sources[source_index].shards
+        model = self._config.model
         window_length = model.sequence_length + 1
         training, validation = [], []
         for shard in shards:
@@ -98,10 +114,12 @@ class Sampler:
             training += [replace(shard, tokens=tokens) for tokens in split.training]
             validation += [replace(shard, tokens=tokens) for tokens in split.held_out]
         seed = self._config.training.seed
-        self._training.append(_Split(training, self._config, f"training/{seed}"))
-        self._validation.append(_Split(validation, self._config, "validation"))
-        if not self._training[-1].window_count or (
-            fraction > 0 and not self._validation[-1].window_count
+        result = self._splits[source_index, fraction] = _SourceSplit(
+            _Split(training, self._config, f"training/{seed}"),
+            _Split(validation, self._config, "validation"),
+        )
+        if not result.training.window_count or (
+            fraction > 0 and not result.validation.window_count
         ):
             raise DataError(
                 f"{name} is too short: its {sum(len(shard.tokens) for shard in shards)} tokens "
@@ -109,16 +127,23 @@ class Sampler:
                 f"tokens at data.validation_fraction = {fraction}. Add data, or reduce "
                 "model.sequence_length or data.validation_fraction."
             )
+        return result
 
     def _read_mixture(
-        self, history: MixtureHistory, splits: list["_Split"], sample_ids: Sequence[int]
+        self, history: MixtureHistory, sample_ids: Sequence[int], is_held_out: bool
     ) -> np.ndarray:
+        def get_split(source_index: int, fraction: float) -> _Split:
+            split = self._split_source(source_index, fraction)
+            return split.validation if is_held_out else split.training
+
+        def count_windows(source_index: int, fraction: float) -> int:
+            return get_split(source_index, fraction).window_count
+
         model = self._config.model
         selected, indices, keys = [], [], []
         for source_index, position in map(history.locate_sample, sample_ids):
-            split = splits[source_index]
-            pass_index, index = divmod(position, split.window_count)
-            selected.append(split)
+            fraction, pass_index, index = history.locate_pass(source_index, position, count_windows)
+            selected.append(split := get_split(source_index, fraction))
             indices.append(index)
             keys.append(f"{split.shuffle_key}/{history.shuffle_indices[source_index]}/{pass_index}")
         sizes = [split.window_count for split in selected]
@@ -138,7 +163,7 @@ class _Split:
     """The windows of one source's training or held-out tokens, reshuffled for every pass."""
 
     def __init__(self, shards: list[Shard], config: RunConfig, shuffle_key: str) -> None:
-        self._shards = shards
+        self.shards = shards
         self._stride = config.model.sequence_length
         self.shuffle_key = shuffle_key
         counts = [max(0, len(shard.tokens) - 1) // self._stride for shard in shards]
@@ -148,7 +173,12 @@ class _Split:
     def locate_window(self, window_index: int) -> tuple[Shard, int]:
         """Returns the shard of a window, and the offset of its first token."""
         index = bisect.bisect_right(self._first_windows, window_index) - 1
-        return self._shards[index], (window_index - self._first_windows[index]) * self._stride
+        return self.shards[index], (window_index - self._first_windows[index]) * self._stride
+
+
+class _SourceSplit(NamedTuple):
+    training: _Split
+    validation: _Split
 
 
 def check_token_range(tokens: np.ndarray, shard_name: str, vocabulary_size: int) -> None:

@@ -17,7 +17,7 @@ import numpy as np
 from blake3 import blake3
 
 from stagewise.config import RunConfig
-from stagewise.data.content_hash import get_change_marker, hash_tokens
+from stagewise.data.content_hash import compute_cached, get_change_marker, hash_tokens
 from stagewise.data.directory_contents import check_evaluation_data
 from stagewise.data.documents import ReadOptions, find_document_files, is_document_file
 from stagewise.data.errors import DataError
@@ -48,6 +48,9 @@ class MappedFile:
     def __init__(self, path: Path, tokens: np.ndarray) -> None:
         self._path, self._tokens, self._status = path, tokens, path.stat()
         self.content_hash = hash_tokens(tokens, self._status)
+
+    def compute_cached(self, compute: Callable[[], bytes], key: object) -> bytes:
+        return compute_cached(compute, self._status, (self.content_hash, key))
 
     def check_unmodified(self) -> None:
         """Raises `DataError` if the tokens have changed.

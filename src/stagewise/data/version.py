@@ -4,7 +4,11 @@ The ledger stores only sample IDs, so it also stores the `DataVersion` that give
 """
 
 from stagewise.data.errors import DataError
-from stagewise.protocol.records import DataVersion
+from stagewise.protocol.records import PASSAGE_SAMPLE_SIZE, DataVersion
+
+MAX_MOVED_FRACTION = 0.1
+MIN_MOVED_PASSAGE_COUNT = 3
+"""Fewer moved passages than these two limits are the duplicates that unrelated corpora share."""
 
 
 def check_data_version(recorded: DataVersion | None, local: DataVersion | None) -> None:
@@ -35,6 +39,7 @@ def check_data_version(recorded: DataVersion | None, local: DataVersion | None) 
                 "the new data has another tokenizer than the run's. Tokenize it with "
                 "`stagewise prepare-data --tokenizer`, or start a new run."
             )
+        _check_held_out_passages(recorded, local)
         return
     if local.revision < recorded.revision:
         raise DataError(
@@ -47,6 +52,19 @@ def check_data_version(recorded: DataVersion | None, local: DataVersion | None) 
         "and training.seed, and the default corpus depends on the Python release. Restore the "
         f"data, or set data.revision = {recorded.revision + 1} to continue with the new data."
     )
+
+
+def _check_held_out_passages(recorded: DataVersion, local: DataVersion) -> None:
+    trained, held_out = recorded.trained_passages, set(local.held_out_passages)
+    if len(trained) == PASSAGE_SAMPLE_SIZE:
+        held_out = {passage for passage in held_out if passage <= trained[-1]}
+    moved_count = len(held_out.intersection(trained))
+    if moved_count >= max(MIN_MOVED_PASSAGE_COUNT, MAX_MOVED_FRACTION * len(held_out)):
+        raise DataError(
+            f"about {moved_count / len(held_out):.0%} of the held-out part was training data "
+            "before. Keep the earlier files and add the new text as another one, end each token "
+            "file with new text, or set data.validation_fraction = 0."
+        )
 
 
 def _describe_version(version: DataVersion) -> str:

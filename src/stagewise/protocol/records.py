@@ -128,6 +128,9 @@ class StageCommit(msgspec.Struct, frozen=True):
     """Of the settings with which the verifier ran the step."""
 
 
+PASSAGE_SAMPLE_SIZE = 4096
+
+
 class DataVersion(msgspec.Struct, frozen=True):
     """Identifies the data from which sample IDs select their tokens."""
 
@@ -148,9 +151,17 @@ class DataVersion(msgspec.Struct, frozen=True):
     """Of some files or documents of each source. They show whether a revision keeps data."""
     text_sources: tuple[str, ...] = ()
     """The fingerprints of the sources that are split by their documents."""
+    trained_passages: tuple[int, ...] = ()
+    """The lowest hashes of the training part's passages. In a ledger's state, of all revisions."""
+    held_out_passages: tuple[int, ...] = ()
+    """The hashes, in the same range, of the passages that only the held-out part has."""
+
+    def remove_passages(self) -> "DataVersion":
+        return msgspec.structs.replace(self, trained_passages=(), held_out_passages=())
 
     def is_same_data(self, recorded: "DataVersion") -> bool:
-        return recorded in (self, DataVersion(self.revision, self.fingerprint, self.token_count))
+        released = DataVersion(self.revision, self.fingerprint, self.token_count)
+        return recorded.remove_passages() in (self.remove_passages(), released)
 
 
 class DataPeriod(msgspec.Struct, frozen=True):
@@ -159,6 +170,7 @@ class DataPeriod(msgspec.Struct, frozen=True):
     first_sample_id: int
     sources: tuple[tuple[str, float], ...]
     end_token_ids: tuple[int, ...] = ()
+    validation_fraction: float = 0.0
 
 
 class Validation(msgspec.Struct, frozen=True):

@@ -228,11 +228,12 @@ class Ledger:
         self._peers.add_verifiers(members.verifiers)
         context = (cluster, self._name, self._peers, self._chain, self._shared_log)
         self._replicator = Replicator(*context, election, quorums, self._witnesses, self._log)
+        data = self._data_version
         await self.append(
             Epoch(
                 election.epoch,
                 self._name,
-                data=self._data_version,
+                data=data if data and self.state.is_new_data(data) else None,
                 verifiers=members.verifiers,
                 topology=topology,
             )

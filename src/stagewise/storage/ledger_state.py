@@ -12,6 +12,7 @@ import msgspec
 
 from stagewise.config import ModelConfig, RunConfig, StorageConfig
 from stagewise.protocol.records import (
+    PASSAGE_SAMPLE_SIZE,
     Assignment,
     BlobId,
     Commit,
@@ -332,13 +333,25 @@ class LedgerState(msgspec.Struct):
         if record.data:
             self._adopt_data(record.data)
 
+    def is_new_data(self, data: DataVersion) -> bool:
+        """Return whether an `Epoch` with `data` changes the revision, or completes its record."""
+        if self.data is None or data.revision > self.data.revision:
+            return True
+        return not self.data_periods and data.is_same_data(self.data)
+
     def _adopt_data(self, data: DataVersion) -> None:
-        is_new = self.data is None or data.revision > self.data.revision
-        if is_new or (self.data and not self.data_periods and data.is_same_data(self.data)):
-            is_change, self.data = is_new and self.data is not None, data
-            if data.sources:
-                first_id = self.next_sample_id if is_change else 0
-                self.data_periods.append(DataPeriod(first_id, data.sources, data.end_token_ids))
+        if not self.is_new_data(data):
+            return
+        previous = self.data or data
+        passages = sorted({*previous.trained_passages, *data.trained_passages})
+        self.data = msgspec.structs.replace(
+            data, trained_passages=tuple(passages[:PASSAGE_SAMPLE_SIZE])
+        )
+        if data.sources:
+            first_id = self.next_sample_id if data.revision > previous.revision else 0
+            self.data_periods.append(
+                DataPeriod(first_id, data.sources, data.end_token_ids, data.validation_fraction)
+            )
 
     def _apply_initialization(self, record: Initialization) -> None:
         self.initial_stages = [
