@@ -247,6 +247,15 @@ def test_failures_lengthen_the_backoff_but_never_evict():
     assert detector.get_eviction_decisions() == []
 
 
+@pytest.mark.parametrize(("is_admitted", "has_backoff"), [(False, False), (True, True)])
+def test_lasting_fault_lengthens_the_backoff_only_by_its_admitted_shares(is_admitted, has_backoff):
+    detector = create_detector()
+    for number in (0, 2, 4):
+        add_strike(detector, number, is_admitted=is_admitted or number == 0)
+        detector.suspend_worker(WORKER_ID)
+    assert is_in_backoff(detector.get_record(WORKER_ID), 60) == has_backoff
+
+
 def test_durable_eviction_deletes_the_record():
     detector = create_detector()
     for number in range(5):

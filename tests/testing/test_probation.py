@@ -77,6 +77,18 @@ class DelayedZeros(SingleTarget):
         return tensor.zero_()
 
 
+class LateZeros(SingleTarget):
+    """Sends zeros, and takes `seconds` longer for each task."""
+
+    def __init__(self, seconds):
+        super().__init__()
+        self.seconds = seconds
+
+    def transform_tensor(self, tensor, context):
+        context.sleep(self.seconds)
+        return tensor.zero_()
+
+
 def find_fastest_worker(harness, stage_index=0):
     workers = harness.cluster.list_workers(stage_index)
     return max(workers, key=lambda item: item.link.profile.uplink_bits_per_second)
@@ -113,20 +125,27 @@ def test_p4_worker_that_corrupts_only_its_admitted_uploads_is_evicted(monkeypatc
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="five admitted shares in sequence take over 20 attempts",
-)
 def test_p4_admitted_uploads_with_eight_steps_in_flight_evict_in_time(monkeypatch):
     attack, override = "AdmittedZeros,tensor=weight_gradient", "training.max_steps_in_flight=8"
     result = run_shadow_aware_attack(monkeypatch, attack, override, stage_index=1)
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="too few shares fit into 20 attempts")
 def test_p4_worker_that_delays_its_shadow_shares_is_evicted_in_time(monkeypatch):
     result = run_shadow_aware_attack(monkeypatch, "DelayedZeros", attempt_limit=24)
+    assert_evicted_without_damage(result)
+
+
+LATE_FIRST_STRIKE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its discarded tasks take over 20 attempts"
+)
+
+
+@pytest.mark.parametrize(
+    "seconds", [0.3, pytest.param(1.5, marks=LATE_FIRST_STRIKE, id="late_first_strike")]
+)
+def test_p4_worker_that_sends_late_zeros_is_evicted_in_time(monkeypatch, seconds):
+    result = run_shadow_aware_attack(monkeypatch, f"LateZeros,{seconds=}", attempt_limit=24)
     assert_evicted_without_damage(result)
 
 
@@ -141,7 +160,6 @@ def test_p4_worker_that_fails_a_task_after_each_shadow_share_is_evicted(monkeypa
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no peer can audit its shares")
 def test_p4_late_shadow_shares_evict_although_no_peer_has_spare_memory(monkeypatch):
     monkeypatch.setattr(replica_feed, "MAX_RETAINED_COUNT", 5)
     monkeypatch.setattr(replica_feed, "MAX_ARCHIVED_COUNT", 0)
@@ -229,7 +247,10 @@ def test_p4_attacker_with_one_peer_is_evicted():
 
 def test_p4_stale_uploads_evict_an_attacker_with_one_peer():
     overrides = ("local.workers_per_stage=2", "training.microbatch_count=8")
-    result = run_attacks(["stale,target=weight_gradient,stage=1"], *overrides, start_step=0)
+    with create_harness(*overrides) as harness:
+        result = run_case(harness, Case("", ("stale,target=weight_gradient,stage=1",), 20))
+    assert (result.false_evictions, result.false_strikes) == ([], [])
+    assert result.stall is None or "1 of 1 members are live" in result.stall
     assert_evicted_without_damage(result)
 
 
@@ -266,10 +287,18 @@ def test_p4_forward_pass_alone_does_not_end_the_tests_of_a_suspended_worker(monk
     assert_evicted_without_damage(run_attacks([attack], *TWO_STAGES, start_step=0))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one reviewer outvotes no claimant")
-def test_p4_attacker_is_evicted_while_one_of_its_two_peers_is_absent():
+CONSISTENT_FORGER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="one reviewer outvotes no claimant"
+)
+
+
+@pytest.mark.parametrize(
+    "reviewer", ["honest", pytest.param("attack", marks=CONSISTENT_FORGER, id="consistent_forger")]
+)
+def test_p4_attacker_is_evicted_while_one_of_its_two_peers_is_absent(reviewer):
+    attack = f"zeros,target=weight_gradient,stage=0,reviewer={reviewer}"
     with create_harness(*TWO_STAGES, "local.workers_per_stage=3") as harness:
         harness.run_steps(2)
         harness.cluster.list_workers(0)[0].machine.kill_process()
-        result = run_case(harness, Case("", ("zeros,target=weight_gradient,stage=0",), 22))
+        result = run_case(harness, Case("", (attack,), 22))
     assert_evicted_without_damage(result)

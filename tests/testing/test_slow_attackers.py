@@ -40,7 +40,6 @@ def test_p4_attacker_without_a_suspension_is_evicted_although_a_challenge_takes_
     assert_evicted_in_time("target=weight_gradient,suspends=false", 0.5, 300)
 
 
-@pytest.mark.xfail(strict=True, reason="the shares for its strikes take over 20 attempts")
 @pytest.mark.parametrize(("uplink_mbit", "suspends"), [(0.25, False), (0.5, True)])
 def test_p4_attacker_on_an_extremely_slow_link_is_evicted(uplink_mbit, suspends):
     assert_evicted_in_time(f"target=weight_gradient,suspends={suspends}", uplink_mbit, 300)

@@ -114,22 +114,39 @@ def test_auditor_count_rises_as_honest_workers_leave_the_draw(busy_count, expect
     assert create_auditors(pool).count_routine_auditors() == expected_count
 
 
-@pytest.mark.parametrize(("worker_count", "hostile_count"), [(3, 1), (30, 1), (30, 10)])
-def test_hostile_reviewers_do_not_outvote_a_violation_if_the_others_decline(
-    worker_count, hostile_count
-):
+def dispute_claim_of_ones(worker_count, review_count, own_value):
+    """The reviewers measure zeros, and the claimant `own_value`. Return the IDs with a strike."""
     auditors = create_auditors(pool := OpenPool(worker_count))
+    reply = Measurements(np.full(3, own_value, np.float32).tobytes())
+    pool.links[0].send_request = mock.AsyncMock(return_value=reply)
     claim = Claim(0, "weight gradient", np.arange(1), np.ones(1), np.zeros(1), np.ones(1), True)
     case = AuditCase(
         REQUEST,
         [claim],
-        reviews=dict.fromkeys(range(1, 1 + hostile_count), Review(np.zeros(1), np.zeros((2, 1)))),
+        reviews=dict.fromkeys(range(1, 1 + review_count), Review(np.zeros(1), np.zeros((2, 1)))),
         asked_ids=set(range(1, worker_count)),
-        declined_ids=set(range(1 + hostile_count, worker_count)),
+        declined_ids=set(range(1 + review_count, worker_count)),
         is_contradicted=True,
     )
     assert asyncio.run(auditors.find_unconfirmed(case, 1)) == [claim]
-    assert pool.detector.get_record(0).evidence is None
+    return [key for key in pool.links if pool.detector.get_record(key).evidence]
+
+
+@pytest.mark.parametrize(("worker_count", "hostile_count"), [(3, 1), (30, 1), (30, 10)])
+def test_hostile_reviewers_do_not_outvote_a_violation_if_the_others_decline(
+    worker_count, hostile_count
+):
+    assert dispute_claim_of_ones(worker_count, hostile_count, own_value=1) == []
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "review_count", "own_value", "expected_ids"),
+    [(3, 1, 0, [0]), (30, 10, 0, [0]), (30, 9, 0, []), (3, 1, 1 - 1e-4, []), (3, 1, np.nan, [])],
+)
+def test_claimant_completes_a_quorum_only_if_it_agrees_with_the_reviewers(
+    worker_count, review_count, own_value, expected_ids
+):
+    assert dispute_claim_of_ones(worker_count, review_count, own_value) == expected_ids
 
 
 @pytest.mark.parametrize(

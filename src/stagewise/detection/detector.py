@@ -122,6 +122,12 @@ class StageDetector:
         record = self.get_record(worker_id)
         self.state.records[worker_id] = eviction_policy.add_failure(record, self.attempt_number)
 
+    def record_discarded_work(self, worker_id: int, attempt: AttemptId) -> None:
+        record = self.get_record(worker_id)
+        self.state.records[worker_id] = eviction_policy.record_discarded_work(
+            record, attempt.number
+        )
+
     def require_retest(self, worker_id: int) -> None:
         record = self.get_record(worker_id)
         self.state.records[worker_id] = msgspec.structs.replace(record, needs_retest=True)

@@ -9,8 +9,8 @@ are consecutive or frequent. journal/probation-and-suspension.md derives the lim
 A worker can recognize shadow shares. So only an admitted share interrupts the strikes for
 admitted shares, and a suspension begins only after one has passed.
 
-A *failure* is anything that cost the run time, such as a timeout. It never evicts. Each failure and
-each strike lengthens the backoff. Time is counted in attempts, and both scores fall with it.
+A *failure* is anything that cost the run time, such as a timeout. It never evicts. Failures and
+strikes lengthen the backoff. Time is counted in attempts, and both scores fall with it.
 """
 
 import msgspec
@@ -26,6 +26,8 @@ MIN_TESTED_ATTEMPT_COUNT = 10
 """After a strike, tests continue for as long as five more strikes fit into 20 attempts."""
 PROBATION_ATTEMPT_COUNT = 50
 MAX_CONSECUTIVE_STRIKE_COUNT = 4
+MAX_SERIES_ATTEMPT_COUNT = 18
+"""From the first wrong result to the last. Recording the eviction can take two more."""
 MAX_STRIKE_SCORE = 12
 STRIKE_DECAY_ATTEMPTS = 50
 BACKOFF_ATTEMPTS = (4, 256, 512)
@@ -73,11 +75,18 @@ class WorkerRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     """The most consecutive strikes in that series."""
     admitted_strike_attempts: tuple[int, ...] = ()
     """The admitted shares that gave a strike, since the last admitted share that passed."""
+    series_start: int = -MAX_SERIES_ATTEMPT_COUNT
+    """The attempt of the first result behind those strikes that was wrong, or was discarded."""
 
     @property
     def last_strike_attempt(self) -> int:
         """The newest attempt that cannot give another strike, or -1 before the first strike."""
         return -1 if self.evidence is None else self.strikes.attempt_number
+
+    @property
+    def series_end(self) -> int:
+        """A steady attacker must get its last strike for work of an earlier attempt."""
+        return self.series_start + MAX_SERIES_ATTEMPT_COUNT
 
     @property
     def retest_end(self) -> int:
@@ -123,6 +132,10 @@ def add_strike(
         record, work_attempt
     )
     failed = _start_backoff(record, newest_attempt)
+    if consecutive_count > 1 and not is_admitted:
+        # The same fault has continued into a share for which no step waited.
+        failed = msgspec.structs.replace(failed, failures=record.failures)
+    is_continued = unbroken_count > 1 or work_attempt < record.series_end
     # If only admitted work is wrong, a shadow share would only delay its next test.
     is_repeated = is_admitted and admitted_count > max(1, previous_count) and not had_backoff
     # Each strike before a backoff costs the steps time, so a series must not share one backoff.
@@ -136,6 +149,7 @@ def add_strike(
         series_strike_count=series_count,
         longest_strike_count=longest_count,
         admitted_strike_attempts=admitted_attempts,
+        series_start=record.series_start if is_continued else work_attempt,
         strikes=strikes,
         evidence=msgspec.structs.replace(
             evidence,
@@ -194,6 +208,14 @@ def extend_strike(record: WorkerRecord, last_task_attempt: int) -> WorkerRecord:
     return msgspec.structs.replace(record, strikes=DecayingScore(record.strikes.value, number))
 
 
+def record_discarded_work(record: WorkerRecord, work_attempt: int) -> WorkerRecord:
+    """Late results are not examined, so they can be the first wrong ones of a series."""
+    has_strike = record.consecutive_strike_count or record.admitted_strike_attempts
+    if has_strike or work_attempt < record.series_end:
+        return record
+    return msgspec.structs.replace(record, series_start=work_attempt)
+
+
 def add_failure(record: WorkerRecord, attempt_number: int) -> WorkerRecord:
     """Failures before the next shadow share have one cause, and count once."""
     if record.needs_shadow_share:
@@ -240,6 +262,19 @@ def is_in_backoff(record: WorkerRecord, attempt_number: int) -> bool:
 def needs_admitted_share(record: WorkerRecord, attempt_number: int) -> bool:
     """Return whether the backoff waits for a test of the worker's admitted work."""
     return bool(record.admitted_strike_attempts) and attempt_number < record.backoff_start
+
+
+def find_retest_deadline(record: WorkerRecord, attempt_number: int) -> int | None:
+    """Return the last attempt whose strike leaves time for the others that an eviction needs.
+
+    Return None if no retest is outstanding.
+    """
+    is_open = record.consecutive_strike_count or needs_admitted_share(record, attempt_number)
+    if not (is_open and is_suspect(record, attempt_number)):
+        return None
+    strike_count = max(record.consecutive_strike_count, len(record.admitted_strike_attempts))
+    reserved_count = MIN_COVERED_ATTEMPT_COUNT * (MAX_CONSECUTIVE_STRIKE_COUNT - strike_count)
+    return record.series_end - 1 - reserved_count
 
 
 def is_suspect(record: WorkerRecord, attempt_number: int) -> bool:

@@ -214,6 +214,8 @@ class StageReport(msgspec.Struct, frozen=True):
     last_snapshot: BlobId | None = None
     """The last one that the stage has written since its load."""
     is_snapshot_due: bool = False
+    max_attempt_number: int | None = None
+    """If a later attempt opens now, a worker that keeps failing its retests is evicted too late."""
 
 
 class Capacity(msgspec.Struct, frozen=True):

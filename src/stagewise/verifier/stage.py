@@ -220,9 +220,12 @@ class Stage:
         else:
             enrolled_count = len(ledger.eligible_worker_ids[self._layout.stage_index])
             cause = workers.find_stall_cause(enrolled_count, self._compute_start_count(ledger))
-        required_count = workers.pool.quorum.required_count
         return StageReport(
-            cause, workers.report_workers(), is_loaded=True, required_worker_count=required_count
+            cause,
+            workers.report_workers(),
+            is_loaded=True,
+            required_worker_count=workers.pool.quorum.required_count,
+            max_attempt_number=workers.maintenance.compute_max_attempt_number(),
         )
 
     def _compute_start_count(self, ledger: LedgerState) -> int:

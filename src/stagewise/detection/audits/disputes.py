@@ -22,6 +22,8 @@ no such limit, because the terms of its tokens cancel at an optimum."""
 MAX_IMPRECISION = TOLERANCE / 4
 """A contradiction needs one result twice this far from the truth. Honest results are within this
 distance of each other, or within the effect of the perturbation."""
+_REPETITION_ID = -1
+"""No worker has this ID."""
 
 Distances = Mapping[int, Mapping[int, float]]
 """Between the results of two workers, by their IDs."""
@@ -80,6 +82,21 @@ def evaluate_dispute(
         return outcome._replace(is_final=False, outvoted={}, imprecise_ids=[])
     outcome = _count_votes(claim, others, quorum)
     return outcome._replace(is_confirmed=outcome.is_confirmed and outcome.is_final)
+
+
+def evaluate_own_repetition(
+    claim: Claim, reviews: Mapping[int, Review], repetition: Review, quorum: int
+) -> DisputeOutcome | None:
+    """Return the outcome if the claimant's `repetition` and `reviews` together refute `claim`.
+
+    The claimant has voted already, so `repetition` confirms nothing and outvotes no peer.
+    """
+    if not all(rows is not None and np.isfinite(rows).all() for rows in repetition):
+        return None
+    outcome = evaluate_dispute(claim, {**reviews, _REPETITION_ID: repetition}, quorum)
+    if (error := outcome.outvoted.get(claim.worker_id)) is None:
+        return None
+    return outcome._replace(outvoted={claim.worker_id: error}, imprecise_ids=[])
 
 
 def _count_votes(

@@ -19,6 +19,7 @@ from stagewise.detection.audits.disputes import (
     Review,
     does_review_confirm,
     evaluate_dispute,
+    evaluate_own_repetition,
 )
 from stagewise.protocol.status import REPAIR_ADVICE
 from stagewise.protocol.worker import PERTURBATION_SIGNS, Measurements
@@ -164,15 +165,21 @@ class Auditors:
     ) -> None:
         # The requests are sent before the first await, so that the next draw sees their load.
         replies = {link: self._send_audit(case, link, is_dispute) for link in links}
-        row_count = 1 + is_dispute * len(PERTURBATION_SIGNS)
         for link, future in replies.items():
-            if (reply := await future) is None:
-                self._pool.record_missing_reply(link)
-            elif self._tasks.check_sizes(
-                link, [reply.payload], [4 * row_count * case.measurement_count]
-            ):
-                rows = np.frombuffer(reply.payload, "<f4").reshape(row_count, -1)
+            if (rows := self._decode_rows(case, link, await future, is_dispute)) is not None:
                 self._add_review(case, link.worker_id, rows)
+
+    def _decode_rows(
+        self, case: AuditCase, link: WorkerLink, reply: Measurements | None, is_dispute: bool
+    ) -> np.ndarray | None:
+        row_count = 1 + is_dispute * len(PERTURBATION_SIGNS)
+        if reply is None:
+            self._pool.record_missing_reply(link)
+        elif self._tasks.check_sizes(
+            link, [reply.payload], [4 * row_count * case.measurement_count]
+        ):
+            return np.frombuffer(reply.payload, "<f4").reshape(row_count, -1)
+        return None
 
     def _send_audit(
         self, case: AuditCase, link: WorkerLink, is_dispute: bool
@@ -202,6 +209,11 @@ class Auditors:
         if all((claim.worker_id, claim.result_name) in self._refuted for claim in disputed):
             return disputed
         outcomes = await self._run_dispute(case)
+        if len(case.reviews) == self.quorum.size - 1 and not self._find_violating_quorum():
+            claims = [
+                key for key, item in outcomes.items() if item.vote_count == 1 and not item.is_final
+            ]
+            outcomes |= await self._request_own_repetitions(case, claims)
         for claim, outcome in outcomes.items():
             self._apply_outcome(case, claim, outcome)
         return [claim for claim, outcome in outcomes.items() if not self._is_confirmed(outcome)]
@@ -221,6 +233,26 @@ class Auditors:
             if not (reviewers := self._draw_auditors(case, quorum, is_last_resort=True)):
                 break
         return outcomes
+
+    async def _request_own_repetitions(
+        self, case: AuditCase, claims: list[Claim]
+    ) -> dict[Claim, DisputeOutcome]:
+        """Have the claimants complete the quorum of reviewers. Return the refuted claims."""
+        refuted = {}
+        for link in self._pool.list_live_links(case.request.replica_hash):
+            own_claims = [claim for claim in claims if claim.worker_id == link.worker_id]
+            if not own_claims or link.worker_id in case.asked_ids:
+                continue
+            reply = await self._send_audit(case, link, is_dispute=True)
+            if (rows := self._decode_rows(case, link, reply, is_dispute=True)) is None:
+                continue
+            arguments = dict(case.reviews), Review(rows[0], rows[1:]), self.quorum.size
+            for claim in own_claims:
+                if outcome := await self._tasks.host.run_blocking(
+                    evaluate_own_repetition, claim, *arguments
+                ):
+                    refuted[claim] = outcome
+        return refuted
 
     async def _poll_reviewers(
         self, case: AuditCase, reviewers: list[WorkerLink], quorum: int

@@ -15,7 +15,13 @@ from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict, audit_unused_results
 from stagewise.verifier.attempt.tasks import EncodedGradient, StageTasks
 from stagewise.verifier.attempt.work_items import WorkItem
-from stagewise.verifier.scheduling.link import RequestCost, RequestKind, WorkerLink
+from stagewise.verifier.scheduling.delays import MAX_COMPUTE_RATIO
+from stagewise.verifier.scheduling.link import (
+    MIN_LATENCY_SECONDS,
+    RequestCost,
+    RequestKind,
+    WorkerLink,
+)
 from stagewise.verifier.scheduling.routing import MAX_SHARE_RATIO
 
 MAX_SOURCE_COUNT = 64
@@ -100,7 +106,11 @@ class ShadowShares:
         size = self._tasks.codecs.hand_off_size
         cost = RequestCost(RequestKind.HAND_OFF, size, size)
         seconds = [work.link.compute_transfer_seconds(cost) for work in sources.work_items]
-        ratio = statistics.mean(seconds) / link.compute_transfer_seconds(cost)
+        peer_seconds = statistics.median(
+            _get_peak_seconds(work.link) for work in sources.work_items
+        )
+        delay_seconds = max(0.0, _get_peak_seconds(link) - MAX_COMPUTE_RATIO * peer_seconds)
+        ratio = statistics.mean(seconds) / (link.compute_transfer_seconds(cost) + delay_seconds)
         count = round(sources.mean_share_size * min(ratio, MAX_SHARE_RATIO))
         count = min(max(1, count), len(sources.work_items), link.max_share_size)
         drawn = self._tasks.host.random.sample(sources.work_items, count)
@@ -132,6 +142,12 @@ class ShadowShares:
                 sources = self._sources.work_items if self._sources.has_whole_paths else []
                 peers = [work for work in sources if work.microbatch not in indices]
                 self._tasks.flag_results(direction, returned, peers)
+
+
+def _get_peak_seconds(link: WorkerLink) -> float:
+    """Return the longest recent computation of one hand-off. It includes the late ones."""
+    peak = link.compute_peaks.get(RequestKind.HAND_OFF)
+    return max(MIN_LATENCY_SECONDS, peak.seconds / peak.microbatch_count if peak else 0.0)
 
 
 def _has_violation(share: list[WorkItem]) -> bool:

@@ -8,7 +8,7 @@ from collections import Counter, deque
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
-from stagewise.detection.eviction_policy import MIN_TESTED_ATTEMPT_COUNT
+from stagewise.detection.eviction_policy import MIN_TESTED_ATTEMPT_COUNT, find_retest_deadline
 from stagewise.protocol.rate import MIN_TIMED_FRAME_BYTES
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import LinkSample, MeasureLink
@@ -75,16 +75,43 @@ class WorkerMaintenance:
         _notify_waiters(self._shadow_shares_changed)
 
     async def wait_for_shadow_shares(self, timeout_seconds: float, only_suspects: bool) -> None:
-        """Wait for the shadow shares that are running, or due for a worker that has weights."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
                 while any(
-                    link in self._running_shares
-                    or (link.replica_hashes and self._is_shadow_share_due(link))
+                    self._has_shadow_share(link)
                     for worker_id, link in self._pool.links.items()
                     if not only_suspects or self._pool.detector.is_suspect(worker_id)
                 ):
                     await self._shadow_share_ended.wait()
+
+    def compute_max_attempt_number(self) -> int | None:
+        """Return the value of `StageReport.max_attempt_number`."""
+        numbers = map(self._find_attempt_limit, self._pool.links.values())
+        return min((number for number in numbers if number is not None), default=None)
+
+    def _find_attempt_limit(self, link: WorkerLink) -> int | None:
+        """A strike covers the attempts that open before it, so these wait for a late retest."""
+        pool, worker_id = self._pool, link.worker_id
+        record, number = pool.detector.get_record(worker_id), pool.detector.attempt_number
+        deadline = find_retest_deadline(record, number)
+        if deadline is None or pool.detector.is_evicted(worker_id):
+            return None
+        admitted = pool.list_admitted_attempts(worker_id)
+        if (
+            worker_id in pool.pending_strike_ids
+            or self._has_shadow_share(link)
+            or any(attempt.number > record.last_strike_attempt for attempt in admitted)
+        ):
+            return max(deadline, number)
+        if number > max(record.last_strike_attempt, record.series_end):
+            return None
+        return max(deadline, number + 1, record.last_strike_attempt + 1)
+
+    def _has_shadow_share(self, link: WorkerLink) -> bool:
+        """Return whether one is running, or due for a worker that has weights."""
+        return link in self._running_shares or (
+            bool(link.replica_hashes) and self._is_shadow_share_due(link)
+        )
 
     def get_pinned_hashes(self) -> list[str]:
         """Return the replicas that auditors need for the running shares, and the suspects' next.

@@ -281,6 +281,14 @@ class WorkerPool:
     def is_active(self, link: WorkerLink) -> bool:
         return any(link in active for active in self._attempts)
 
+    def list_admitted_attempts(self, worker_id: int) -> list[AttemptId]:
+        """Return the open attempts that selected the worker, even if they have given up on it."""
+        return [
+            active.attempt
+            for active in self._attempts
+            if active.attempt and any(link.worker_id == worker_id for link in active.initial_links)
+        ]
+
     def can_replace(self, link: WorkerLink, is_unresponsive: bool = False) -> bool:
         """If most workers are late, the deadline is wrong, and reassigning would only add load."""
         spare_count = sum(peer is not link and not peer.is_overdue for peer in self.links.values())
@@ -297,6 +305,8 @@ class WorkerPool:
         for active in self._attempts:
             if link in active:
                 del active.links[link.worker_id]
+                if active.attempt is not None:
+                    self.detector.record_discarded_work(link.worker_id, active.attempt)
         link.is_pause_excused = is_pause_excused
         self.record_missing_reply(link)
         link.abandon_requests()
@@ -312,12 +322,7 @@ class WorkerPool:
             return
         link = self.links.get(worker_id)
         last_task_attempt = link.last_task_attempt if link else None
-        is_admitted = check != "review" and any(
-            item.worker_id == worker_id
-            for active in self._attempts
-            if active.attempt == attempt
-            for item in active.initial_links
-        )
+        is_admitted = check != "review" and attempt in self.list_admitted_attempts(worker_id)
         next_attempt = None
         if link and is_admitted:
             step_seconds = self.flow_seconds / len(self._attempts)
