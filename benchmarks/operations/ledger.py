@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from stagewise.audit.ledger import audit_ledger
 from stagewise.audit.report import AuditReport
 from stagewise.config import ClusterConfig, RunConfig
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.storage.etcd_log import open_shared_log
 from stagewise.storage.files import open_local_log, read_state
 from stagewise.storage.ledger import Ledger
@@ -144,7 +145,9 @@ def main(step_count: int, verifier_count: int, has_etcd: bool) -> None:
             read_state(coordinator)
         report = AuditReport()
         with measure_time(f"audit of {verifier_count + 1} copies"):
-            audit_ledger([coordinator, *verifiers], cluster, report)
+            audit_ledger(
+                RunDirectory(coordinator.parent), [coordinator, *verifiers], cluster, report
+            )
         assert not report.violations, report.violations
 
 

@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import json
 import shutil
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 from stagewise.config import ClusterConfig, RunConfig
 from stagewise.coordinator.status import create_run_status
 from stagewise.deployment.control import NoLeaderError, _call_coordinators, call_leader
+from stagewise.deployment.provisioning import provision_bundles, provision_run
 from stagewise.deployment.quorum_read import LedgerView, open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
@@ -153,9 +155,10 @@ def test_two_copies_of_a_local_run_at_one_path_have_different_ids(tmp_path):
     assert len(copy_ids - {original.read_copy_id()}) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Release 0.4.0 stored no path.")
 def test_local_run_that_was_copied_before_its_upgrade_has_another_id(tmp_path):
     directories = [RunDirectory(tmp_path / name) for name in ("original", "copy")]
+    provision_run(directories[0], RunConfig())
+    shutil.copytree(*(directory.path for directory in directories))
     for directory in directories:
         directory.store_launch_path()
     assert len({directory.read_copy_id() for directory in directories}) == 2
@@ -170,3 +173,20 @@ def test_saved_copy_that_replaces_its_original_has_another_id(tmp_path):
     shutil.rmtree(original.path)
     (tmp_path / "saved").rename(original.path)
     assert original.read_copy_id()
+
+
+def test_saved_copy_with_the_inode_number_of_its_original_has_another_id(tmp_path):
+    original = RunDirectory(tmp_path / "run")
+    original.store_launch_path()
+    shutil.copytree(original.path, tmp_path / "saved")
+    time.sleep(0.05)  # Exceeds the resolution of file timestamps.
+    shutil.copytree(tmp_path / "saved", original.path, dirs_exist_ok=True)
+    assert original.read_copy_id()
+
+
+def test_copied_operator_directory_of_a_former_local_run_keeps_its_id(tmp_path):
+    original = RunDirectory(tmp_path / "run")
+    original.store_launch_path()
+    provision_bundles(original, RunConfig(cluster=CLUSTER))
+    copy = RunDirectory(shutil.copytree(original.path, tmp_path / "copy"))
+    assert copy.read_external_id() == original.read_external_id()

@@ -17,7 +17,7 @@ import msgspec
 
 from stagewise.audit.report import AuditReport
 from stagewise.config import MAX_STEPS_IN_FLIGHT, ClusterConfig
-from stagewise.deployment.run_directory import format_external_id
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Commit, Rollback
 from stagewise.storage.entry import Entry, check_link, decode_checked, parse_entries
 from stagewise.storage.errors import LogDamagedError, RecordError
@@ -89,7 +89,10 @@ class _Copy:
 
 
 def audit_ledger(
-    directories: Sequence[Path], cluster: ClusterConfig, report: AuditReport
+    run_directory: RunDirectory,
+    directories: Sequence[Path],
+    cluster: ClusterConfig,
+    report: AuditReport,
 ) -> Replay | None:
     """Return the replay of the longest valid copy, or None if no copy is valid."""
     with ExitStack() as stack:
@@ -114,7 +117,7 @@ def audit_ledger(
             f"{len(replay.state.evictions)} evictions"
         )
         if cluster.etcd_endpoints:
-            external_id = format_external_id(replay.state.run_id, replay.state.copy_id)
+            external_id = run_directory.read_external_id(replay.state.run_id)
             asyncio.run(_compare_etcd(EtcdLog(cluster, external_id), reference, report))
     return replay
 

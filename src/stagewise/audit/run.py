@@ -21,7 +21,7 @@ def audit_run(run_directory: RunDirectory) -> AuditReport:
     directories = [*run_directory.list_node_directories("coordinator"), *verifiers]
     local_count = max(len(verifiers), _count_launched_verifiers(run_directory))
     is_complete = local_count >= len(cluster.verifiers)
-    replay = audit_ledger(directories, cluster, report)
+    replay = audit_ledger(run_directory, directories, cluster, report)
     blobs = BlobAudit(directories, is_complete, report)
     blobs.check_files()
     if replay is not None:

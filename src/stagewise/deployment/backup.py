@@ -176,6 +176,7 @@ def _create_copy(backup: RunDirectory, directory: Path) -> None:
         text, config, msgspec.structs.replace(config, cluster=cluster, local=local)
     )
     replace_file(output.copy_id_file, secrets.token_hex(8).encode())
+    output.store_launch_path()
     _copy_run_files(backup, output, get_node_addresses(cluster), text.encode())
 
 

@@ -20,6 +20,7 @@ def provision_run(run_directory: RunDirectory, config: RunConfig) -> Credentials
 def provision_bundles(run_directory: RunDirectory, config: RunConfig) -> Credentials:
     """Prepare one bundle for each trusted node. Return the operator's credentials."""
     operator = _provision_operator(run_directory, config)
+    run_directory.remove_launch_path()
     for name in get_node_addresses(config.cluster):
         bundle = run_directory.get_bundle(name)
         _write_run_file(bundle, config)

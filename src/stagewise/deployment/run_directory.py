@@ -9,6 +9,7 @@
     exclusions/         the invitations that each `evict` and `revoke` banned, for a restored run
     copy-id             present if `restore` created the directory, or `local` found it moved
     launch-path         `local` only: the directory's path at its last launch
+    launch-marker       `local` only: an empty file, whose ctime no copy can preserve
     logs/NAME/          a coordinator's event log and other monitoring output
     logs/NAME.log       `local` only, as are `nodes.json`, `summary.json` and `launcher/`
 
@@ -25,17 +26,13 @@ from blake3 import blake3
 from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_file import read_stored_config
-from stagewise.files import create_directory, replace_file, sync_directory
+from stagewise.files import replace_file, sync_directory
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME
 from stagewise.transport.identity import Credentials, CredentialsError
 
 OPERATOR_NAME = "operator"
 FIRST_COORDINATOR_NAME = "coordinator-0"
 MANIFEST_FILE_NAME = "backup.json"
-
-
-def format_external_id(run_id: str, copy_id: str) -> str:
-    return f"{run_id}-{copy_id}" if copy_id else run_id
 
 
 @dataclass(frozen=True)
@@ -145,26 +142,50 @@ class RunDirectory:
         return copy_id
 
     def store_launch_path(self) -> None:
-        """Give a copied or moved local run an ID that no earlier directory at its path had."""
-        if self._is_copied():
+        """Give a copied or moved local run an ID that no earlier directory at its path had.
+
+        Call it before the credentials of a new run are created. A run that has those and no stored
+        path may be a copy.
+        """
+        is_unknown = self.list_credential_names() and not self._launch_path_file.exists()
+        if is_unknown or self._is_copied():
             replace_file(self.copy_id_file, secrets.token_hex(8).encode())
-        create_directory(self.path)
+        if not self._launch_marker_file.exists():
+            replace_file(self._launch_marker_file, b"")
         replace_file(self._launch_path_file, self._identify_directory())
+
+    def remove_launch_path(self) -> None:
+        """Keep the ID from now on. Every copy of an operator's directory is of the same run."""
+        if self._launch_path_file.exists():
+            self.store_launch_path()
+            self._launch_path_file.unlink()
 
     def _is_copied(self) -> bool:
         file = self._launch_path_file
         return file.exists() and file.read_bytes() != self._identify_directory()
 
     def _identify_directory(self) -> bytes:
-        return b"%d %b" % (self.path.stat().st_ino, os.fsencode(self.path.resolve()))
+        """A copy that replaces its original has the same path, and often the same inode number."""
+        marker = self._launch_marker_file
+        change_time = marker.stat().st_ctime_ns if marker.exists() else 0
+        return b"%d %d %b" % (
+            self.path.stat().st_ino,
+            change_time,
+            os.fsencode(self.path.resolve()),
+        )
+
+    @property
+    def _launch_marker_file(self) -> Path:
+        return self.path / "launch-marker"
 
     @property
     def _launch_path_file(self) -> Path:
         return self.path / "launch-path"
 
-    def read_external_id(self) -> str:
+    def read_external_id(self, run_id: str = "") -> str:
         """Return the run's name in etcd and Weights & Biases, which a copy must not share."""
-        return format_external_id(self.load_any_credentials().run_id, self.read_copy_id())
+        run_id, copy_id = run_id or self.load_any_credentials().run_id, self.read_copy_id()
+        return f"{run_id}-{copy_id}" if copy_id else run_id
 
     def is_stopped_local_run(self) -> bool:
         """If so, a node at one of its addresses belongs to another copy of the directory."""
