@@ -213,3 +213,16 @@ def test_tensorboard_shows_no_deleted_or_repeated_step(tmp_path):
         publish_records(tmp_path, records, tensorboard=True)
     reader = plugin_event_accumulator.EventAccumulator(str(tmp_path / "tensorboard"))
     assert [event.step for event in reader.Reload().Tensors("train/loss")] == [0, 1]
+
+
+@pytest.mark.parametrize("step_count", [2, 6])
+def test_outputs_keep_no_event_of_a_discarded_ledger(tmp_path, step_count):
+    publish_records(tmp_path, [Epoch(1, "discarded"), *map(create_commit, range(4))])
+    options = {"ledger_directory": tmp_path / "refilled", "start": 0}
+    publish_records(tmp_path, [], **options)
+    monitor = publish_records(tmp_path, list(map(create_commit, range(step_count))), **options)
+    events = read_events(tmp_path / "events.jsonl")
+    assert [event.get("step") for event in events] == [None, *range(step_count)]
+    assert [point.last_step for point in monitor.history.curve.points] == list(range(step_count))
+    (path,) = tmp_path.glob("before-refill-*/events.jsonl")
+    assert len(read_events(path)) == 6

@@ -262,3 +262,21 @@ def test_rollback_with_an_outdated_run_file_undoes_no_configure(tmp_path):
     (tmp_path / "run.toml").write_text(outdated_text)
     run_command("rollback", tmp_path, "--step=0", "--yes")
     assert read_existing_config(RunDirectory(tmp_path)).optimizer.learning_rate == 0.001
+
+
+def test_configure_before_resume_applies_no_setting_that_a_restore_has_discarded(machines):
+    expected = machines.get_status()["settings"][RATE_KEY]
+    invoke_command("backup", machines.operator, "-o", machines.root / "backup")
+    invoke_command("configure", machines.operator, f"--set={RATE_KEY}=0.05")
+    machines.kill_nodes()
+    for name in machines.names:
+        shutil.rmtree(machines.root / name / "nodes")
+    invoke_command("restore", machines.root / "backup", machines.root / "verifier-0")
+    machines.start_nodes()
+    machines.wait_for_status(lambda status: status["state"] == "paused")
+    edit_run_file(machines.operator, "microbatch_count = 16", "microbatch_count = 8")
+    output = invoke_command("configure", machines.operator, "--set=training.step_count=900")
+    settings = machines.get_status()["settings"]
+    keys = RATE_KEY, "training.microbatch_count", "training.step_count"
+    assert [settings[key] for key in keys] == [expected, 8, 900]
+    assert f"The restore discarded {RATE_KEY}" in output

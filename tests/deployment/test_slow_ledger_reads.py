@@ -2,12 +2,13 @@
 
 import functools
 
-from stagewise.deployment import quorum_read
+from stagewise.deployment import control, quorum_read
 from stagewise.deployment.control import call_leader
 from stagewise.deployment.ledger_copies import REPLY_TIMEOUT_SECONDS
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.base import Done
 from stagewise.protocol.status import RevokeInvitations, SetPaused
+from stagewise.protocol.storage import EncodedLedgerState, GetLedgerState
 from stagewise.transport.link import LinkProfile
 from stagewise.transport.system import create_host
 from tests.deployment.machines import Machines
@@ -27,3 +28,8 @@ def test_download_of_the_state_may_outlast_the_reply_timeout(tmp_path, monkeypat
         monkeypatch.setattr(quorum_read, "create_host", functools.partial(create_host, link=link))
         state = quorum_read.read_current_state(run_directory)
         assert state.revoked_invitation_ids == set(INVITATION_IDS)
+        monkeypatch.setattr(control, "create_host", functools.partial(create_host, link=link))
+        reply = call_leader(
+            run_directory, GetLedgerState(), EncodedLedgerState, REPLY_TIMEOUT_SECONDS
+        )
+        assert 8 * len(reply.data) > STATE_BITS

@@ -104,3 +104,16 @@ def test_error_has_no_address_and_no_password(fault, caplog):
             assert "s3cret" not in caplog.text
 
     asyncio.run(run_test())
+
+
+@use_virtual_time
+async def test_etcd_that_refuses_writes_does_not_raise_the_epoch_repeatedly():
+    cluster = VirtualCluster(3, coordinator_count=2, has_etcd=True)
+    cluster.start()
+    await cluster.wait_for_appends()
+    epoch, cluster.etcd.is_full = cluster.nodes[cluster.leader].state.epoch, True
+    await cluster.assert_stalled(120)
+    assert all("is full" in cluster.nodes[name].stall_cause for name in cluster.coordinators)
+    cluster.etcd.is_full = False
+    await cluster.check_convergence()
+    assert cluster.nodes[cluster.leader].state.epoch <= epoch + 4

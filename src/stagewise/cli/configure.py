@@ -17,6 +17,7 @@ from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirect
 from stagewise.deployment.run_file import load_config
 from stagewise.deployment.run_update import (
     check_file_is_current,
+    remove_lost_settings,
     replace_history,
     request_min_revision,
 )
@@ -57,10 +58,16 @@ def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
     _check_node_settings(stored, config)
     _check_file_edits(run_directory, stored)
     recorded = call_leader(run_directory, GetStatus(), RunStatus).settings
-    changes = describe_changes(recorded, get_shared_settings(config))
     check_file_is_current(run_directory, recorded, config)
+    min_revision = request_min_revision(run_directory)
+    if overrides and min_revision > recorded.get(REVISION_KEY, min_revision):
+        base = remove_lost_settings(run_directory, stored, recorded)
+        lost, config = config, load_config(overrides=overrides, base=base, is_started=True)
+        for change in describe_changes(get_shared_settings(config), get_shared_settings(lost)):
+            click.echo(f"The restore discarded {change}. To keep it, repeat `stagewise configure`.")
+    changes = describe_changes(recorded, get_shared_settings(config))
     config = replace_history(_assign_next_revision(config, recorded), ())
-    revision = max(config.training.settings_revision, request_min_revision(run_directory))
+    revision = max(config.training.settings_revision, min_revision)
     config = replace(config, training=replace(config.training, settings_revision=revision))
     request = ChangeSettings(get_shared_settings(config), recorded.get(REVISION_KEY))
     if request.values == recorded:

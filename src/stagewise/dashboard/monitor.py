@@ -21,11 +21,17 @@ from stagewise.dashboard.sinks import (
     open_event_log,
     open_tensorboard,
     open_wandb,
+    recover_event_log,
 )
+from stagewise.files import sync_directory
 from stagewise.protocol.records import Epoch, Record
 from stagewise.protocol.status import Stall
+from stagewise.storage.errors import StorageError
+from stagewise.storage.sqlite_log import LedgerFile
 
 EVENT_LOG_FILE_NAME = "events.jsonl"
+LOSS_CURVE_FILE_NAME = "loss-curve.json"
+TENSORBOARD_DIRECTORY_NAME = "tensorboard"
 URL_FILE_NAME = "dashboard.url"
 FALLBACK_PORT_FILE_NAME = "dashboard.port"
 WANDB_SINK_NAME = "wandb"
@@ -48,7 +54,7 @@ class Monitor:
     ) -> None:
         self.url: str | None = None
         """The dashboard's URL, or None if it is disabled or failed to start."""
-        self.history = LossHistory(directory / "loss-curve.json", ledger_directory)
+        self.history = LossHistory(directory / LOSS_CURVE_FILE_NAME, ledger_directory)
         self._name = name
         self._is_leader = False
         sinks: dict[str, OpenSink] = {
@@ -61,7 +67,9 @@ class Monitor:
             "loss_curve": self.history.open_sink,
         }
         if config.tensorboard:
-            sinks["tensorboard"] = functools.partial(open_tensorboard, directory / "tensorboard")
+            sinks["tensorboard"] = functools.partial(
+                open_tensorboard, directory / TENSORBOARD_DIRECTORY_NAME
+            )
         if config.wandb_project is not None:
             sinks[WANDB_SINK_NAME] = functools.partial(
                 open_wandb, config.wandb_project, run_id, directory
@@ -110,6 +118,23 @@ def _list_causes(stalls: tuple[Stall, ...]) -> list[tuple[int | None, str]]:
     return [(stall.stage_index, re.sub(r"\d+ s\b", "", stall.cause)) for stall in stalls]
 
 
+def _archive_unmatched_outputs(directory: Path, ledger_directory: Path) -> None:
+    """Move outputs that are ahead of the ledger, which may be refilled with another history."""
+    record_index, _ = recover_event_log(directory / EVENT_LOG_FILE_NAME)
+    with contextlib.closing(LedgerFile(ledger_directory, is_read_only=True)) as file:
+        if record_index == 0 or (file.path.exists() and record_index < file.get_length()):
+            return
+    archive = directory / f"before-refill-{time.time():.0f}"
+    archive.mkdir()
+    # The event log moves last, so that the next start completes an interrupted move.
+    for pattern in (LOSS_CURVE_FILE_NAME, TENSORBOARD_DIRECTORY_NAME, f"{EVENT_LOG_FILE_NAME}*"):
+        for path in sorted(directory.glob(pattern), reverse=True):
+            path.rename(archive / path.name)
+    sync_directory(archive)
+    sync_directory(directory)
+    logger.warning("the ledger lacks record %d, so the outputs moved to %s", record_index, archive)
+
+
 @contextlib.asynccontextmanager
 async def run_monitor(
     config: MonitoringConfig,
@@ -120,6 +145,10 @@ async def run_monitor(
     get_status: GetStatus,
 ) -> AsyncIterator[Monitor]:
     """Starts the outputs and the dashboard of the coordinator `name`, and stops them on exit."""
+    try:
+        _archive_unmatched_outputs(output_directory, ledger_directory)
+    except (OSError, StorageError) as error:
+        logger.error("cannot compare %s with the ledger: %s", output_directory, error)
     monitor = Monitor(config, run_id, name, output_directory, ledger_directory)
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(asyncio.to_thread, monitor.stop_sinks)

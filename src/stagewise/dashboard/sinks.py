@@ -105,7 +105,7 @@ def open_event_log(
 ) -> Iterator[WriteEvent]:
     """Appends to `path`, and rotates it to `path.1`, `path.2` and so on."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    last_position = _recover_event_log(path)
+    last_position = recover_event_log(path)
     handler = _EventLogHandler(
         path,
         maxBytes=max_total_bytes // EVENT_LOG_FILE_COUNT,
@@ -120,7 +120,7 @@ def open_event_log(
         yield fill_gaps(write_event, last_position, ledger_directory)
 
 
-def _recover_event_log(path: Path) -> Position:
+def recover_event_log(path: Path) -> Position:
     """Removes an incomplete last line, and returns the position of the last event that has one."""
     for file_path in (path, *(Path(f"{path}.{index}") for index in range(1, EVENT_LOG_FILE_COUNT))):
         if not file_path.exists() or file_path.stat().st_size == 0:

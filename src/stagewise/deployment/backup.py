@@ -38,6 +38,7 @@ from stagewise.deployment.run_directory import (
     OPERATOR_NAME,
     RunDirectory,
 )
+from stagewise.deployment.run_update import replace_history
 from stagewise.deployment.survivors import SurvivingExclusions
 from stagewise.files import (
     create_directory,
@@ -49,13 +50,14 @@ from stagewise.files import (
 )
 from stagewise.model.metadata import decode_checkpoint_metadata, write_checkpoint_metadata
 from stagewise.protocol.records import BlobId, Eviction, Pause, Record, Restore, Revocation
+from stagewise.protocol.settings import get_shared_settings
 from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import Entry, create_entry, encode_checked
 from stagewise.storage.errors import BlobUnavailableError, LogDamagedError
 from stagewise.storage.files import iterate_entries, read_blob, read_state
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import MAX_BATCH_COUNT
-from stagewise.storage.settings import select_latest_config
+from stagewise.storage.settings import identify_settings, select_latest_config
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
 from stagewise.transport.peers import extend_cluster, get_node_addresses, parse_address
 
@@ -280,6 +282,9 @@ def _update_run_file(backup: RunDirectory) -> None:
         files = decode_checkpoint_metadata(data)
         write_checkpoint_metadata(backup.path / METADATA_DIRECTORY_NAME, files)
     config = select_latest_config(state.settings, backup.read_config())
+    if state.settings:  # With the history, `init` can tell whether the file was edited.
+        history = map(identify_settings, (state.settings, get_shared_settings(config)))
+        config = replace_history(config, tuple(dict.fromkeys(history)))
     cluster = extend_cluster(config.cluster, state.verifiers)
     update_run_files(backup, msgspec.structs.replace(config, cluster=cluster))
 

@@ -9,6 +9,7 @@ import msgspec
 
 from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.ledger_copies import call_with_idle_timeout
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.deployment.stored_status import read_stored_status
 from stagewise.files import replace_file
@@ -164,9 +165,14 @@ async def _call_coordinators(
 ) -> Reply:
     causes = dict.fromkeys(names, f"no reply within {timeout_seconds:g} s")
     unreachable_names = set()
+    is_download = isinstance(request, GetLedgerState)
 
     async def call_coordinator(name: str) -> Reply | None:
         try:
+            if is_download:
+                return await call_with_idle_timeout(
+                    peers, name, request, reply_type, timeout_seconds
+                )
             return await peers.call(name, request, reply_type)
         except ConnectionError as error:
             causes[name] = str(error)
@@ -186,7 +192,7 @@ async def _call_coordinators(
     uncertain_statuses: list[RunStatus] = []
     calls = [asyncio.create_task(call_coordinator(name)) for name in names]
     try:
-        for call in asyncio.as_completed(calls, timeout=timeout_seconds):
+        for call in asyncio.as_completed(calls, timeout=None if is_download else timeout_seconds):
             reply = await call
             # A standby or a replaced leader that is cut off may answer before the leader does.
             if isinstance(reply, RunStatus) and not reply.is_current:

@@ -129,7 +129,7 @@ async def _request_coordinator_status(peers: Peers, name: str) -> CoordinatorSta
         return None
 
 
-async def _call_verifier(
+async def call_with_idle_timeout(
     peers: Peers,
     name: str,
     request: Message,
@@ -154,11 +154,11 @@ async def _call_verifier(
 async def _download_summary(peers: Peers, name: str) -> LedgerCopy:
     async def read_batch(start: int) -> Sequence[bytes]:
         try:
-            return (await _call_verifier(peers, name, ReadEntries(start), Entries)).entries
+            return (await call_with_idle_timeout(peers, name, ReadEntries(start), Entries)).entries
         except RequestError as error:
             raise ConnectionError(f"{name} cannot read its ledger: {error}") from error
 
-    status = await _call_verifier(
+    status = await call_with_idle_timeout(
         peers, name, GetMirrorStatus(), MirrorStatus, REPLY_TIMEOUT_SECONDS
     )
     if (tail_length := status.length - status.confirmed_length) < 0:
@@ -190,7 +190,7 @@ def _select_stable_receipts(status: MirrorStatus) -> tuple[LedgerPosition, ...]:
 
 
 async def _download_state(peers: Peers, copy: LedgerCopy) -> LedgerCopy:
-    reply = await _call_verifier(peers, copy.name, GetLedgerState(), EncodedLedgerState)
+    reply = await call_with_idle_timeout(peers, copy.name, GetLedgerState(), EncodedLedgerState)
     state = msgspec.msgpack.decode(reply.data, type=LedgerState)
     if state.length < copy.state.length:
         raise ConnectionError("it has restarted with a shorter ledger")

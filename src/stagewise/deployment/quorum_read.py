@@ -262,9 +262,10 @@ def read_current_state(run_directory: RunDirectory, allows_outdated: bool = Fals
 
 
 @contextmanager
-def open_ledger(run_directory: RunDirectory) -> Iterator[LedgerView]:
+def open_ledger(run_directory: RunDirectory, accepts_backup: bool = False) -> Iterator[LedgerView]:
     """Read the running verifiers, and the files in `run_directory` of all other nodes."""
-    run_directory.refuse_backup()
+    if not accepts_backup:
+        run_directory.refuse_backup()
     cluster, min_position = run_directory.read_config().cluster, None
     peers = Peers(create_host(run_directory.path, run_directory.load_any_credentials()), cluster)
 

@@ -26,6 +26,7 @@ from stagewise.protocol.settings import (
     HISTORY_KEY,
     REVISION_KEY,
     SettingValues,
+    apply_stored_settings,
     describe_changes,
     get_shared_settings,
 )
@@ -42,7 +43,9 @@ def prepare_update(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
         if not (has_started(run_directory) and run_directory.run_file.exists()):
             return config
         bundle = run_directory  # It has the files of a backup or of a bundle.
-    previous = bundle.read_config()
+    previous = (
+        _read_unedited_config(bundle, config) if bundle is run_directory else bundle.read_config()
+    )
     if len(config.cluster.verifiers) < len(previous.cluster.verifiers) and detect_start(
         run_directory
     ):
@@ -74,6 +77,32 @@ def prepare_update(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
     return replace_history(config, tuple(dict.fromkeys(history)))
 
 
+def _read_unedited_config(run_directory: RunDirectory, requested: RunConfig) -> RunConfig:
+    """Return the run file without the operator's edits, of which no bundle has a record."""
+    from stagewise.data.sampler import Sampler
+
+    config = run_directory.read_config()
+    with open_ledger(run_directory, accepts_backup=True) as ledger:
+        state = ledger.state
+    if state.data is not None:
+        check_data_version(
+            state.data, Sampler(resolve_checkpoint(run_directory, requested)).version
+        )
+    revision, history = config.training.settings_revision, config.training.settings_history
+    identifier = identify_settings(get_shared_settings(config))
+    if history[-1:] == (identifier,):
+        return config
+    if state.settings and state.settings[REVISION_KEY] <= revision:
+        return replace_history(state.resolve_config(config), (identify_settings(state.settings),))
+    if history and history[-1].startswith(f"{revision}:"):
+        raise DeploymentError(
+            f"{run_directory.run_file} was edited, and no reachable ledger has its revision "
+            f"{revision} to check the edits. Run `stagewise init` with the original settings first."
+        )
+    # If the file has edits after all, the history makes a coordinator report and ignore them.
+    return replace_history(config, (identifier,))
+
+
 def replace_history(config: RunConfig, history: tuple[str, ...]) -> RunConfig:
     return replace(config, training=replace(config.training, settings_history=history))
 
@@ -99,6 +128,20 @@ def request_min_revision(run_directory: RunDirectory) -> int:
     if run_directory.launcher_directory.exists():  # A local run has only one run file.
         return 0
     return request_leader_state(run_directory).history_id // 1000
+
+
+def remove_lost_settings(
+    run_directory: RunDirectory, config: RunConfig, recorded: SettingValues
+) -> RunConfig:
+    """Return `config` with `recorded`, except for the edits that no command has applied yet."""
+    bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
+    if not bundle.run_file.exists():
+        return config
+    applied, values = get_shared_settings(bundle.read_config()), get_shared_settings(config)
+    kept = {
+        key: value for key, value in values.items() if value != applied[key] or key == REVISION_KEY
+    }
+    return apply_stored_settings(config, recorded | kept)
 
 
 def discard_lost_settings(run_directory: RunDirectory) -> list[str]:

@@ -140,6 +140,8 @@ class Election:
         if awaits_announcements and self._is_one_restarted_machine(statuses):
             return None
         promised_epoch = max(status.promised_epoch for status in statuses.values())
+        if promised_epoch > self._chain.last_epoch:  # The last candidate stored no `Epoch`.
+            await self._probe_shared_log()
         epoch = max(promised_epoch + 1, self._chain.last_epoch + 1, min_epoch)
         if self._chain.state.needs_unused_epoch:
             receipts = (receipt for item in statuses.values() for receipt in item.receipts)
@@ -485,6 +487,11 @@ class Election:
         if await _read_position(log, length) > self._get_own_position():
             await self._copy_log("etcd", lambda start: log.read(start, MAX_BATCH_COUNT), length)
         return length
+
+    async def _probe_shared_log(self) -> None:
+        """Repeat the first append. An etcd over its quota answers reads, but refuses that."""
+        if self._shared_log is not None and self._chain.confirmed_length:
+            await self._shared_log.append(0, [(await self._chain.read_entry(0)).data])
 
     async def _refill_shared_log(self, length: int, may_truncate: bool) -> None:
         """Make the shared log, which has `length` entries, equal to the local log.

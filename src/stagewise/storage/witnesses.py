@@ -238,7 +238,7 @@ class Witnesses:
                     continue
             faults.append(
                 f"ledger conflict with {name}: it has another history. Stop it, delete its "
-                "ledger.sqlite*, move its logs/ away, and start it"
+                "ledger.sqlite*, and start it"
             )
         return faults
 
