@@ -13,6 +13,7 @@ from stagewise.deployment.run_file import load_config
 from stagewise.launcher.cluster import read_existing_config
 from stagewise.protocol.records import Epoch, Genesis, Settings
 from stagewise.protocol.settings import REVISION_KEY, get_shared_settings
+from stagewise.storage.settings import is_based_on
 from tests.cluster import create_overrides, invoke_command, run_command, start_cluster
 from tests.deployment.machines import Machines
 from tests.storage.records import write_ledger
@@ -280,3 +281,12 @@ def test_configure_before_resume_applies_no_setting_that_a_restore_has_discarded
     keys = RATE_KEY, "training.microbatch_count", "training.step_count"
     assert [settings[key] for key in keys] == [expected, 8, 900]
     assert f"The restore discarded {RATE_KEY}" in output
+
+
+def test_new_run_from_another_runs_file_is_based_on_its_own_settings(tmp_path):
+    for step_count in (500, 600):
+        invoke_command("init", tmp_path / "first", f"--set=training.step_count={step_count}")
+    arguments = "--run-file", tmp_path / "first/run.toml", "--set=training.seed=1"
+    invoke_command("init", tmp_path / "second", *arguments)
+    config = RunDirectory(tmp_path / "second").read_config()
+    assert is_based_on(config, get_shared_settings(config))

@@ -29,7 +29,6 @@ def rebuilt(machines, tmp_path):
 
 
 def remove_history(directory):
-    """Release 0.4.0 wrote none."""
     text = (directory / "run.toml").read_text()
     (directory / "run.toml").write_text(re.sub(r"settings_history = \[[^]]*]", "", text))
 
@@ -46,7 +45,6 @@ def restart_coordinator(machines, rebuilt):
 
 
 def test_edit_of_a_fixed_key_is_refused(rebuilt):
-    remove_history(rebuilt)
     edit_run_file(rebuilt, "\nseed = 0", "\nseed = 5")
     assert "training.seed" in invoke_command("init", rebuilt, expected_status=1)
 
@@ -62,6 +60,8 @@ def test_edit_gets_a_new_revision(machines, rebuilt):
 def test_edit_that_no_ledger_can_check_stops_no_coordinator(machines, rebuilt):
     expected = machines.get_status()["settings"]
     machines.kill_nodes()
+    invoke_command("init", rebuilt)
+    shutil.rmtree(rebuilt / "bundles")
     edit_run_file(rebuilt, "\nstep_count = ", "\nstep_count = 2")
     assert "was edited" in invoke_command("init", rebuilt, expected_status=1)
     remove_history(rebuilt)

@@ -282,9 +282,8 @@ def _update_run_file(backup: RunDirectory) -> None:
         files = decode_checkpoint_metadata(data)
         write_checkpoint_metadata(backup.path / METADATA_DIRECTORY_NAME, files)
     config = select_latest_config(state.settings, backup.read_config())
-    if state.settings:  # With the history, `init` can tell whether the file was edited.
-        history = map(identify_settings, (state.settings, get_shared_settings(config)))
-        config = replace_history(config, tuple(dict.fromkeys(history)))
+    if identify_settings(get_shared_settings(config)) not in config.training.settings_history[-1:]:
+        config = replace_history(config, ())  # `init` would take the new values for edits.
     cluster = extend_cluster(config.cluster, state.verifiers)
     update_run_files(backup, msgspec.structs.replace(config, cluster=cluster))
 

@@ -41,7 +41,7 @@ def prepare_update(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
     bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
     if not bundle.run_file.exists():
         if not (has_started(run_directory) and run_directory.run_file.exists()):
-            return config
+            return replace_history(config, ())  # The file may be a copy of another run's.
         bundle = run_directory  # It has the files of a backup or of a bundle.
     previous = (
         _read_unedited_config(bundle, config) if bundle is run_directory else bundle.read_config()
