@@ -11,7 +11,6 @@ The selection is weighted by length: without that, a tester displaced the hashes
 Refusing every rise was rejected, because it is right for entirely new data.
 A revision is also refused if it replaces text by its token file, or changes `data.reader_version`, since the same tokens would be split differently.
 
-**Limits.** Data that one revision removes and a later one restores is not recognized. Nor is a token file that was rewritten with another beginning,
-or prepared from grown text: `test_prepared_copy_of_grown_text_holds_out_no_trained_text` is expected to fail. Finding it would need an index of all trained text.
+**Cost.** 64 hashes for each source. Rewritten files need a [sample of passages](rewritten-file-held-out-trained-text.md).
 
 **Test.** `test_added_file_does_not_allow_a_larger_validation_fraction`.

@@ -11,11 +11,12 @@ earlier mixtures took from it, and keeps the order of its first index. A rollbac
 
 Storing only each source's position was not enough: a requeued sample has an ID of the earlier mixture, and must keep its tokens.
 
-**Cost.** Each `Epoch` record has 27 bytes for each source. A requeued sample of a removed source is replaced by one from another order, which may repeat
+**Cost.** The `Epoch` record of a revision has 27 bytes for each source. A requeued sample of a removed source is replaced by one from another order, which may repeat
 a sample. Changes made before release 0.5.0 are not known.
 
 **Test.** `tests/data/test_periods.py`.
 
 **A lower `validation_fraction`.** An independent model tester of the operator's tools saw 27 of 100 samples repeat after such a revision. It changes the
-number of windows, and so the permutation. That is a change of the source, and the manual says so. Keeping the old windows would make the setting
-ineffective, and a refusal would break a revision that release 0.4.0 allowed, so the behaviour stays.
+number of windows, and so the permutation. At first only the manual changed, because keeping the old windows for good would make the setting
+ineffective. Now each pass keeps the fraction at which it began. That costs a second split of the source in memory.
+`test_lower_validation_fraction_applies_from_the_next_pass` shows it.

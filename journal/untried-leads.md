@@ -46,8 +46,7 @@ None has a reproduction or a test, and a later fix may cover some.
 
 ## Data
 
-- `init` accepts a higher data revision that the coordinator then refuses.
-- `validation_fraction` can rise at the first start after an upgrade, or for data that one revision removes and a later one restores.
+- `validation_fraction` can rise at the first start after an upgrade.
 
 ## Not covered by those testers
 

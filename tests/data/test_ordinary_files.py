@@ -169,7 +169,6 @@ def test_split_of_text_uses_every_token_and_holds_out_the_fraction(tmp_path, fra
     assert len(held_out) == pytest.approx(fraction * len(corpus), abs=17)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No window has a document's end.")
 def test_split_of_text_holds_out_end_tokens(tmp_path):
     corpus, _, held_out = split_text_directory(tmp_path, 0.1)
     assert any(corpus[position] == 0 for position in held_out)
@@ -310,7 +309,6 @@ def test_link_to_a_sibling_directory_duplicates_no_file(tmp_path):
         check_data(create_config(tmp_path))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Each file holds out one sample.")
 def test_short_token_files_are_not_half_held_out_silently(tmp_path):
     np.save(tmp_path / "long.npy", np.arange(1000))
     for index in range(100):

@@ -44,6 +44,13 @@ def test_rewritten_token_file_with_an_untrained_end_is_accepted(tmp_path, corpor
     apply_revisions(tmp_path, [OLD], *corpora)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It has no sampled passage.")
+def test_small_held_out_part_of_a_rewritten_file_has_no_trained_text(tmp_path):
+    documents = np.random.default_rng(0).integers(256, size=(10_000, 200))
+    with pytest.raises(DataError):
+        apply_revisions(tmp_path, [documents], [documents[::-1]], validation_fraction=1e-4)
+
+
 def test_cached_passages_equal_the_computed_ones(tmp_path, monkeypatch):
     path = write_nanogpt_file(tmp_path / "a.bin", OLD.ravel())
     config = create_config(path, validation_fraction=0.5)

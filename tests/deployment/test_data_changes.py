@@ -7,7 +7,8 @@ import pytest
 
 from stagewise.data.errors import DataError
 from stagewise.deployment.stored_status import read_longest_ledger
-from tests.cluster import run_command, start_cluster
+from tests.cluster import invoke_command, run_command, start_cluster
+from tests.deployment.machines import Machines
 
 
 def write_corpus(path, seed):
@@ -47,3 +48,16 @@ def test_other_data_is_refused_until_the_revision_increases(tmp_path):
     assert all(worker.state != "evicted" for worker in status.workers)
     with pytest.raises(DataError, match="data of revision 1"):
         create_cluster(revision=0).__enter__()
+
+
+def test_init_refuses_a_revision_that_holds_out_trained_text(tmp_path):
+    write_corpus(corpus := tmp_path / "corpus.bin", seed=0)
+    with Machines(tmp_path, 2, f"data.sources={corpus}") as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["is_current"])
+        machines.kill_nodes("coordinator-0")
+        np.roll(np.fromfile(corpus, "<u2"), 5000).tofile(corpus)
+        command = "init", machines.operator, "--set=data.revision=1"
+        assert "was training data" in invoke_command(*command, expected_status=1)
+        write_corpus(corpus, seed=1)
+        invoke_command(*command)

@@ -2,14 +2,17 @@
 
 import json
 import os
+import random
 import shutil
 
 import numpy as np
 import pytest
+import tomlkit
 import transformers
 from tokenizers import Tokenizer, normalizers, pre_tokenizers, processors
 
 from stagewise.data.errors import DataError
+from stagewise.data.sampler import Sampler
 from stagewise.deployment.run_directory import RunDirectory
 from tests.cluster import invoke_command, run_command, start_cluster
 from tests.data.corpora import write_tokenizer
@@ -155,3 +158,35 @@ def test_new_run_keeps_the_stored_reader_only_for_the_same_data(tmp_path, source
     options = "--from-run", tmp_path / "run", f"--set=data.sources={tmp_path / source}"
     invoke_command("init", tmp_path / "new", *options)
     assert RunDirectory(tmp_path / "new").read_config().data.reader_version == expected
+
+
+def test_local_checks_data_that_was_edited_in_the_run_file(root):
+    settings = tomlkit.parse((run_file := root / "run/run.toml").read_text())
+    sources = [{"path": str(root / name)} for name in ("a.bin", "a.txt")]
+    settings["data"].update(sources=sources, revision=1)
+    run_file.write_text(tomlkit.dumps(settings))
+    assert "tokenizer" in run_command("local", "--run-dir", root / "run", expected_status=1)
+
+
+@pytest.fixture(scope="module")
+def text_run(tmp_path_factory):
+    root = tmp_path_factory.mktemp("text")
+    (root / "a.txt").write_text(random.Random(0).randbytes(10_000).hex())
+    overrides = [f"data.sources={root / 'a.txt'}", "model.sequence_length=32"]
+    with start_cluster(root / "run", overrides=overrides, steps=1, stage_count=1) as cluster:
+        cluster.wait_until_finished()
+    return RunDirectory(root / "run")
+
+
+@pytest.mark.parametrize("length", [16, 64])
+def test_run_with_another_sequence_length_holds_out_no_trained_text(text_run, tmp_path, length):
+    options = "--from-run", text_run.path, f"--set=model.sequence_length={length}"
+    invoke_command("init", tmp_path, *options)
+    trained = Sampler(text_run.read_config()).get_samples(range(700)).astype(np.uint8).tobytes()
+    held_out = Sampler(RunDirectory(tmp_path).read_config()).get_validation_samples(20)
+    assert not [row for row in held_out.astype(np.uint8) if row[:8].tobytes() in trained]
+
+
+def test_run_from_trained_weights_cannot_hold_out_more(text_run, tmp_path):
+    options = "--from-run", text_run.path, "--set=data.validation_fraction=0.5"
+    assert "cannot rise" in invoke_command("init", tmp_path, *options, expected_status=1)

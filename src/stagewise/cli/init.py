@@ -19,7 +19,8 @@ from stagewise.cli.options import (
 )
 from stagewise.config import DataConfig, RunConfig
 from stagewise.data.errors import DataError
-from stagewise.deployment.arguments import resolve_arguments
+from stagewise.data.version import check_data_version, check_held_out_part
+from stagewise.deployment.arguments import has_argument_history, resolve_arguments
 from stagewise.deployment.checkpoint_metadata import (
     find_checkpoint_metadata,
     has_started,
@@ -30,12 +31,13 @@ from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import store_expected_data
 from stagewise.deployment.launch_settings import list_quorum_overrides, restore_quorum
 from stagewise.deployment.provisioning import provision_bundles
-from stagewise.deployment.quorum_read import read_current_state
+from stagewise.deployment.quorum_read import open_ledger, read_current_state
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.deployment.run_file import CHECKPOINT_DEFAULTS, list_explicit_keys, load_config
 from stagewise.deployment.run_update import prepare_update, replace_history
 from stagewise.deployment.settings import format_value
 from stagewise.model.huggingface import check_checkpoint_weights, has_tied_embeddings
+from stagewise.protocol.records import DataVersion
 from stagewise.protocol.settings import flatten_config
 
 NEW_DIRECTORY = click.Path(file_okay=False, path_type=Path)
@@ -115,8 +117,13 @@ def command(
         raise DeploymentError(f"{directory} holds a run that has started. Use a new directory.")
     base = _read_base_config(run_directory)
     is_started = has_started(run_directory)
+    has_history = is_started or has_argument_history(run_directory)
+    trained_data = None
+    for key, arguments in hosts.items():
+        if arguments:
+            overrides += (_format_addresses(key, arguments),)
     if from_run:
-        base, required = _export_initial_weights(
+        base, required, trained_data = _export_initial_weights(
             RunDirectory(from_run), from_step, run_directory, allows_outdated
         )
         overrides = (*required, *overrides)
@@ -127,7 +134,7 @@ def command(
     own_overrides, overrides = overrides, (*list_quorum_overrides(run_file), *overrides)
     config = load_config(run_file, preset, overrides, base, is_started)
     resolved = resolve_arguments(
-        run_directory, base if is_started else None, config, run_file, own_overrides
+        run_directory, base if has_history else None, config, run_file, own_overrides
     )
     config = resolved.config
     if (
@@ -143,22 +150,25 @@ def command(
         raise click.UsageError("--from-run sets model.checkpoint.")
     if base and config.model.checkpoint and not base.model.checkpoint:
         config = load_config(run_file, preset, overrides, _lower_default_rate(base), is_started)
-        resolved = resolve_arguments(run_directory, None, config, run_file, own_overrides)
-    if added_verifiers:
-        hosts["verifiers"] = (*(hosts["verifiers"] or config.cluster.verifiers), *added_verifiers)
-    for key, arguments in hosts.items():
-        if arguments or not getattr(config.cluster, key):
-            addresses = _complete_addresses(arguments or LOOPBACK_HOSTS[key], FIRST_PORTS[key])
-            config = load_config(
-                overrides=[f"cluster.{key}={format_value(addresses)}"],
-                base=config,
-                is_started=is_started,
-            )
+        resolved = resolve_arguments(
+            run_directory, base if has_history else None, config, run_file, own_overrides
+        )
+    verifiers = (*(hosts["verifiers"] or config.cluster.verifiers), *added_verifiers)
+    addresses = {key: LOOPBACK_HOSTS[key] for key in hosts if not getattr(config.cluster, key)}
+    for key, names in (addresses | ({"verifiers": verifiers} if added_verifiers else {})).items():
+        override = _format_addresses(key, names)
+        config = load_config(overrides=[override], base=config, is_started=is_started)
+    if from_run and trained_data and trained_data.text_sources:
+        config = _keep_text_split(trained_data, RunDirectory(from_run).read_config(), config)
     config = prepare_update(run_directory, config)
     metadata_location = find_checkpoint_metadata(run_directory, config)
     if config.model.checkpoint and not is_started:
         check_checkpoint_weights(config.model)
     sampler = check_data(replace_checkpoint(config, metadata_location))
+    if is_started:
+        _check_data_revision(run_directory, sampler.version)
+    if trained_data:
+        check_held_out_part(trained_data, sampler.version)
     run_id = provision_bundles(run_directory, config).run_id
     resolved.store_history(run_directory)
     for message in resolved.messages:
@@ -206,6 +216,10 @@ def _lower_default_rate(base: RunConfig) -> RunConfig:
     return replace(base, optimizer=replace(base.optimizer, **CHECKPOINT_DEFAULTS["optimizer"]))
 
 
+def _format_addresses(key: str, arguments: Sequence[str]) -> str:
+    return f"cluster.{key}={format_value(_complete_addresses(arguments, FIRST_PORTS[key]))}"
+
+
 def _complete_addresses(arguments: Sequence[str], first_port: int) -> list[str]:
     """Give consecutive ports to the nodes that share a host and have no port."""
     node_counts: collections.Counter[str] = collections.Counter()
@@ -237,10 +251,29 @@ def _replaces_stored_data(base: RunConfig, config: RunConfig) -> bool:
     return hashes.isdisjoint(Sampler(config).version.prefix_hashes)
 
 
+def _check_data_revision(run_directory: RunDirectory, version: DataVersion) -> None:
+    """Refuse a new revision for which the coordinators would exit."""
+    bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
+    if bundle.run_file.exists() and version.revision > bundle.read_config().data.revision:
+        with open_ledger(bundle) as ledger:
+            check_data_version(ledger.state.data, version)
+
+
+def _keep_text_split(trained_data: DataVersion, source: RunConfig, config: RunConfig) -> RunConfig:
+    """Hold out the same ranges of the text that the run `source` also had."""
+    from stagewise.data.sampler import Sampler
+
+    length = source.data.split_length or source.model.sequence_length + 1
+    is_new_data = set(trained_data.prefix_hashes).isdisjoint(Sampler(config).version.prefix_hashes)
+    if is_new_data or length == config.model.sequence_length + 1:
+        length = 0
+    return replace(config, data=replace(config.data, split_length=length))
+
+
 def _export_initial_weights(
     source: RunDirectory, step: int | None, run_directory: RunDirectory, allows_outdated: bool
-) -> tuple[RunConfig, list[str]]:
-    """Return the settings of `source` for the export, and the overrides that outrank a run file."""
+) -> tuple[RunConfig, list[str], DataVersion | None]:
+    """Return the settings of `source`, the overrides that outrank a run file, and its data."""
     from stagewise.deployment.committed_model import open_committed_model
 
     if run_directory.list_credential_names():
@@ -256,14 +289,15 @@ def _export_initial_weights(
     click.get_current_context().call_on_close(remove_unused_export)
     with open_committed_model(source, step, allows_outdated) as model:
         model.export(checkpoint)
-    config = read_current_state(source, allows_outdated).resolve_config(source.read_config())
+    state = read_current_state(source, allows_outdated)
+    config = state.resolve_config(source.read_config())
     config = replace_history(restore_quorum(source, config), ())
     # With the same seed, the new run would repeat the samples of the first steps.
     overrides = [
         f"model.checkpoint={format_value(str(checkpoint))}",
         f"training.seed={config.training.seed + 1}",
     ]
-    return load_config(overrides=overrides, base=config), overrides
+    return load_config(overrides=overrides, base=config), overrides, state.data
 
 
 def _print_requirements(config: RunConfig) -> None:

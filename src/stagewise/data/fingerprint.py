@@ -33,6 +33,8 @@ def compute_data_version(config: RunConfig, sources: list[Source]) -> DataVersio
     ]
     shards = [shard for source in sources for shard in source.shards]
     description += [index for index, shard in enumerate(shards) if shard.is_text]
+    if config.data.split_length:
+        description.append({"split_length": config.data.split_length})
     metadata = [shard.metadata for shard in shards if shard.metadata]
     source_ids = list(_identify_sources(shard_descriptions))
     return DataVersion(

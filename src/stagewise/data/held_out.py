@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from blake3 import blake3
 
+from stagewise.config import RunConfig
 from stagewise.data.sources import Shard
 
 PREFIX_TOKEN_COUNT = 1024
@@ -27,10 +28,35 @@ class ShardSplit(NamedTuple):
     held_out: list[np.ndarray]
 
 
-def split_shard(shard: Shard, fraction: float, window_length: int) -> ShardSplit:
-    """Splits text by its documents, and holds out the end of a token file."""
-    if not shard.is_text:
-        return _split_end(shard.tokens, fraction, window_length)
+def split_shards(shards: list[Shard], fraction: float, config: RunConfig) -> list[ShardSplit]:
+    """Splits a source's text by its documents, and holds out the ends of its token files."""
+    window_length, split_length = config.model.sequence_length + 1, config.data.split_length
+    if not shards[0].is_text:
+        selected = _select_held_out_files(shards, fraction, window_length)
+        return [
+            _split_end(shard.tokens, fraction, window_length)
+            if index in selected or config.data.reader_version == 1
+            else ShardSplit([shard.tokens], [])
+            for index, shard in enumerate(shards)
+        ]
+    split = _split_text(shards[0], fraction, split_length or window_length)
+    if 0 < split_length < window_length:
+        split = ShardSplit(*([np.concatenate(arrays)] for arrays in split))
+    return [split]
+
+
+def _select_held_out_files(shards: list[Shard], fraction: float, window_length: int) -> set[int]:
+    """A file whose share is less than a window holds one out with a lower probability."""
+    thresholds = {
+        index: _hash_prefix(shard.tokens) / 2**HASH_BIT_COUNT * window_length / len(shard.tokens)
+        for index, shard in enumerate(shards)
+        if len(shard.tokens) >= 2 * window_length
+    }
+    limit = max(fraction, min(thresholds.values(), default=0))
+    return {index for index, threshold in thresholds.items() if threshold <= limit}
+
+
+def _split_text(shard: Shard, fraction: float, window_length: int) -> ShardSplit:
     split_documents = functools.partial(_split_documents, _list_units(shard), window_length)
 
     def has_window(arrays: list[np.ndarray]) -> bool:
@@ -47,10 +73,9 @@ def split_shard(shard: Shard, fraction: float, window_length: int) -> ShardSplit
         split = split_documents(index / FRACTION_COUNT)
     if not has_window(split.training):
         return _split_end(shard.tokens, fraction, window_length)
-    # The last run drops its partial window at the start, so that it keeps the last end token.
-    *runs, last_run = split.training
-    offset = (len(last_run) - 1) % (window_length - 1)
-    return ShardSplit([*runs, last_run[offset:]], split.held_out)
+    # A run drops its partial window at the start, so that it keeps its last end token.
+    runs = [run[(len(run) - 1) % (window_length - 1) :] for run in split.training]
+    return ShardSplit(runs, split.held_out)
 
 
 def sample_prefix_hashes(shards: Iterable[Shard]) -> list[int]:
@@ -70,7 +95,7 @@ def _split_end(tokens: np.ndarray, fraction: float, window_length: int) -> Shard
 def _split_documents(
     documents: list[np.ndarray], window_length: int, fraction: float
 ) -> ShardSplit:
-    """Holds out short documents whole, and windows of long ones, which keep their end tokens."""
+    """Holds out short documents whole, and windows of long ones. The last has the end token."""
     empty = documents[0][:0]
     training_runs, whole_documents, ranges = [[empty]], [empty], []
     for document in documents:
@@ -78,9 +103,10 @@ def _split_documents(
         if len(document) < 3 * window_length:
             (whole_documents if fraction + rounding >= 1 else training_runs[-1]).append(document)
             continue
-        indices, end = np.arange((len(document) - 1) // window_length), 0
-        is_held_out = (rounding + indices * GOLDEN_RATIO) % 1 < fraction
-        for start in indices[is_held_out] * window_length:
+        count, end = len(document) // window_length, 0
+        is_held_out = (rounding + np.arange(count) * GOLDEN_RATIO) % 1 < fraction
+        for index in np.flatnonzero(is_held_out).tolist():
+            start = index * window_length if index < count - 1 else len(document) - window_length
             training_runs[-1].append(document[end:start])
             training_runs.append([empty])
             ranges.append(document[start : (end := start + window_length)])

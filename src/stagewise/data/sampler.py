@@ -20,7 +20,7 @@ import numpy as np
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
 from stagewise.data.fingerprint import compute_data_version
-from stagewise.data.held_out import split_shard
+from stagewise.data.held_out import split_shards
 from stagewise.data.mixture import Mixture
 from stagewise.data.passages import sample_passages
 from stagewise.data.periods import MixtureHistory
@@ -108,9 +108,8 @@ class Sampler:
         model = self._config.model
         window_length = model.sequence_length + 1
         training, validation = [], []
-        for shard in shards:
+        for shard, split in zip(shards, split_shards(shards, fraction, self._config), strict=True):
             _check_shard(shard, model.vocabulary_size)
-            split = split_shard(shard, fraction, window_length)
             training += [replace(shard, tokens=tokens) for tokens in split.training]
             validation += [replace(shard, tokens=tokens) for tokens in split.held_out]
         seed = self._config.training.seed

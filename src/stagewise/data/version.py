@@ -16,20 +16,6 @@ def check_data_version(recorded: DataVersion | None, local: DataVersion | None) 
     if recorded is None or local is None or local.is_same_data(recorded):
         return
     if local.revision > recorded.revision:
-        keeps_data = not set(local.prefix_hashes).isdisjoint(recorded.prefix_hashes)
-        if keeps_data and local.validation_fraction > recorded.validation_fraction:
-            raise DataError(
-                f"data.validation_fraction cannot rise above {recorded.validation_fraction} while "
-                "some data stays, because the run may have trained on the additional part."
-            )
-        kept_ids = dict(local.sources).keys() & dict(recorded.sources).keys()
-        if local.validation_fraction and kept_ids & (
-            {*local.text_sources} ^ {*recorded.text_sources}
-        ):
-            raise DataError(
-                "a source has the same tokens as before, but another held-out part, on which the "
-                "run may have trained. Keep its earlier files and data.reader_version."
-            )
         becomes_bytes = recorded.has_foreign_tokens and local.tokenizer_fingerprint == "bytes"
         if (
             becomes_bytes
@@ -39,7 +25,7 @@ def check_data_version(recorded: DataVersion | None, local: DataVersion | None) 
                 "the new data has another tokenizer than the run's. Tokenize it with "
                 "`stagewise prepare-data --tokenizer`, or start a new run."
             )
-        _check_held_out_passages(recorded, local)
+        check_held_out_part(recorded, local)
         return
     if local.revision < recorded.revision:
         raise DataError(
@@ -52,6 +38,23 @@ def check_data_version(recorded: DataVersion | None, local: DataVersion | None) 
         "and training.seed, and the default corpus depends on the Python release. Restore the "
         f"data, or set data.revision = {recorded.revision + 1} to continue with the new data."
     )
+
+
+def check_held_out_part(recorded: DataVersion, local: DataVersion) -> None:
+    """Raises `DataError` if `local` holds out training data of `recorded`."""
+    keeps_data = not set(local.prefix_hashes).isdisjoint(recorded.prefix_hashes)
+    if keeps_data and local.validation_fraction > recorded.validation_fraction:
+        raise DataError(
+            f"data.validation_fraction cannot rise above {recorded.validation_fraction} while "
+            "some data stays, because the run may have trained on the additional part."
+        )
+    kept_ids = dict(local.sources).keys() & dict(recorded.sources).keys()
+    if local.validation_fraction and kept_ids & ({*local.text_sources} ^ {*recorded.text_sources}):
+        raise DataError(
+            "a source has the same tokens as before, but another held-out part, on which the "
+            "run may have trained. Keep its earlier files and data.reader_version."
+        )
+    _check_held_out_passages(recorded, local)
 
 
 def _check_held_out_passages(recorded: DataVersion, local: DataVersion) -> None:

@@ -27,7 +27,7 @@ from stagewise.protocol.settings import (
     SettingValues,
     apply_stored_settings,
     describe_changes,
-    get_shared_settings,
+    flatten_config,
 )
 
 FILE_NAME = "arguments.json"
@@ -62,14 +62,13 @@ def resolve_arguments(
     run_file: Path | None,
     overrides: Sequence[str],
 ) -> ResolvedArguments:
-    """`config` is `base` with all arguments applied. `base` is None unless the run has started."""
-    requested = get_shared_settings(config)
+    """`config` is `base` with all arguments applied. `base` is None for a new directory."""
+    requested = _get_values(config)
     override_keys = list_explicit_keys(None, overrides)
     pairs = [item for item in requested.items() if item[0] in override_keys]
     if base is None:
-        stored = _read_stored_history(run_directory) or ArgumentHistory({})
-        return ResolvedArguments(config, [], _extend_history(stored, requested, pairs))
-    current = get_shared_settings(base)
+        return ResolvedArguments(config, [], ArgumentHistory(requested, pairs))
+    current = _get_values(base)
     history = _read_stored_history(run_directory) or _infer_history(run_directory, current)
     if history is None:
         if changes := describe_changes(current, requested):
@@ -89,15 +88,25 @@ def resolve_arguments(
             kept = {key: value for key, value in kept.items() if key in override_keys}
     new_keys = {key for key, value in pairs if (key, value) not in history.overrides}
     kept = {key: value for key, value in kept.items() if key not in new_keys}
+    if (requested | kept)["model.checkpoint"] != current["model.checkpoint"]:  # It sets the shape.
+        kept = {key: value for key, value in kept.items() if not key.startswith("model.")}
     values = requested | kept
     messages = [f"Changed {change}." for change in describe_changes(current, values)] + [
         f"Kept from a later change: {change}. To undo it, edit run.toml."
         for change in describe_changes(requested, kept)
     ]
     changed = {key: values[key] for key in current if values[key] != current[key]}
-    history = _extend_history(history, changed, pairs)
+    history = _extend_history(history, current | history.values | changed, pairs)
     check_relations(config := apply_stored_settings(config, values))
     return ResolvedArguments(config, messages, history)
+
+
+def has_argument_history(run_directory: RunDirectory) -> bool:
+    return _read_stored_history(run_directory) is not None
+
+
+def _get_values(config: RunConfig) -> SettingValues:
+    return {key: value for key, value in flatten_config(config).items() if key != HISTORY_KEY}
 
 
 def _extend_history(

@@ -1,0 +1,14 @@
+# `init --from-run` held out trained text
+
+Found by an independent model tester of the operator's tools.
+
+**Symptom.** With another `model.sequence_length`, `evaluate` gave 4.95 on random text, where the loss on unseen text was 7.42.
+
+**Cause.** Text holds out ranges of one sample's length, so another length selected other ranges. A larger `validation_fraction` was accepted too.
+
+**Fix.** `init --from-run` stores the earlier length as `data.split_length`, unless all data is new. It then applies the checks of a data revision to the held-out part.
+Ranges of a fixed length were rejected: they would be too long for small corpora, or shorter than a sample.
+
+**Cost.** If samples become longer, a held-out one joins several ranges, which raises its loss, and a training sample skips the ranges within it.
+
+**Tests.** `test_run_with_another_sequence_length_holds_out_no_trained_text` and `test_run_from_trained_weights_cannot_hold_out_more`.

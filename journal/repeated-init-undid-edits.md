@@ -1,0 +1,14 @@
+# A repeated `init` undid edits of the run file
+
+Found by an independent model tester of the operator's tools, in two forms.
+
+**Symptom.** The first `init` command, repeated, undid an edit of `storage.checkpoint_count` from before `start`, and checkpoints were deleted.
+It also undid edits of `[data]` and `[cluster]` without a message, so revision 1 had the old corpus.
+
+**Cause.** The history of arguments began only at `start`, and covered only the settings in the ledger.
+
+**Fix.** It begins with the first command, and covers every key. `--coordinator` and `--verifier` count as `--set`.
+
+**Cost.** To return an edited key to a value that an earlier `--set` had, edit the file again. The command says so.
+
+**Test.** `tests/deployment/test_repeated_init.py`.

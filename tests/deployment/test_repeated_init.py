@@ -1,0 +1,29 @@
+"""A repeated `init` undoes no edit of the run file."""
+
+import pytest
+import tomlkit
+
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.protocol.settings import flatten_config
+from tests.cluster import invoke_command
+
+
+@pytest.mark.parametrize(
+    ("argument", "key", "value"),
+    [
+        ("--set=storage.checkpoint_count=2", "storage.checkpoint_count", 20),
+        ("--set=cluster.failover_seconds=3", "cluster.failover_seconds", 9),
+        ("--set=data.validation_fraction=0.1", "data.validation_fraction", 0.05),
+        ("--coordinator=127.0.0.1:1", "cluster.coordinators", ["127.0.0.2:1"]),
+    ],
+)
+def test_edit_survives_the_first_command(tmp_path, argument, key, value):
+    directory, command = RunDirectory(tmp_path), ("init", tmp_path, "--preset=tiny", argument)
+    invoke_command(*command)
+    settings = tomlkit.parse(directory.run_file.read_text())
+    section, name = key.split(".")
+    settings[section][name] = value
+    directory.run_file.write_text(tomlkit.dumps(settings))
+    invoke_command("init", tmp_path)
+    assert f"Kept from a later change: {key}" in invoke_command(*command)
+    assert flatten_config(directory.get_bundle("verifier-0").read_config())[key] == value
