@@ -159,6 +159,8 @@ class StoreBlobs(Message, frozen=True):
     """Check each required blob on the disk, even if it was intact earlier."""
     ledger_length: int = 0
     """Of the sender. A receiver with fewer records may not know yet that it holds the stage."""
+    epoch: int = 0
+    """Of the sender. A receiver that never gets this epoch has been replaced by another process."""
 
 
 class ReadBlobChunk(Message, frozen=True):

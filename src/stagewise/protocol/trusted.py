@@ -172,6 +172,8 @@ class Probe(Message, frozen=True):
     """A verifier's periodic check of its link to another verifier. The reply is `Done`."""
 
     padding: bytes = b""
+    epoch: int = 0
+    """As in `StoreBlobs`."""
 
 
 class Application(msgspec.Struct, frozen=True):

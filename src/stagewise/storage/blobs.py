@@ -113,7 +113,7 @@ class BlobStore:
         self._foreground_writes: list[asyncio.Future[None]] = []
         self._release_lock = asyncio.Lock()
         self._required_ledger_length = 0
-        self.ledger_length = 0
+        self.ledger_length = self.epoch = 0
         self.on_disk_error: Callable[[OSError], None] = lambda error: None
         """Gets the errors of other nodes' requests."""
 
@@ -237,7 +237,7 @@ class BlobStore:
 
     async def recheck_copies(self, blob_ids: Sequence[BlobId], name: str) -> None:
         """Make verifier `name` hash its files again, and replace the damaged ones."""
-        request = StoreBlobs(self._name, {}, tuple(blob_ids), True, self.ledger_length)
+        request = StoreBlobs(self._name, {}, tuple(blob_ids), True, self.ledger_length, self.epoch)
         await call_with_progress(self._peers, name, request, Done, blob_ids)
 
     async def release_blobs(self, blob_ids: Iterable[BlobId]) -> None:
@@ -343,7 +343,7 @@ class BlobStore:
         self._outgoing.update(pulled)
         try:
             request = StoreBlobs(
-                self._name, inline, (*pulled, *old), ledger_length=self.ledger_length
+                self._name, inline, (*pulled, *old), False, self.ledger_length, self.epoch
             )
             await call_with_progress(self._peers, backup, request, Done, request.required)
         except RequestError as error:

@@ -13,7 +13,7 @@ from stagewise.config import RunConfig
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.export import ExportWeights
 from stagewise.protocol.records import Placement
-from stagewise.protocol.storage import BLOB_REQUESTS, MIRROR_REQUESTS
+from stagewise.protocol.storage import BLOB_REQUESTS, MIRROR_REQUESTS, StoreBlobs
 from stagewise.protocol.strikes import PendingStrikes, WatchStrikes
 from stagewise.protocol.topology import NodeLocation
 from stagewise.protocol.trusted import (
@@ -171,7 +171,11 @@ class Verifier:
         if isinstance(message, WatchStrikes):
             return self._watch_strikes(message)
         if isinstance(message, Probe):
+            if message.epoch > self._mirror.state.epoch:
+                raise RequestError("stalled", f"{self._name} lacks epoch {message.epoch}")
             return Done()
+        if isinstance(message, StoreBlobs) and message.epoch > self._mirror.state.epoch:
+            return self._store_after_ledger(message)
         if isinstance(message, OpenRelay):
             self._peers.adopt_connection(message.peer_name, message.channel, connection)
             return Done()
@@ -183,10 +187,15 @@ class Verifier:
             return self._exporter.export_weights(message)
         raise RequestError("unexpected_message", f"a verifier does not accept {type(message)}")
 
+    async def _store_after_ledger(self, request: StoreBlobs) -> Message:
+        await self._wait_for_ledger(request.ledger_length)
+        return await self._blobs.handle_request(request)
+
     def _follow_ledger(self) -> None:
         self._peers.add_verifiers(self._mirror.state.verifiers)
         self._prober.add_verifiers(self._mirror.state.verifiers)
         self._blobs.ledger_length = self._mirror.state.length
+        self._blobs.epoch = self._prober.epoch = self._mirror.state.epoch
         placements = self._mirror.state.placements
         if placements != self._placements:
             self._disconnect_returned_holders(placements)

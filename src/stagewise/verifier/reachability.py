@@ -46,6 +46,7 @@ class LinkProber:
         self._timed_out_names: set[str] = set()
         self._probes: dict[str, asyncio.Task[None]] = {}
         self._linked_verifiers: list[str] = []
+        self.epoch = 0
 
     def add_verifiers(self, verifiers: Sequence[str]) -> None:
         self._peers.add_verifiers(verifiers)
@@ -84,11 +85,11 @@ class LinkProber:
         self._unanswered_since.setdefault(name, asyncio.get_running_loop().time())
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_FACTOR * self._failover_seconds):
-                await self._peers.call(name, Probe(PROBE_PADDING), Done)
-        except TimeoutError:
+                await self._peers.call(name, Probe(PROBE_PADDING, self.epoch), Done)
+        except (TimeoutError, RequestError):  # The name may resolve to a successor by now.
             self._timed_out_names.add(name)
             self._peers.disconnect(name)
-        except (ConnectionError, RequestError):
+        except ConnectionError:
             pass
         else:
             del self._unanswered_since[name]

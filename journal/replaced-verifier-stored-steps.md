@@ -1,0 +1,16 @@
+# A replaced verifier stored steps in the name of its successor
+
+Found by an independent model tester of the core, on real processes.
+
+**Symptom.** A hung machine was replaced, and woke up during the rolling restart. An owner that still had the old address sent its updates there.
+Commits named a backup that lacked them, and the loss of the owner's disk left the stage unloadable.
+
+**Cause.** The ledger counted each verifier at its recorded location, but the blob store trusted whoever answered under the name.
+
+**Fix.** Every replacement starts an epoch, which the replaced process never receives. A backup stores blobs only once it has the sender's epoch, and
+refuses probes until then. The leader sees a failed link, and selects another backup or relays the link.
+Comparing process IDs was rejected, because each restart of a backup would refuse further attempts.
+
+**Cost.** After an election, a backup that lags behind delays its first blob until it has the `Epoch` record.
+
+**Test.** `tests/deployment/test_replaced_verifier.py`.
