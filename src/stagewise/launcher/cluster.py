@@ -222,12 +222,14 @@ class LocalCluster:
         if existing:
             check_continuation(existing, self.config)
             _, state = read_longest_ledger(run_directory)
+            if state.data is None or config.data.revision > state.data.revision:
+                check_data(data_config)
             check_data_version(state.data, Sampler(data_config).version)
             if len(cluster.verifiers) > len(existing.cluster.verifiers):
                 check_verifier_addition(state, len(existing.cluster.verifiers))
             predecessors = (get_shared_settings(run_directory.read_config()), state.settings)
             self.config = assign_revision(self.config, *predecessors)
-        if existing is None or existing.data != config.data:
+        if existing is None:
             check_data(data_config)
         if existing is None and config.model.checkpoint:
             check_checkpoint_weights(config.model)
