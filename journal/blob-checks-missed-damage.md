@@ -9,3 +9,5 @@ disk loss destroyed the stage. Another deleted a retained step's snapshot, and `
 each stage that the placement gives to the verifier, so it also fails while a new backup is being filled.
 
 **Tests.** `test_scrub_finds_damage_that_the_page_cache_hides` and `tests/deployment/test_second_copies.py`.
+
+**Cost.** Each periodic check reads every blob from the device.

@@ -10,3 +10,5 @@ its last round.
 rely, and the coordinator omits the loss if one is evicted when it appends the commit. The next attempt measures it again.
 
 **Test.** `test_held_out_loss_of_an_evicted_auditor_is_measured_again` in `tests/testing/test_eviction_records.py`.
+
+**Cost.** After such an eviction, the held-out samples are computed again.

@@ -9,3 +9,5 @@ rule did not see it.
 **Fix.** A commit names every reviewer on whom a confirmation or the quorum relies, including suspects.
 
 **Test.** `test_evicted_suspect_completes_no_quorum` in `tests/testing/test_eviction_records.py`.
+
+**Cost.** The eviction of a suspect can refuse the open attempts that it audited.

@@ -11,3 +11,5 @@ the exported weights. If neither holder can rebuild or store them, the command d
 rebuilds the stage itself. That download is up to 20 times larger.
 
 **Tests.** `tests/deployment/test_slow_export.py`.
+
+**Cost.** During an export, the verifiers keep one more step's files.

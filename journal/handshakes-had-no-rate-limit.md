@@ -12,3 +12,5 @@ kept a restarted coordinator out with 400 empty connections a second from 3,000 
 **Limit.** Many addresses together can still occupy the event loop, which only a firewall prevents.
 
 **Test.** `test_handshakes_beyond_the_rate_are_refused_only_for_their_source`.
+
+**Cost.** Many volunteers behind one address reconnect more slowly.

@@ -6,7 +6,3 @@ This was a known issue of 0.4.0. The disk probe had a fixed timeout of 120 s, be
 one. A disk that suddenly needs over 20 s causes one needless failover.
 
 **Test.** `test_stages_leave_a_hung_disk_within_half_a_minute`.
-
-A failed link between the only two verifiers still stalls the run until it is repaired. Every step needs a copy on both, so
-continuing would need a relay through the coordinator, which was not built.
-`test_steps_commit_without_the_link_between_the_only_two_verifiers` is expected to fail.

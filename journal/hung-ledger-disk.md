@@ -12,3 +12,5 @@ The 5 s that apply to etcd were rejected: a sync on a machine that also writes s
 each failover ends the open attempts.
 
 Test: the simulator's `hung-ledger` scenario, in `test_node_with_a_hung_ledger_is_replaced_or_named`.
+
+**Cost.** A sync that is only slow, for 15 times `failover_seconds`, causes a needless failover.

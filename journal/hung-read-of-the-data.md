@@ -7,3 +7,5 @@ Suspected by an independent model tester of the ledger's history, and reproduced
 **Fix.** If there is a standby, the term ends after the timeout of a hung ledger disk. A sole coordinator keeps waiting.
 
 **Test.** `test_leader_whose_data_reads_hang_is_named_and_replaced`.
+
+**Cost.** A read that is only that slow causes a needless failover.

@@ -13,3 +13,5 @@ Independent model testers found the first three faults. The others were known is
 Verifiers that share a disk, or a cgroup's limit, still need `--disk-gb` or `--memory-gb`.
 
 **Tests.** `tests/storage/test_footprint.py` and `test_settings_beyond_the_memory_are_refused`.
+
+**Cost.** A verifier needs 10% more memory to accept a stage.

@@ -17,3 +17,5 @@ reads the whole file.
 Damage to the WAL within the ten minutes before a power loss still shortens that copy, which then counts as an old disk.
 
 Test: `tests/storage/test_scrub.py`.
+
+**Cost.** Each pass makes a checkpoint, and reads the ledger from the device.

@@ -9,3 +9,5 @@ devices, so it gave no strike, and the next attempt had the same workers.
 timeout remains for refusals that a fault has caused.
 
 **Test.** `test_refused_attempt_waits_for_the_disputes_that_explain_it` in `tests/testing/test_hostile_minority.py`.
+
+**Cost.** Such a refusal takes as long as its dispute.

@@ -23,3 +23,5 @@ The router's sequence therefore begins with these workers. If they outnumber the
 On real processes, an uplink of 0.3 Mbit/s still missed one of three periods: its deadlines assumed the stage's minimum rate.
 They follow its own estimates in these attempts. Another tester then stopped all commits for 12.5 s with an uplink of 0.022 Mbit/s,
 because the limit on the transfers omitted the hand-offs and the challenge. It counts them. `tests/verifier/test_periodic_selection.py` shows all four.
+
+**Cost.** Up to 4 of every 256 attempts run at the speed of slow links.

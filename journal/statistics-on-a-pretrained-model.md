@@ -21,3 +21,5 @@ See `test_true_gradient_with_a_massive_inner_channel_is_confirmed`.
 
 If *all* workers of the first stage send constant, random or doubled activations, those are no violations, and neither are the last stage's input
 gradients or doubled losses. Only the checksum stops such a stage, and it does not involve the losses.
+
+**Cost.** A lower `audit_fraction` saves nothing at such a model's last stage.

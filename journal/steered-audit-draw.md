@@ -12,3 +12,5 @@ avoid the slowest 28% of the workers. The mean is over the candidates, so it ris
 backoff, or too slow for the weights.
 
 **Test.** `test_idle_reserve_workers_get_a_bounded_share_of_the_audits` in `tests/verifier/test_goodput.py`.
+
+**Cost.** More audits go to workers with busy uplinks. That was not measured separately.

@@ -15,3 +15,5 @@ The comparison with `transformers` ran only two layers. It runs a second time wi
 
 **Tests.** `test_missing_and_different_checkpoints_stall_until_they_are_corrected`,
 `test_all_files_of_a_hub_model_come_from_one_commit` and `test_setting_that_acts_only_in_the_last_layer_is_refused`.
+
+**Cost.** Each verifier reads all weight files of a checkpoint directory once.

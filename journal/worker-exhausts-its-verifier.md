@@ -20,6 +20,6 @@ limit after the selection, which refused the attempt without a penalty. The sele
 **Rejected.** An exact limit for replies would turn a payload of the wrong size, which gives a strike, into a mere
 disconnection. A limit on joins by public key, before the signature is checked, would let anyone use up another worker's.
 
-**Not covered.** TLS handshakes precede authentication. Their number at one time has a limit, but their rate has none.
+TLS handshakes precede authentication, and have [their own limit](handshakes-had-no-rate-limit.md).
 
 **Tests.** `tests/transport/test_connection.py`, and `test_reconnection_resets_no_limit` in `tests/verifier/test_worker_sessions.py`.
