@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from stagewise.codecs.tokens import encode_tokens
 from stagewise.detection.eviction_policy import WorkerRecord, add_strike, suspend_worker
 from stagewise.protocol.records import (
+    AttemptId,
     Commit,
     Enrolment,
     Epoch,
@@ -22,6 +23,7 @@ from stagewise.protocol.records import (
 )
 from stagewise.testing.attack import AttackSpec
 from stagewise.testing.history.checker import (
+    check_honest_workers,
     check_ownership,
     check_served_weights,
     count_attempts_to_evict,
@@ -417,6 +419,24 @@ def test_only_a_retest_and_its_audits_may_have_older_weights(history):
     assert list_reported_names(strike, own, audit) == []
     assert list_reported_names(own, strike) == [suspect]
     assert list_reported_names(strike, replace(own, replica_hash="uncommitted")) == [suspect]
+    foreign_hash = get_commit(history, STEP - 6).stages[0].replica_hash
+    assert list_reported_names(strike, replace(own, replica_hash=foreign_hash)) == [suspect]
     assert list_reported_names(strike, own, replace(audit, audit_inputs=("a", "b"))) == [peer]
     assert list_reported_names(strike, own, replace(retest, node=peer)) == [peer]
     assert list_reported_names(replace(strike, node=peer), replace(retest, node=peer)) == [peer]
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_attack_continues_below_its_start_step_only_in_the_same_process(history, has_restarted):
+    name = history.names[get_contributor(history)]
+    attempts = AttemptId(1, 30, STEP), AttemptId(1, 34, STEP - 3)
+    events = []
+    for attempt in attempts:
+        events += [ProcessStarted(node=name)] * has_restarted
+        events.append(TaskReceived("verifier-1", attempt, None, node=name))
+        events.append(ResultSent("forward", attempt, (0,), ("a",), node=name))
+    attacks = {name: AttackSpec("zeros", target="activation", start_step=STEP)}
+    altered = dataclasses.replace(remove_records(history, Eviction), events=events, attacks=attacks)
+    altered = evict_at_end(altered, replace(EVIDENCE, last_step=STEP - 3, attempt_number=34))
+    assert any(check_honest_workers(altered)) == has_restarted
+    assert (events[-1] in altered.corrupt_microbatches) != has_restarted

@@ -11,6 +11,7 @@ from stagewise.config import ModelConfig
 from stagewise.model.executor import StageExecutor
 from stagewise.model.initialization import create_initial_weights
 from stagewise.model.layout import create_layout
+from stagewise.testing.adversaries.base import WithheldResultError
 from stagewise.testing.attack import AttackSpec, AttackSpecError, parse_attack_spec, place_attacks
 from stagewise.testing.attack_executor import AttackingExecutor
 
@@ -152,3 +153,20 @@ def test_attack_continues_if_refusals_lower_the_expected_step():
     for step, attempt_number, is_honest in ((2, 4, True), (3, 5, False), (0, 7, False)):
         attacker.begin_attempt(step, attempt_number)
         assert attacker.run_forward([0], inputs, None).any() == is_honest
+
+
+def test_unanswered_challenge_is_answered_before_start_step():
+    _, attacker = create_executors("unanswered_challenge,start_step=3", 1, [])
+    inputs = torch.randn(1, MODEL.sequence_length, MODEL.hidden_size)
+
+    def answer_challenge(step):
+        attacker.begin_attempt(step, step)
+        attacker.run_forward([step], inputs, None)
+        attacker.run_backward([step], inputs)
+        upload = attacker.compute_weight_gradient([step]).clone()
+        [claim] = attacker.compute_group_gradients([[step]])
+        return upload, claim
+
+    torch.testing.assert_close(*answer_challenge(2))
+    with pytest.raises(WithheldResultError):
+        answer_challenge(3)

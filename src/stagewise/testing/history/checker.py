@@ -1,6 +1,7 @@
 """Checks a history against the guarantees. Each check yields one text for each violation."""
 
 import itertools
+import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
@@ -29,7 +30,7 @@ from stagewise.testing.history.events import (
     TaskReceived,
     WorkersImpaired,
 )
-from stagewise.testing.history.history import History, is_delivery_attack
+from stagewise.testing.history.history import History, is_delivery_attack, is_executor_replaced
 from stagewise.testing.history.strikes import check_strike_durability, check_strikes
 from stagewise.testing.history.timeline import CommittedStep
 
@@ -116,21 +117,39 @@ def _collect_suspect_tasks(history: History) -> set[TaskReceived]:
 
 
 def _has_attack_started(history: History, name: str, evidence: Evidence) -> bool:
-    attempts = (task.attempt for task in history.select_events(TaskReceived) if task.node == name)
-    steps = [attempt.step for attempt in attempts if attempt.number <= evidence.attempt_number]
-    return max([evidence.last_step, *steps]) >= history.attacks[name].start_step
+    """Below `start_step`, an executor attacks only if an earlier attempt has reached that step."""
+    start_step, first_number = history.attacks[name].start_step, math.inf
+    for event in (event for event in history.events if event.node == name):
+        if is_executor_replaced(event):
+            first_number = math.inf
+        elif isinstance(event, TaskReceived) and event.attempt.number <= evidence.attempt_number:
+            if event.attempt.step >= start_step:
+                first_number = min(first_number, event.attempt.number)
+            elif event.attempt.step == evidence.last_step and event.attempt.number >= first_number:
+                return True
+    return evidence.last_step >= start_step
 
 
 def _is_retest(history: History, task: TaskReceived, attempt: AttemptId) -> bool:
-    """Only the tasks of the first attempts show the hashes of the initial weights."""
+    """A retest has its stage's weights of an earlier attempt of the same epoch."""
     if _is_contributor(history, task.node, attempt):
         return False
-    commits = (step.commit for step in history.timeline.all_steps if step.commit.attempt < attempt)
-    hashes = {stage.replica_hash for commit in commits for stage in commit.stages}
-    return task.replica_hash in hashes or any(
-        item.replica_hash == task.replica_hash and _has_weights_of(history, task, earlier)
-        for earlier, items in history.tasks.items()
-        if earlier < attempt
+    ends = (count for epoch, count in history.timeline.epoch_ends.items() if epoch < attempt.epoch)
+    numbers = range(max(ends, default=0), attempt.number)
+    earlier = (AttemptId(attempt.epoch, number, attempt.step) for number in numbers)
+    commits = [commit for item in earlier for commit in _find_base_commits(history, item)]
+    indices = history.timeline.list_stages(task.node)
+    stages = (commit.stages[index] for commit in filter(None, commits) for index in indices)
+    return any(stage.replica_hash == task.replica_hash for stage in stages) or (
+        None in commits and _has_initial_weights(history, task)
+    )
+
+
+def _has_initial_weights(history: History, task: TaskReceived) -> bool:
+    """Only the tasks of the first attempts show the hashes of the initial weights."""
+    return any(
+        item.replica_hash == task.replica_hash and None in _find_base_commits(history, attempt)
+        for attempt, items in history.tasks.items()
         for item in items
     )
 

@@ -1,6 +1,7 @@
 """A history: the recorded events, the final ledger, and who really attacked."""
 
 import functools
+import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -50,6 +51,13 @@ def is_gross_attack(attack: AttackSpec) -> bool:
     return attack.name in GROSS_ATTACKS and options in ({}, {"factor": MIN_GROSS_FACTOR})
 
 
+def is_executor_replaced(event: Event) -> bool:
+    """An attacker with a new executor is honest again until its `start_step`."""
+    return isinstance(event, ProcessStarted) or (
+        isinstance(event, Joined) and event.has_new_executor
+    )
+
+
 @dataclass(frozen=True)
 class History:
     """A worker's name is its invitation ID, and the `node` of its events."""
@@ -93,11 +101,11 @@ class History:
         """
         corrupt, attacking_names, repeated = {}, set[str](), set()
         first_uses: dict[tuple[str, str | None, str], tuple[AttemptId, int]] = {}
+        first_numbers = defaultdict[str, float](lambda: math.inf)
         for event in self.events:
-            if isinstance(event, ProcessStarted) or (
-                isinstance(event, Joined) and event.has_new_executor
-            ):
+            if is_executor_replaced(event):
                 attacking_names.discard(event.node)
+                first_numbers.pop(event.node, None)
             if not isinstance(event, ResultSent) or event.node not in self.attacks:
                 continue
             name, attempt = event.node, event.attempt
@@ -106,7 +114,7 @@ class History:
                     task = (name, event.replica_hash, digest)
                     if first_uses.setdefault(task, (attempt, index)) != (attempt, index):
                         repeated.add((name, attempt, index))
-            if self._is_attacked(event):
+            if self._is_attacked(event, first_numbers[name]):
                 indices = list(event.microbatches)
                 if self.attacks[name].name in REPEATING_ATTACKS:
                     if name not in attacking_names:
@@ -118,6 +126,7 @@ class History:
                 attacking_names.add(name)
                 if indices:
                     corrupt[event] = set(indices)
+                    first_numbers[name] = min(first_numbers[name], attempt.number)
         return corrupt
 
     def select_events(self, event_type: type[EventType]) -> list[EventType]:
@@ -148,10 +157,11 @@ class History:
         labels = np.arange(model.vocabulary_size)[:, None].repeat(model.sequence_length, axis=1)
         return set(map(compute_digest, encode_tokens(labels)))
 
-    def _is_attacked(self, result: ResultSent) -> bool:
+    def _is_attacked(self, result: ResultSent, first_number: float) -> bool:
+        """An attack continues from attempt `first_number`, even if the expected step falls."""
         attack = self.attacks[result.node]
         return (
             is_gross_attack(attack)
-            and result.attempt.step >= attack.start_step
+            and (result.attempt.step >= attack.start_step or result.attempt.number >= first_number)
             and result.kind == _TASK_KINDS.get(attack.target or "")
         )

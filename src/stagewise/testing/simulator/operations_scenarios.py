@@ -3,7 +3,6 @@
 import asyncio
 import functools
 import logging
-from dataclasses import replace
 
 from stagewise.protocol.records import Pause, Restore
 from stagewise.protocol.status import SetPaused
@@ -13,7 +12,6 @@ from stagewise.storage.footprint import estimate_min_footprints, list_default_ho
 from stagewise.testing.simulator.disk import DiskImage, LogImage
 from stagewise.testing.simulator.faults import Heal
 from stagewise.testing.simulator.machine import Machine
-from stagewise.testing.simulator.scenario import Scenario
 from stagewise.testing.simulator.simulation import EPISODE_COUNT, TRIGGER_LABELS, Simulation
 from stagewise.verifier.resources import DISK_PROBE_SIZE
 
@@ -108,12 +106,6 @@ class TurnoverSimulation(_EpisodeSimulation):
 
 class TightDiskSimulation(_EpisodeSimulation):
     """Verifiers restart and stages move, on disks with 1 to 2 times the estimated space."""
-
-    def draw_scenario(self) -> Scenario:
-        """Repeated rollbacks to before its `start_step` would keep an attacker honest."""
-        scenario = super().draw_scenario()
-        attacks = {key: replace(item, start_step=0) for key, item in scenario.attacks.items()}
-        return replace(scenario, attacks=attacks)
 
     async def run_episodes(self) -> None:
         config = self.cluster.config
