@@ -321,3 +321,17 @@ def test_worker_with_wrong_shadow_shares_returns_to_them_after_an_admitted_strik
     detector.pass_shadow_share(WORKER_ID)
     add_strike(detector, 8, is_admitted=True)
     assert detector.get_record(WORKER_ID).needs_shadow_share
+
+
+@pytest.mark.parametrize("fails_task", [False, True])
+def test_strike_does_not_postpone_the_backoff_of_an_earlier_strike(fails_task):
+    detector = create_detector()
+    detector.add_failure(WORKER_ID)
+    add_strike(detector, 10)
+    detector.pass_shadow_share(WORKER_ID)
+    detector.attempt_number = 62
+    detector.confirm_share(WORKER_ID, AttemptId(1, 61, 61))
+    if fails_task:
+        detector.add_failure(WORKER_ID)
+    add_strike(detector, 61 if fails_task else 60, is_admitted=True)
+    assert is_in_backoff(detector.get_record(WORKER_ID), 70)

@@ -116,3 +116,11 @@ def test_shadow_shares_continue_at_the_start_of_a_suspension(number, is_due):
     attempt_id, active = AttemptId(1, number, number), ActiveWorkers({}, [])
     begin_attempt(maintenance, ShadowAttempt(attempt_id, active, "replica", mock.Mock()))
     assert maintenance._is_shadow_share_due(pool.links[0]) == is_due
+
+
+@pytest.mark.parametrize(("member_count", "expected"), [(2, 11), (3, 2)])
+def test_attempts_wait_at_once_if_a_retest_needs_an_absent_peer(member_count, expected):
+    pool = OpenPool(worker_count=2)
+    pool.detector.add_strike(0, AttemptId(1, 0, 0), "audit", "wrong")
+    pool.detector.attempt_number, pool.member_count = 2, member_count
+    assert WorkerMaintenance(pool, mock.Mock(), 1024).compute_max_attempt_number() == expected

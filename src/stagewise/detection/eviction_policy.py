@@ -68,6 +68,8 @@ class WorkerRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     suspension_end: int = 0
     backoff_start: int = 0
     """A strike's backoff follows the probation, which would otherwise test no admitted work."""
+    strike_backoff_end: int = 0
+    """The `backoff_end` that the last strike set."""
     total_strike_count: int = 0
     series_strike_count: int = 0
     """The last strikes that each came in the previous retest. Consecutive ones count once."""
@@ -127,10 +129,7 @@ def add_strike(
         score, threshold = series_count, MAX_SERIES_STRIKE_COUNT
     first = record.evidence if record.evidence and max(score, unbroken_count) > 1 else evidence
     probation_end = max(covered_attempt, newest_attempt) + PROBATION_ATTEMPT_COUNT
-    # Otherwise a wrong shadow share would interrupt a backoff.
-    had_backoff = record.failures.attempt_number < work_attempt and is_in_backoff(
-        record, work_attempt
-    )
+    had_backoff = _has_earlier_backoff(record, work_attempt, newest_attempt)
     failed = _start_backoff(record, newest_attempt)
     if consecutive_count > 1 and not is_admitted:
         # The same fault has continued into a share for which no step waited.
@@ -141,9 +140,11 @@ def add_strike(
     # Each strike before a backoff costs the steps time, so a series must not share one backoff.
     factor = 1 if had_backoff else max(admitted_count, series_count)
     backoff_count = factor * _get_backoff_count(failed.failures)
+    backoff_end = max(record.backoff_end, newest_attempt + backoff_count)
     return msgspec.structs.replace(
         failed,
-        backoff_end=max(record.backoff_end, newest_attempt + backoff_count),
+        backoff_end=backoff_end,
+        strike_backoff_end=backoff_end,
         needs_shadow_share=record.needs_shadow_share or not is_repeated,
         needs_retest=False,
         series_strike_count=series_count,
@@ -163,6 +164,14 @@ def add_strike(
         probation_end=probation_end,
         backoff_start=0 if had_backoff else probation_end,
     )
+
+
+def _has_earlier_backoff(record: WorkerRecord, work_attempt: int, newest_attempt: int) -> bool:
+    """A strike postpones no running backoff, except for a failure that its own work caused."""
+    number = work_attempt if work_attempt < record.retest_end else newest_attempt
+    if record.backoff_start <= number < record.strike_backoff_end:
+        return True
+    return record.failures.attempt_number < work_attempt and is_in_backoff(record, work_attempt)
 
 
 def confirm_share(record: WorkerRecord, confirmed_attempt: int) -> WorkerRecord:

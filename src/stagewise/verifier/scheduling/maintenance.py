@@ -96,6 +96,9 @@ class WorkerMaintenance:
         deadline = find_retest_deadline(record, number)
         if deadline is None or pool.detector.is_evicted(worker_id):
             return None
+        lacks_peers = len(pool.links) <= pool.quorum.size < pool.member_count
+        if lacks_peers and record.consecutive_strike_count:
+            return max(number, record.last_strike_attempt + 1)  # They may be reconnecting.
         admitted = pool.list_admitted_attempts(worker_id)
         if (
             worker_id in pool.pending_strike_ids
