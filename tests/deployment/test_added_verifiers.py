@@ -127,3 +127,18 @@ def test_old_or_empty_disks_from_before_an_addition_find_the_added_verifier(tmp_
             machines.start_nodes()
             status = machines.wait_for_status(lambda status: status["leader_unix_time"])
             assert status["settings"]["optimizer.learning_rate"] == 0.001
+
+
+def test_backup_is_restored_into_a_verifier_that_only_its_own_run_file_names(tmp_path):
+    with Machines(tmp_path, 1) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"])
+        invoke_command("backup", machines.operator, "-o", tmp_path / "backup")
+        machines.kill_nodes()
+        machines.copy_bundles()
+        (address,) = reserve_addresses([], 1, machines)
+        invoke_command("init", machines.operator, "--add-verifier", address)
+        machines.replace_disk("verifier-1", machines.operator / "bundles/verifier-1")
+        invoke_command("restore", tmp_path / "backup", tmp_path / "verifier-1")
+        machines.start_nodes(*machines.names, "verifier-1")
+        machines.wait_for_status(lambda status: "verifier-1" in str(status["stages"]))

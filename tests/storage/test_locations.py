@@ -88,3 +88,17 @@ async def test_standby_forgets_the_location_of_a_silent_verifier_after_a_reboot(
     await asyncio.sleep(5)
     cluster.cut_links.clear()
     await cluster.check_convergence()
+
+
+@pytest.mark.parametrize("moves", [{"verifier-1": "a"}, {"verifier-1": "c", "verifier-0": "c"}])
+@use_virtual_time
+async def test_silent_verifier_does_not_follow_its_neighbour_to_the_only_other_machine(moves):
+    cluster = await start_with_locations("abb")
+    cluster.crash_node("verifier-2")
+    for name, machine_id in moves.items():
+        await cluster.check_convergence()
+        start_on_machine(cluster, machine_id, name)
+    await cluster.assert_stalled()
+    assert "start verifier-2" in get_stall_cause(cluster)
+    cluster.start("verifier-2")
+    await cluster.check_convergence()

@@ -144,8 +144,9 @@ def restore_backup(
     is_paused |= bool(exclusions.list_warnings())
     decisions = list_missing_evictions(state, exclusions.invitations)
     unused_ids = sorted(exclusions.invitations.keys() - state.used_invitation_ids)
+    verifiers = _extend_members(backup, state, run_directory, verifier_names)
     records = [
-        Restore(manifest.unix_time, run_directory.read_copy_id()),
+        Restore(manifest.unix_time, run_directory.read_copy_id(), verifiers),
         *([Pause(True)] if is_paused else []),
         *(Eviction((decision,)) for decision in decisions),
         *map(Revocation, split_invitation_ids(unused_ids)),
@@ -158,6 +159,16 @@ def restore_backup(
     return RestoreResult(
         manifest, is_paused or state.is_paused, *counts, exclusions.list_warnings()
     )
+
+
+def _extend_members(
+    backup: Path, state: LedgerState, run_directory: RunDirectory, verifier_names: list[str]
+) -> tuple[str, ...]:
+    """Return `Restore.verifiers`. The other nodes' run files may lack an added verifier."""
+    cluster = run_directory.read_config().cluster
+    count = 1 + min(int(name.removeprefix("verifier-")) for name in verifier_names)
+    members = state.verifiers or RunDirectory(backup).read_config().cluster.verifiers
+    return cluster.verifiers[:count] if count > len(members) else ()
 
 
 def _create_copy(backup: RunDirectory, directory: Path) -> None:

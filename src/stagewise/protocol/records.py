@@ -321,6 +321,8 @@ class Restore(Record, frozen=True):
     backup_unix_time: float
     copy_id: str = ""
     """Set if the backup was restored into a new directory, beside which the original may run."""
+    verifiers: tuple[str, ...] = ()
+    """Set if the backup was restored into a verifier that it lacks, which is the last of these."""
 
 
 class Commit(Record, frozen=True):

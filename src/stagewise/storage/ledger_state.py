@@ -308,6 +308,8 @@ class LedgerState(msgspec.Struct):
                 self.is_restored, self.checkpoints, self.routes = True, {}, {}
                 self.initial_stages = [] if self.committed_step_count else self.initial_stages
                 self.needs_unused_epoch, self.copy_id = True, record.copy_id
+                if record.verifiers:
+                    self.verifiers, self.topology = record.verifiers, Topology()
         if isinstance(record, Rollback | Restore) or record == Pause(False):
             self.resumed_step = self.committed_step_count
         self.length += 1

@@ -66,7 +66,8 @@ def update_locations(
 
     A reboot changes the IDs of a machine. A silent verifier therefore takes the IDs from one that
     shared its machine, unless the host in the address of either has changed. A silent verifier
-    with a new host has left its machine.
+    with a new host has left its machine. A move by DNS looks like a reboot, so IDs that a silent
+    verifier has taken never turn a run on several machines into a run on one.
     """
     names = list(get_verifier_addresses(cluster))
     inferred = list(map(infer_location, cluster.verifiers))
@@ -96,4 +97,9 @@ def update_locations(
             return location
         return replace(colocated[0], listen_address="")
 
-    return tuple(map(locate_verifier, names, recorded))
+    locations = list(map(locate_verifier, names, recorded))
+    if any(group_by_machine(previous.topology.locations)) and not any(group_by_machine(locations)):
+        for index, name in enumerate(names):
+            if name in groups and name not in reported and not locations[index].listen_address:
+                locations[index] = inferred[index]
+    return tuple(locations)
