@@ -17,4 +17,8 @@ whole windows, selected by their index. One range in its middle would move when 
 **Cost.** Each held-out range leaves up to one window unused. A corpus too small for one such window uses the smallest fraction that gives one.
 It first held out its end, which a tester reached from trained text by lowering the fraction. Stored runs keep their split.
 
+**Open.** An independent model reviewer of the tests found that appended text can move part of a document's last two windows from training
+into the held-out part: for 9 of 114 lengths at a fraction of 0.1 (`test_appended_text_moves_no_trained_token_into_the_held_out_part`).
+An index of its own for the partial last window removed all 9, but left only 33 of 300 end tokens in training at a fraction of 0.5.
+
 **Tests.** `test_text_directory_is_split_into_disjoint_windows_of_consecutive_tokens` and `test_added_text_files_move_no_trained_token_into_the_held_out_part`.

@@ -2,6 +2,7 @@
 
 import bz2
 import contextlib
+import itertools
 import json
 import lzma
 import os
@@ -154,19 +155,19 @@ def test_text_directory_is_split_into_disjoint_windows_of_consecutive_tokens(tmp
     corpus, training, held_out = split_text_directory(tmp_path, fraction)
     assert training.isdisjoint(held_out)
     assert len(training) > len(corpus) - 2 * len(held_out) - 16
-    expected_count = fraction * 300 * (80 // 17)
+    expected_count = fraction * 300 * (81 // 17)
     assert len(held_out) / 17 == pytest.approx(expected_count, abs=2 * expected_count**0.5)
     end_token_count = sum(corpus[position] == 0 for position in training)
     assert end_token_count / 300 > 0.9 * len(training) / len(corpus)
     assert end_token_count == pytest.approx(300 * (1 - fraction), rel=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Partial windows are unused.")
 @pytest.mark.parametrize("fraction", [0.01, 0.1, 0.5])
-def test_split_of_text_uses_every_token_and_holds_out_the_fraction(tmp_path, fraction):
+def test_split_of_text_omits_only_a_partial_window_after_each_held_out_one(tmp_path, fraction):
     corpus, training, held_out = split_text_directory(tmp_path, fraction)
-    assert len(training | held_out) > len(corpus) - 16
-    assert len(held_out) == pytest.approx(fraction * len(corpus), abs=17)
+    for previous, position in itertools.pairwise([-1, *sorted(training | held_out), len(corpus)]):
+        max_unused_count = 16 if previous == -1 or previous in held_out else 0
+        assert position - previous - 1 <= max_unused_count
 
 
 def test_split_of_text_holds_out_end_tokens(tmp_path):
@@ -445,7 +446,7 @@ def test_revision_cannot_split_the_same_tokens_differently(tmp_path):
 
 def count_trained_held_out_samples(old_config, new_config):
     trained = Sampler(old_config).get_samples(range(1000)).astype(np.uint8).tobytes()
-    held_out = Sampler(new_config).get_validation_samples(20).astype(np.uint8)
+    held_out = Sampler(new_config).get_validation_samples(60).astype(np.uint8)
     return sum(
         sample[:8].tobytes() in trained or sample[8:].tobytes() in trained for sample in held_out
     )
@@ -473,9 +474,17 @@ def test_prepared_copy_of_grown_text_holds_out_no_trained_text(tmp_path):
         assert not count_trained_held_out_samples(old, new)
 
 
-def test_appended_text_moves_no_trained_token_into_the_held_out_part(tmp_path):
+AT_THE_OLD_END = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The last window moves."
+)
+
+
+@pytest.mark.parametrize(
+    "old_length", [4000, *(pytest.param(length, marks=AT_THE_OLD_END) for length in (4126, 4141))]
+)
+def test_appended_text_moves_no_trained_token_into_the_held_out_part(tmp_path, old_length):
     text = random.Random(0).randbytes(4000).hex()
-    for name, length in [("a.txt", 4000), ("b.txt", 6000)]:
+    for name, length in [("a.txt", old_length), ("b.txt", 6000)]:
         (tmp_path / name).write_text(text[:length])
     configs = (create_config(tmp_path / name, sequence_length=16) for name in ("a.txt", "b.txt"))
     assert not count_trained_held_out_samples(*configs)
