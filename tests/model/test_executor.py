@@ -240,3 +240,15 @@ def test_invalid_arguments_are_rejected(case):
         case.create_executor().run_forward([0], case.inputs, case.labels)
     with pytest.raises(ValueError, match="parameters"):
         case.create_executor().load_weights(case.weights[1:])
+
+
+@pytest.mark.parametrize("magnitude", [0, 1e-20, 5e-6])
+def test_gradient_of_a_tiny_first_token_is_damped_as_in_the_reference(magnitude):
+    layout, generator = LAYOUTS["middle"], torch.Generator().manual_seed(0)
+    inputs, output_gradients = torch.randn(2, 1, 12, 32, generator=generator)
+    inputs[:, 0] *= magnitude
+    case = Case(layout, create_initial_weights(layout, 0), inputs, inputs, output_gradients)
+    case.run_forward(executor := case.create_executor(), [0])
+    gradient = case.run_backward(executor, [0])[0, 0]
+    assert (gradient - case.run_autograd([0])[1][0, 0]).norm() < 1e-4 * gradient.norm()
+    assert torch.allclose(gradient, output_gradients[0, 0]) == (magnitude < 1e-10)

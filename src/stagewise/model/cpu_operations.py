@@ -19,7 +19,7 @@ from stagewise.model.cpu_rows import (
     run_swiglu,
 )
 from stagewise.model.layout import StageLayout
-from stagewise.model.reference import compute_rotary_angles
+from stagewise.model.reference import MIN_UNIT_ENERGY, compute_rotary_angles
 from stagewise.numerics.float_matmul import add_product_blocks, multiply_into
 
 # Beyond these sizes the scratch matrices leave the L2 cache, and threads pay.
@@ -120,7 +120,10 @@ class CpuOperations:
         total = np.zeros_like(hidden) if residual_gradient is None else residual_gradient.copy()
         sequence_count = len(hidden) // self._model.sequence_length
         gain_gradients = np.zeros((sequence_count, len(gain)), np.float32)
-        add_norm_gradient(total, gain_gradients, gradient, hidden, inverse_rms, gain[None])
+        min_unit_energy = 0.0 if residual_gradient is None else MIN_UNIT_ENERGY
+        add_norm_gradient(
+            total, gain_gradients, gradient, hidden, inverse_rms, gain[None], min_unit_energy
+        )
         return total, gain_gradients
 
     def run_attention_forward(self, projected: np.ndarray, saved: list[np.ndarray]) -> np.ndarray:

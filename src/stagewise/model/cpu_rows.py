@@ -56,21 +56,25 @@ def add_norm_gradient(
     hidden: np.ndarray,
     inverse_rms: np.ndarray,
     gain: np.ndarray,
+    min_unit_energy: float,
 ) -> None:
     """Add to `input_gradient`, and to `gain_gradients`, which has one row for each sequence."""
     row_count, width = hidden.shape
     token_count = row_count // len(gain_gradients)
     for row in range(row_count):
         sequence, scale = row // token_count, inverse_rms[row]
-        radial_components = broadcast_scalar(0.0)
+        radial_components, squares = broadcast_scalar(0.0), broadcast_scalar(0.0)
         for column in range(0, width, LANE_COUNT):
             count = width - column
             unit = load_vector(hidden, row, column, count) * scale
+            squares += unit * unit
             product = load_vector(gradient, row, column, count) * unit
             radial_components += product * load_vector(gain, 0, column, count)
             product += load_vector(gain_gradients, sequence, column, count)
             store_vector(gain_gradients, sequence, column, count, product)
         radial_scale = sum_lanes(radial_components) * scale / np.float32(width)
+        if sum_lanes(squares) < width * min_unit_energy:
+            scale *= sum_lanes(squares) / np.float32(width * min_unit_energy)
         for column in range(0, width, LANE_COUNT):
             count = width - column
             vector = load_vector(gradient, row, column, count) * load_vector(gain, 0, column, count)

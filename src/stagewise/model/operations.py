@@ -10,6 +10,7 @@ from torch.nn import functional
 
 from stagewise.model.attention import Attention
 from stagewise.model.layout import StageLayout
+from stagewise.model.reference import MIN_UNIT_ENERGY
 from stagewise.numerics.torch_matmul import add_matrix_product, multiply_matrices
 
 Array = TypeVar("Array")
@@ -79,7 +80,7 @@ class Operations(Protocol[Array]):
     ) -> tuple[Array, Array]:
         """Return the input gradient plus `residual_gradient`, and each sequence's gain gradient.
 
-        May overwrite `gradient`.
+        `MIN_UNIT_ENERGY` applies if there is a `residual_gradient`. May overwrite `gradient`.
         """
 
     def run_attention_forward(self, projected: Array, saved: list[Array]) -> Array:
@@ -164,7 +165,9 @@ class TorchOperations:
         radial_components = torch.linalg.vecdot(gradient.mul_(gain), unit).unsqueeze_(1)
         gradient.addcmul_(unit, radial_components, value=-1 / unit.shape[1]).mul_(inverse_rms)
         if residual_gradient is not None:
-            gradient.add_(residual_gradient)
+            factors = torch.linalg.vector_norm(unit, dim=1, keepdim=True).square_()
+            factors.div_(unit.shape[1] * MIN_UNIT_ENERGY).clamp_(max=1)
+            gradient.mul_(factors).add_(residual_gradient)
         return gradient, gain_gradients
 
     def run_attention_forward(self, projected: Tensor, saved: list[Tensor]) -> Tensor:

@@ -22,6 +22,11 @@ from stagewise.model.layout import (
 )
 
 VALIDATION_BATCH_TOKENS = 2048
+MIN_UNIT_ENERGY = 1e-5
+"""Below this mean square of a normalized token, a layer's norm passes proportionally less gradient.
+
+Each norm would otherwise multiply the gradient of a zero token by `norm_epsilon ** -0.5`, until it
+overflows. See journal/zero-embeddings.md."""
 
 
 def compute_rotary_angles(layout: StageLayout, token_count: int) -> Tensor:
@@ -93,6 +98,13 @@ def _normalize_hidden(layout: StageLayout, hidden: Tensor, gain: Tensor) -> Tens
     return functional.rms_norm(hidden, gain.shape, gain, layout.model.norm_epsilon)
 
 
+def _normalize_layer_input(layout: StageLayout, hidden: Tensor, gain: Tensor) -> Tensor:
+    """Return the values of `_normalize_hidden`, with the gradient of `MIN_UNIT_ENERGY`."""
+    energies = hidden.detach().square().mean(-1, keepdim=True)
+    factors = (energies / (energies + layout.model.norm_epsilon) / MIN_UNIT_ENERGY).clamp(max=1)
+    return _normalize_hidden(layout, torch.lerp(hidden.detach(), hidden, factors), gain)
+
+
 def _run_attention(
     layout: StageLayout,
     parameters: Mapping[str, Tensor],
@@ -101,7 +113,8 @@ def _run_attention(
     cosines: Tensor,
     sines: Tensor,
 ) -> Tensor:
-    normalized = _normalize_hidden(layout, hidden, parameters[f"{prefix}input_layernorm.weight"])
+    gain = parameters[f"{prefix}input_layernorm.weight"]
+    normalized = _normalize_layer_input(layout, hidden, gain)
 
     def project_heads(name: str) -> Tensor:  # [batch, heads, tokens, head_size]
         projected = functional.linear(normalized, parameters[f"{prefix}self_attn.{name}.weight"])
@@ -126,7 +139,7 @@ def _run_mlp(
     layout: StageLayout, parameters: Mapping[str, Tensor], prefix: str, hidden: Tensor
 ) -> Tensor:
     gain = parameters[f"{prefix}post_attention_layernorm.weight"]
-    normalized = _normalize_hidden(layout, hidden, gain)
+    normalized = _normalize_layer_input(layout, hidden, gain)
     gate = functional.linear(normalized, parameters[f"{prefix}mlp.gate_proj.weight"])
     up = functional.linear(normalized, parameters[f"{prefix}mlp.up_proj.weight"])
     down_weight = parameters[f"{prefix}mlp.down_proj.weight"]
