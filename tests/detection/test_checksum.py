@@ -55,6 +55,23 @@ def test_gradient_of_other_samples_is_flagged(stage_index):
 
 
 @STAGE_CASES
+def test_large_residual_is_a_violation_at_the_true_slope(stage_index):
+    batch, gradient = get_share(stage_index)
+    upload = gradient + batch.compute_gradient([3]) - batch.compute_gradient([4])
+    assert batch.evaluate_upload(upload, SHARE_SIZE, "int8").is_violation
+
+
+@pytest.mark.parametrize("factor", [0, 1e-20, 1e-9, 1e-5])
+def test_tiny_first_token_gives_no_violation(factor):
+    model = msgspec.structs.replace(MODEL, hidden_size=32, layer_count=30, sequence_length=4)
+    pipeline, samples = Pipeline(RunConfig(model=model)), np.array([[0, 1, 2, 3, 4]])
+    pipeline.layouts[0].split_fused(pipeline._states[0].replica).embedding[0] *= factor
+    for batch in pipeline.run_batch(samples):
+        flag = batch.evaluate_upload(batch.compute_gradient([0]), 1, "int8")
+        assert not (flag and flag.is_violation)
+
+
+@STAGE_CASES
 def test_gradient_of_ten_steps_earlier_is_flagged(stage_index):
     stale = next(run_steps(RunConfig(model=MODEL), 1))[stage_index].compute_gradient([0, 1, 2])
     assert get_share(stage_index)[0].evaluate_upload(stale, SHARE_SIZE, "int1")

@@ -42,19 +42,18 @@ def test_error_below_the_tolerance_is_rejected():
     assert not count_committed_corruption("drift,size=0.00002,count=3")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The true input gradient exceeds the gate's limit."
-)
-def test_deep_model_with_zero_embeddings_trains(monkeypatch):
+@pytest.mark.parametrize(("factor", "stride"), [(0, 1), (1e-20, 2)])
+def test_deep_model_with_zero_embeddings_trains(monkeypatch, factor, stride):
     create_weights = state.create_initial_weights
 
     def create_zero_embeddings(layout, seed):
         weights = create_weights(layout, seed)
         if layout.is_first:
-            layout.split_fused(weights).embedding.zero_()
+            layout.split_fused(weights).embedding[::stride] *= factor
         return weights
 
     monkeypatch.setattr(state, "create_initial_weights", create_zero_embeddings)
     with create_harness(*SMALL_STAGES, "model.layer_count=30") as harness:
         harness.run_steps(1, max_refusal_count=2)
-        assert harness.totals.step_count == 1
+        assert harness.totals.step_count == harness.totals.attempt_count == 1
+        assert harness.totals.committed_by_kind.total() == 16

@@ -104,7 +104,6 @@ def test_forgery_is_not_committed_if_its_four_auditors_collude(monkeypatch):
     assert not any(record.corrupted_upload_count for record in harness.get_worker_records())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only statistics check these losses")
 def test_p6_stage_of_only_attackers_commits_no_wrong_loss():
     overrides = ("local.workers_per_stage=3", "verification.audit_fraction=0")
     with create_harness(*TWO_STAGES, *overrides) as harness:

@@ -97,4 +97,6 @@ def predict_untrained_loss_centers(medians: np.ndarray, model: ModelConfig) -> n
     centers[LossFeature.NORMALIZER] = math.log(model.vocabulary_size) + variance / 2
     # The input is this fraction of the final residual stream, if all stages add as much.
     centers[LossFeature.CORRELATION] = 1 - 1 / model.stage_count
+    # Constant alignments, as of zero inputs, correlate with nothing.
+    centers[LossFeature.CORRELATION] *= 1 - ROUNDING_VARIANCE / variance
     return centers

@@ -13,6 +13,7 @@ from torch import Tensor
 
 from stagewise.numerics.parallel import get_task_thread_count, map_tasks
 from stagewise.protocol.base import RequestError
+from stagewise.protocol.status import REPAIR_ADVICE
 from stagewise.protocol.trusted import Direction, ReduceReport
 from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.attempt.gradient_sum import (
@@ -21,6 +22,7 @@ from stagewise.verifier.attempt.gradient_sum import (
     sum_uploads,
 )
 from stagewise.verifier.attempt.held_out import HeldOutAudit
+from stagewise.verifier.attempt.known_answers import find_loss_problem
 from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict, audit_unused_results
 from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.attempt.upload_requests import UploadRequests
@@ -49,6 +51,7 @@ class Reduction:
         self._failed_shares: list[list[WorkItem]] = []
         """Postponed shares whose operands are confirmed. The next round has peers redo them."""
         self._background_tasks: list[asyncio.Task] = []
+        self._loss_check: asyncio.Task[str | None] | None = None
         self._redo_worker_count = REDO_WORKER_COUNT
         get_record = shares.pool.detector.get_record
         self._initial_records = {key: get_record(key) for key in shares.active.links}
@@ -64,6 +67,9 @@ class Reduction:
         """Start the audits and the uploads, while the backward pass is still at earlier stages."""
         self._background_tasks += self._held_out_audit.start_audits(held_out)
         self._audit_others(set(passed))
+        if passed:
+            self._loss_check = asyncio.create_task(find_loss_problem(self._shares))
+            self._background_tasks.append(self._loss_check)
         if expects_admission:
             self._background_tasks.append(asyncio.create_task(self._collect_uploads(passed)))
 
@@ -145,6 +151,8 @@ class Reduction:
             self.auditor_ids = self._collect_reviewer_ids()  # Suspects complete the quorum.
         squared_norm = loss_sum = 0.0
         if needs_sums and not self._rejected:
+            if problem := self._loss_check and self._loss_check.result():
+                raise RequestError("stalled", f"{problem}. {REPAIR_ADVICE}")
             self.gradient_sum, squared_norm, loss_sum = await self._tasks.host.run_blocking(
                 self._compute_sums
             )

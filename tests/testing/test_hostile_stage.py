@@ -1,0 +1,53 @@
+"""P6: what the verifier's own checks stop if every worker of a stage is hostile."""
+
+import pytest
+
+from tests.testing.harness_runs import create_harness
+
+SMALL_STAGES = ("local.workers_per_stage=3", "training.microbatch_count=16")
+
+
+def count_committed_corruption(attack, start_step, *overrides):
+    with create_harness(*SMALL_STAGES, *overrides) as harness:
+        harness.add_attacks([f"{attack},count=3,start_step={start_step}"])
+        harness.run_steps(start_step + 4, max_refusal_count=6)
+        return sum(
+            record.corrupted_microbatch_count + record.corrupted_upload_count
+            for record in harness.get_worker_records()
+        )
+
+
+@pytest.mark.parametrize("attack", ["zeros", "constant", "noise", "stale", "scale,factor=1.01"])
+def test_p6_hostile_stage_commits_no_wrong_loss_that_the_statistics_miss(monkeypatch, attack):
+    monkeypatch.setattr("stagewise.detection.hand_offs.losses.MIN_BASELINE_CORRELATION", 2)
+    assert not count_committed_corruption(f"{attack},target=loss,stage=2,reviewer=confirm", 2)
+
+
+@pytest.mark.parametrize("attack", ["constant", "stale"])
+@pytest.mark.parametrize("audit_fraction", [0, 1])
+def test_p6_hostile_stage_commits_no_earlier_weight_gradient_in_int8(attack, audit_fraction):
+    attack = f"{attack},target=weight_gradient,stage=1,reviewer=confirm"
+    overrides = f"verification.audit_fraction={audit_fraction}", "compression.weight_gradient=int8"
+    assert not count_committed_corruption(attack, 0, *overrides)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one bit hides the difference")
+def test_p6_hostile_stage_commits_no_earlier_weight_gradient_within_the_codec_noise():
+    assert not count_committed_corruption(
+        "constant,target=weight_gradient,stage=1,reviewer=confirm", 0
+    )
+
+
+class SelectiveLosses:
+    """Lowers the losses, except those of the task with known results."""
+
+    def __init__(self, seed):
+        pass
+
+    def corrupt_loss(self, losses, context):
+        return losses * (1 - 0.1 * context.stage_input[:, :1].any(-1))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a pass could check the others")
+def test_p6_hostile_stage_that_recognizes_the_test_input_commits_nothing():
+    assert not count_committed_corruption(f"{__name__}:SelectiveLosses,stage=2", 2)
