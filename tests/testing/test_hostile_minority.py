@@ -1,6 +1,7 @@
 """What a few hostile or absent workers cannot take from a run."""
 
 import collections
+from unittest import mock
 
 import pytest
 
@@ -13,7 +14,7 @@ TWO_STAGES = ("model.stage_count=2", "model.layer_count=2", "training.microbatch
 
 
 @pytest.mark.parametrize(
-    ("worker_count", "expected_count"), [(2, 1), (5, 1), (6, 2), (9, 3), (15, 4)]
+    ("worker_count", "expected_count"), [(2, 1), (5, 1), (6, 2), (9, 3), (15, 5), (18, 4)]
 )
 def test_committed_claim_has_four_auditors_or_a_quorum(monkeypatch, worker_count, expected_count):
     review_counts, compute_sums = [], Reduction._compute_sums
@@ -171,3 +172,24 @@ def test_noisy_reviews_excuse_no_upload_if_every_upload_is_only_an_outlier(monke
         harness.add_attacks(["noise,target=weight_gradient,stage=1,count=3,start_step=2"])
         harness.run_steps(3, max_refusal_count=5)
         assert harness.totals.step_count == 2
+
+
+def test_false_reviewers_cannot_keep_an_honest_quorum_from_clearing_its_violations():
+    """The four violators are a quorum, and the attackers are a majority of the other five."""
+    with create_harness(*TWO_STAGES, "local.workers_per_stage=9") as harness:
+        harness.run_steps(3)
+        harness.add_attacks(["false_reviewer,stage=0,count=3"])
+        worker_ids = harness.totals.state.get_invitation_workers()
+        records = [worker.record for worker in harness.cluster.list_workers(0)]
+        pending_ids = [worker_ids[item.name] for item in records if not item.attack][:4]
+        flag_results = StageTasks.flag_results
+
+        def add_violations(tasks, *arguments):
+            while pending_ids and tasks.codecs.layout.is_first:
+                tasks.pool.detector.add_violation(pending_ids.pop())
+            flag_results(tasks, *arguments)
+
+        with mock.patch.object(StageTasks, "flag_results", add_violations):
+            harness.run_steps(25, max_refusal_count=5)
+        assert harness.totals.step_count == harness.totals.attempt_count == 25
+        assert not any(record.false_strike for record in harness.get_worker_records())

@@ -11,9 +11,9 @@ MAX_COLLUSION_PROBABILITY = 0.02
 def compute_auditor_count(quorum_size: int, candidate_count: int) -> int:
     """The fewer workers the draw has as candidates, the larger the part that can be hostile.
 
-    More auditors than a quorum with the claimant would add nothing.
+    A quorum with the claimant rules out collusion. It is used if it needs at most one more auditor.
     """
-    for count in range(ROUTINE_AUDITOR_COUNT, quorum_size - 1):
+    for count in range(ROUTINE_AUDITOR_COUNT, quorum_size - 2):
         hostile_draw_count = math.comb(quorum_size - 2, count)
         if hostile_draw_count <= MAX_COLLUSION_PROBABILITY * math.comb(candidate_count, count):
             return count

@@ -67,6 +67,8 @@ def evaluate_dispute(
 
     If a quorum sends or reproduces violations, the model has diverged or more than a third are
     hostile. Their agreement is then no evidence, and only a quorum of the others blames anyone.
+    Without such a quorum, all reviews count toward a confirmation. A neighbour can give honest
+    workers violations, and only a confirmed share clears those.
 
     If the claimant `has_one_peer` in its stage, a violation replaces the second reviewer. In a
     larger stage, the only peers that answer can be the hostile ones.
@@ -77,11 +79,10 @@ def evaluate_dispute(
     if len(violator_ids) < quorum:
         return _count_votes(claim, reviews, quorum, has_one_peer)
     others = {key: review for key, review in reviews.items() if key not in violator_ids}
-    if len(others) < quorum:
-        outcome = _count_votes(claim, reviews, quorum)
-        return outcome._replace(is_final=False, outvoted={}, imprecise_ids=[])
-    outcome = _count_votes(claim, others, quorum)
-    return outcome._replace(is_confirmed=outcome.is_confirmed and outcome.is_final)
+    if len(others) >= quorum and (outcome := _count_votes(claim, others, quorum)).is_final:
+        return outcome
+    outcome = _count_votes(claim, reviews, quorum)
+    return outcome._replace(is_final=False, outvoted={}, imprecise_ids=[])
 
 
 def evaluate_own_repetition(
