@@ -114,6 +114,8 @@ def test_coordinator_shows_that_the_running_verifiers_are_outdated(tmp_path):
         assert "later records" in invoke_command("invitations", archive, expected_status=1)
         machines.wait_for_status(lambda status: not status["is_current"])
         assert "too few" in invoke_command("rollback", machines.operator, expected_status=1)
+        machines.kill_nodes("coordinator-0")
+        assert "may have replaced" in invoke_command("invitations", archive, expected_status=1)
 
 
 def test_commands_on_a_copy_of_a_local_run_do_not_reach_the_original(tmp_path):
@@ -190,3 +192,19 @@ def test_copied_operator_directory_of_a_former_local_run_keeps_its_id(tmp_path):
     provision_bundles(original, RunConfig(cluster=CLUSTER))
     copy = RunDirectory(shutil.copytree(original.path, tmp_path / "copy"))
     assert copy.read_external_id() == original.read_external_id()
+
+
+def test_run_whose_leader_only_the_operator_cannot_reach_is_not_reported_as_stopped(tmp_path):
+    with Machines(tmp_path, 1) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"])
+        operator = RunDirectory(machines.operator)
+        addresses = (
+            *operator.read_config().cluster.coordinators,
+            *reserve_addresses([], 1, machines),
+        )
+        operator.run_file.write_text(operator.run_file.read_text().replace(*addresses))
+        status = machines.get_status()
+        assert (status["state"], status["is_current"]) == ("unknown", False)
+        machines.kill_nodes("coordinator-0")
+        assert machines.get_status()["state"] == "stopped"

@@ -10,6 +10,8 @@ from stagewise.config import ClusterConfig, ModelConfig
 from stagewise.deployment.ledger_copies import LedgerCopy
 from stagewise.deployment.quorum_read import LedgerView
 from stagewise.protocol.records import Epoch, Genesis, Pause
+from stagewise.protocol.storage import CoordinatorStatus
+from stagewise.protocol.topology import NodeLocation
 from stagewise.storage.entry import create_entry
 from stagewise.storage.ledger_state import LedgerState
 
@@ -119,12 +121,30 @@ def test_entry_that_a_silent_log_can_outrank_is_not_read_as_confirmed(promised_e
         assert (ledger.describe_uncertainty() is None) == is_certain
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="It looks like the survivor of a lost machine."
-)
 def test_replaced_verifier_of_two_does_not_answer_alone():
     """The run file still has its address, and its successor holds the later records."""
     cluster = ClusterConfig(coordinators=("a:1",), verifiers=("a:2", "b:1"))
     copy = dataclasses.replace(create_copy(RECORDS, "verifier-1", *OLD), is_current=True)
     with asyncio.Runner() as runner:
         assert LedgerView(runner, cluster, [copy], {}).describe_uncertainty()
+
+
+@pytest.mark.parametrize(("hosts", "indices"), [("ab", [1]), ("abcd", [0, 1]), ("abaa", [1])])
+@pytest.mark.parametrize(
+    ("colocated", "is_certain"), [((), True), (("verifier-1",), False), (None, False)]
+)
+def test_verifiers_below_a_quorum_need_a_coordinator_on_another_machine(
+    hosts, indices, colocated, is_certain
+):
+    verifiers = tuple(f"{host}:{port}" for port, host in enumerate(hosts, 7410))
+    cluster = ClusterConfig(coordinators=("e:1",), verifiers=verifiers)
+    copies = [
+        dataclasses.replace(create_copy(RECORDS, f"verifier-{index}", *CONFIRMED), is_current=True)
+        for index in indices
+    ]
+    with asyncio.Runner() as runner:
+        ledger = LedgerView(runner, cluster, copies, {})
+        ledger.coordinators = [
+            CoordinatorStatus(NodeLocation(()), True, True, colocated, 1, 1, 5, "")
+        ]
+        assert (ledger.describe_uncertainty() is None) == is_certain

@@ -94,3 +94,13 @@ def test_stopped_local_run_rolls_back_only_to_an_intact_step(tmp_path):
         status = cluster.wait_until(lambda status: status.committed_step_count == 2)
     assert status.recent_steps[0].loss == pytest.approx(first_loss, rel=0.01)
     invoke_command("audit", tmp_path)
+
+
+def test_rollback_is_refused_if_the_detector_state_is_lost(tmp_path):
+    with start_cluster(tmp_path, steps=2, stage_count=1) as cluster:
+        cluster.wait_until_finished()
+        (detector,) = read_longest_ledger(cluster.run_directory)[1].detectors
+        for path in tmp_path.glob(f"nodes/*/blobs/{detector}"):
+            path.write_bytes(b"damaged")
+        output = invoke_command("rollback", tmp_path, "--step=0", "--yes", expected_status=1)
+        assert "the detector state of stage 0 lacks its intact copies" in output

@@ -41,12 +41,13 @@ from stagewise.protocol.status import (
     StartRun,
     VerifiersAdded,
 )
-from stagewise.protocol.storage import GetCoordinatorStatus, GetLedgerState
+from stagewise.protocol.storage import GetCoordinatorStatus, GetLedgerState, LedgerPosition
 from stagewise.storage.election import RecordsLostError
 from stagewise.storage.errors import LeadershipLostError, RecordError, StorageError
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.log import LocalLog, Log
 from stagewise.storage.machines import Locator
+from stagewise.storage.receipts import get_position
 from stagewise.storage.settings import is_change_ignored, select_latest_config
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
@@ -187,7 +188,7 @@ class Coordinator:
         self, connection: Connection, message: Message
     ) -> Message | Awaitable[Message]:
         if isinstance(message, GetStatus):
-            return self._report_status()
+            return self._report_status(message.reported_position)
         if isinstance(message, GetCoordinatorStatus):
             return self._ledger.handle_request(message)
         if isinstance(message, StartRun):
@@ -215,17 +216,22 @@ class Coordinator:
             return self._append_record(Revocation(message.invitation_ids))
         raise RequestError("unexpected_message", f"a coordinator does not accept {type(message)}")
 
-    async def _report_status(self) -> RunStatus:
+    async def _report_status(self, reported_position: LedgerPosition | None) -> RunStatus:
         """Under load, a leader's lease can lapse until the next replies of the mirrors."""
-        with contextlib.suppress(TimeoutError):
+        is_complete = None if reported_position else True
+        with contextlib.suppress(OSError, StorageError):  # Includes the timeout.
             async with asyncio.timeout(LEASE_TIMEOUT_SECONDS):
+                if reported_position is not None:
+                    is_complete = await self._ledger.check_reported_position(reported_position)
                 while self._leader is not None and not self._ledger.has_lease():
                     await asyncio.sleep(EPOCH_POLL_SECONDS)
         if self._ledger.has_conflict():  # The command then reads the verifiers' history instead.
             raise RequestError("not_leader", str(self._ledger.stall_cause))
         if (status := self.get_status()) is None:
             raise RequestError("not_leader", f"{self._name} does not lead the run")
-        return status
+        if is_complete and status.is_current:
+            return replace(status, ledger_position=get_position(self._ledger.state))
+        return replace(status, is_current=False) if is_complete is False else status
 
     async def _start_run(self, run_id: str) -> Done:
         with _convert_ledger_errors():

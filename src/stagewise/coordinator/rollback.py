@@ -1,14 +1,13 @@
 """Checks that a retained step can be loaded, before a rollback makes all later state garbage."""
 
 import asyncio
-from itertools import starmap
 
 from stagewise.protocol.base import Done, RequestError
-from stagewise.protocol.records import Placement
+from stagewise.protocol.records import BlobId, Placement
 from stagewise.protocol.storage import StoreBlobs
 from stagewise.storage.blob_progress import call_with_progress
 from stagewise.storage.errors import RecordError
-from stagewise.storage.ledger_state import LedgerState, StoredStage
+from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.peers import Peers
 
 RETRY_SECONDS = 0.5
@@ -21,27 +20,37 @@ async def check_checkpoint_copies(peers: Peers, state: LedgerState, step_count: 
     if step_count == 0 and not state.retains_initial_step:
         raise RecordError("step 0 is not stored, and model.checkpoint may have changed since")
 
-    async def check_stage(stage_index: int, stage: StoredStage) -> None:
+    async def check_blobs(stage_index: int, blob_ids: tuple[BlobId, ...], label: str) -> None:
         for retry_count in range(RETRY_COUNT + 1):
             try:
                 return await _require_copies(
-                    peers, state.placements[stage_index], stage, state.length
+                    peers, state.placements[stage_index], blob_ids, state.length
                 )
             except (ConnectionError, RequestError, TimeoutError) as error:
                 if not isinstance(error, ConnectionError) or retry_count == RETRY_COUNT:
-                    subject = f"step {step_count} of stage {stage_index}"
+                    subject = f"{label} of stage {stage_index}"
                     raise RecordError(f"{subject} lacks its intact copies: {error}") from error
             await asyncio.sleep(RETRY_SECONDS)
 
+    async def check_detector(stage_index: int, detector: BlobId) -> None:
+        try:
+            await check_blobs(stage_index, (detector,), "the detector state")
+        except RecordError as error:
+            if detector == state.detectors[stage_index]:  # An attempt has not replaced it.
+                raise RecordError(
+                    f"{error}. A rollback keeps that state. If it is lost, use "
+                    "`stagewise restore`, or `stagewise init --from-run --from-step`"
+                ) from error
+
     stages = state.get_retained_stages().get(step_count, ())
-    await asyncio.gather(*starmap(check_stage, enumerate(stages)))
+    label = f"step {step_count}"
+    await asyncio.gather(*(check_blobs(i, stage.blob_ids, label) for i, stage in enumerate(stages)))
+    await asyncio.gather(*(check_detector(i, key) for i, key in enumerate(state.detectors) if key))
 
 
 async def _require_copies(
-    peers: Peers, placement: Placement, stage: StoredStage, ledger_length: int
+    peers: Peers, placement: Placement, blob_ids: tuple[BlobId, ...], ledger_length: int
 ) -> None:
-    request = StoreBlobs(
-        placement.owner, {}, stage.blob_ids, rehashes=True, ledger_length=ledger_length
-    )
+    request = StoreBlobs(placement.owner, {}, blob_ids, rehashes=True, ledger_length=ledger_length)
     for name in placement.holders:
-        await call_with_progress(peers, name, request, Done, stage.blob_ids)
+        await call_with_progress(peers, name, request, Done, blob_ids)

@@ -146,7 +146,9 @@ def restore_backup(
     unused_ids = sorted(exclusions.invitations.keys() - state.used_invitation_ids)
     verifiers = _extend_members(backup, state, run_directory, verifier_names)
     records = [
-        Restore(manifest.unix_time, run_directory.read_copy_id(), verifiers),
+        Restore(
+            manifest.unix_time, run_directory.read_copy_id(), verifiers, exclusions.last_history_id
+        ),
         *([Pause(True)] if is_paused else []),
         *(Eviction((decision,)) for decision in decisions),
         *map(Revocation, split_invitation_ids(unused_ids)),

@@ -10,13 +10,16 @@ import msgspec
 from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger_copies import call_with_idle_timeout
+from stagewise.deployment.reported_position import read_reported_position, store_reported_position
 from stagewise.deployment.run_directory import OPERATOR_NAME, RunDirectory
 from stagewise.deployment.stored_status import read_stored_status
 from stagewise.files import replace_file
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.status import (
+    ChangeSettings,
     EvictWorker,
     GetStatus,
+    RequestRollback,
     RevokeInvitations,
     RunStatus,
     SetPaused,
@@ -45,7 +48,7 @@ class NoLeaderError(DeploymentError):
     """No coordinator accepted a request."""
 
     def __init__(self, causes: dict[str, str], is_stopped: bool, advice: str = "") -> None:
-        details = "; ".join(f"{name}: {cause}" for name, cause in causes.items())
+        details = self.details = "; ".join(f"{name}: {cause}" for name, cause in causes.items())
         super().__init__(f"no coordinator leads the run ({details}){advice and '. '}{advice}")
         self.is_stopped = is_stopped
         """Whether every connection failed, as opposed to a timeout or the reply of a standby."""
@@ -66,6 +69,8 @@ def call_leader(
     if run_directory.is_stopped_local_run():
         raise NoLeaderError(dict.fromkeys(names, f"not running from {run_directory.path}"), True)
     peers = Peers(host, cluster)
+    if isinstance(request, GetStatus):
+        request = GetStatus(read_reported_position(run_directory))
     try:
         reply = asyncio.run(_call_coordinators(peers, names, request, reply_type, timeout_seconds))
     except KeyboardInterrupt:
@@ -75,6 +80,11 @@ def call_leader(
     has_epoch = not isinstance(request, StartRun)
     if isinstance(reply, RunStatus):
         has_epoch = reply.epoch > 0
+        if reply.ledger_position is not None:
+            store_reported_position(run_directory, reply.ledger_position)
+    elif isinstance(request, EvictWorker | RevokeInvitations | ChangeSettings | RequestRollback):
+        with contextlib.suppress(DeploymentError):  # Stores the position after the change.
+            call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS, config)
     if has_epoch and run_directory.new_run_marker.exists():
         with contextlib.suppress(OSError):  # The directory may be a read-only archive.
             run_directory.mark_started()
@@ -141,12 +151,22 @@ def detect_start(run_directory: RunDirectory) -> bool:
     return not marker.exists() or marker.read_bytes() == PENDING_START
 
 
-def get_run_status(run_directory: RunDirectory) -> RunStatus:
+def get_run_status(run_directory: RunDirectory, is_retry: bool = False) -> RunStatus:
     """Return the leader's status or, without a leader, the status that the stored ledger gives."""
     try:
         status = call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS)
     except NoLeaderError as error:
         status = read_stored_status(run_directory)
+        if status.state == "unknown" and not is_retry:  # The leader may just have stopped.
+            time.sleep(
+                min(run_directory.read_config().cluster.failover_seconds, STATUS_TIMEOUT_SECONDS)
+            )
+            return get_run_status(run_directory, is_retry=True)
+        if status.state == "unknown":
+            warning = f"the verifiers follow a leader that does not answer here ({error.details})"
+            return msgspec.structs.replace(
+                status, is_current=False, warnings=(warning, *status.warnings)
+            )
         if error.is_stopped and run_directory.has_ledger():
             return status
         state = "stopped" if error.is_stopped else "stalled"

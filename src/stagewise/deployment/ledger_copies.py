@@ -113,12 +113,11 @@ async def request_leader_status(peers: Peers, copies: list[LedgerCopy]) -> Coord
     return await _request_coordinator_status(peers, name or "")
 
 
-async def request_confirmed_position(peers: Peers) -> tuple[int, int]:
-    """Return the highest (epoch, length) that a reachable coordinator has confirmed."""
+async def request_coordinator_statuses(peers: Peers) -> list[CoordinatorStatus]:
+    """Return the status of each reachable coordinator."""
     names = get_coordinator_addresses(peers.cluster)
     statuses = await asyncio.gather(*(_request_coordinator_status(peers, name) for name in names))
-    positions = ((item.confirmed_epoch, item.confirmed_length) for item in statuses if item)
-    return max(positions, default=(0, 0))
+    return [status for status in statuses if status]
 
 
 async def _request_coordinator_status(peers: Peers, name: str) -> CoordinatorStatus | None:

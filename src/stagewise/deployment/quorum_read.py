@@ -20,15 +20,16 @@ from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.ledger_copies import (
     LedgerCopy,
     collect_copies,
-    request_confirmed_position,
+    request_coordinator_statuses,
     request_leader_status,
 )
+from stagewise.deployment.reported_position import read_reported_position, store_reported_position
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.storage import CoordinatorStatus, LedgerPosition
 from stagewise.storage.entry import Entry, parse_entries
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.quorum import Quorum, has_moved
-from stagewise.storage.receipts import is_position_required
+from stagewise.storage.receipts import get_position, is_other_restore, is_position_required
 from stagewise.transport.peers import Peers, get_coordinator_addresses, select_members
 from stagewise.transport.system import create_host
 
@@ -51,11 +52,13 @@ class LedgerView:
         copies: list[LedgerCopy],
         errors: dict[str, str],
         leader: CoordinatorStatus | None = None,
-        min_position: tuple[int, int] = (0, 0),
+        reported_position: LedgerPosition | None = None,
     ) -> None:
-        """`min_position` is an (epoch, length) that a coordinator has confirmed."""
+        """`reported_position` is one that an earlier command has seen."""
         self._leader = leader
-        self._min_position = min_position
+        self._reported_position = reported_position
+        self.coordinators: Sequence[CoordinatorStatus] = ()
+        """Those that were asked, and answered."""
         self._runner = runner
         self._cluster = cluster
         self._coordinator_names = set(get_coordinator_addresses(cluster))
@@ -64,6 +67,7 @@ class LedgerView:
         self._confirmed_tail: list[Entry] = []
         self.running_names = [copy.name for copy in self._copies if copy.is_running]
         """The verifiers that answered, the most recent first."""
+        self.has_live_leader = any(copy.has_live_leader for copy in copies)
         self.state = self._copies[0].state if copies else LedgerState()
         """Confirmed, but possibly old. See `get_current_state`."""
         self.conflict = self._find_conflict()
@@ -77,10 +81,11 @@ class LedgerView:
     def describe_uncertainty(self) -> str | None:
         """Return why `state` may lack a reported record, or None if it cannot."""
         is_outdated = self._is_outdated()
-        if self.conflict or (
-            self.is_tail_decided and self._include_holder(self._copies) and not is_outdated
-        ):
-            return self.conflict or self._describe_copied_sources()
+        if self.conflict or (self.is_tail_decided and self._include_holder(self._copies)):
+            if cause := self.conflict or self._describe_copied_sources():
+                return cause
+            if not is_outdated:
+                return self._describe_replacement()
         names = ", ".join(sorted(copy.name for copy in self._copies if copy.state.length))
         finding = (
             f"the ledger on {names} has {self.state.committed_step_count:,} committed steps, but "
@@ -103,6 +108,35 @@ class LedgerView:
         return (
             f"the run had {self.state.committed_step_count:,} committed steps when the directories "
             f"of {names} were copied into nodes/, and has more if it has continued since"
+        )
+
+    def has_quorum(self) -> bool:
+        """Return whether the nodes' own copies are a quorum, which no replacement can bypass."""
+        return self._quorum.can_confirm([copy.name for copy in self._list_own_copies()])
+
+    def _list_own_copies(self) -> list[LedgerCopy]:
+        return [copy for copy in self._copies if copy.state.length and not copy.is_copied]
+
+    def _describe_replacement(self) -> str | None:
+        """A replaced machine keeps running at the address in an outdated run file."""
+        copies = self._list_own_copies()
+        names = {copy.name for copy in copies} - self._coordinator_names
+        colocated = [status.colocated_verifiers for status in self.coordinators]
+        colocated += [copy.colocated_verifiers for copy in copies if copy.name not in names]
+        if self.has_quorum() or any(
+            item is not None and names.isdisjoint(item) for item in colocated
+        ):
+            return None
+        return (
+            f"the last committed step is unknown: the ledger on {', '.join(sorted(names))} has "
+            f"{self.state.committed_step_count:,} committed steps, but neither a quorum nor a "
+            "coordinator on another machine answers, so the run may have replaced a verifier"
+        )
+
+    def is_behind_coordinator(self) -> bool:
+        return not self.state.needs_unused_epoch and any(
+            (self.state.epoch, self.state.length) < (item.confirmed_epoch, item.confirmed_length)
+            for item in self.coordinators
         )
 
     def get_current_state(
@@ -143,12 +177,11 @@ class LedgerView:
         return entries
 
     def _is_outdated(self) -> bool:
-        """Return whether a worker or a coordinator has seen records after `state`."""
-        state = self.state
-        receipts = (receipt for copy in self._copies for receipt in copy.receipts)
-        return any(map(self._lacks_position, receipts)) or (
-            (state.epoch, state.length) < self._min_position and not state.needs_unused_epoch
-        )
+        """Return whether a worker, a coordinator or a command has seen records after `state`."""
+        receipts = [receipt for copy in self._copies for receipt in copy.receipts]
+        if self._reported_position and not is_other_restore(self._reported_position, self.state):
+            receipts.append(self._reported_position)
+        return any(map(self._lacks_position, receipts)) or self.is_behind_coordinator()
 
     def _lacks_position(self, position: LedgerPosition) -> bool:
         if not position.length or not is_position_required(position, self.state):
@@ -266,7 +299,8 @@ def open_ledger(run_directory: RunDirectory, accepts_backup: bool = False) -> It
     """Read the running verifiers, and the files in `run_directory` of all other nodes."""
     if not accepts_backup:
         run_directory.refuse_backup()
-    cluster, min_position = run_directory.read_config().cluster, None
+    cluster, coordinators = run_directory.read_config().cluster, None
+    reported_position = read_reported_position(run_directory)
     peers = Peers(create_host(run_directory.path, run_directory.load_any_credentials()), cluster)
 
     async def close_peers() -> None:
@@ -279,18 +313,22 @@ def open_ledger(run_directory: RunDirectory, accepts_backup: bool = False) -> It
                 names = Quorum(peers.cluster).names
                 copies, errors = runner.run(collect_copies(run_directory, peers, names))
                 leader = runner.run(request_leader_status(peers, copies))
-                ledger = LedgerView(runner, cluster, copies, errors, leader, min_position or (0, 0))
+                ledger = LedgerView(runner, cluster, copies, errors, leader, reported_position)
+                ledger.coordinators = coordinators or ()
                 # A running verifier without a leader may have been replaced, or have an old disk.
-                is_leaderless = not any(copy.has_live_leader for copy in copies)
-                if min_position is None and ledger.running_names and is_leaderless:
-                    min_position = runner.run(request_confirmed_position(peers))
-                    if min_position > (ledger.state.epoch, ledger.state.length):
+                needs_witness = not (ledger.has_live_leader and ledger.has_quorum())
+                if coordinators is None and ledger.running_names and needs_witness:
+                    coordinators = runner.run(request_coordinator_statuses(peers))
+                    ledger.coordinators = coordinators
+                    if ledger.is_behind_coordinator():
                         continue
                 if len(ledger.state.verifiers) > len(names):
                     peers.add_verifiers(ledger.state.verifiers)
                 elif ledger.is_tail_decided or not ledger.running_names:
                     break
                 runner.run(asyncio.sleep(RETRY_SECONDS))
+            if not ledger.state.needs_unused_epoch and ledger.describe_uncertainty() is None:
+                store_reported_position(run_directory, get_position(ledger.state))
             yield ledger
         finally:
             runner.run(close_peers())

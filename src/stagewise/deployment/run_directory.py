@@ -7,6 +7,7 @@
     new-run             present until the run's ledger is created; never in a bundle
     invitations/        the IDs of the invitations that each `invite` created
     exclusions/         the invitations that each `evict` and `revoke` banned, for a restored run
+    ledger-position.json  `init` only: the last position of the ledger that a command has seen
     copy-id             present if `restore` created the directory, or `local` found it moved
     launch-path         `local` only: the directory's path at its last launch
     launch-marker       `local` only: an empty file, whose ctime no copy can preserve

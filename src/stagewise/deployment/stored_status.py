@@ -45,8 +45,8 @@ def read_stored_status(run_directory: RunDirectory) -> RunStatus:
     if state.length == 0:
         state.apply(Genesis(run_directory.load_any_credentials().run_id, config.model))
     is_finished = state.committed_step_count >= config.training.step_count
-    run_state: RunState = "finished" if is_finished else "stopped"
-    status = create_run_status(state, config, run_state, time.time())
+    run_state: RunState = "unknown" if ledger.has_live_leader else "stopped"
+    status = create_run_status(state, config, "finished" if is_finished else run_state, time.time())
     if uncertainty is None:
         return status
     return msgspec.structs.replace(status, warnings=(uncertainty,), is_current=False)

@@ -12,6 +12,7 @@ import msgspec
 from stagewise.config import ClusterConfig
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.exclusions import Exclusions, get_exclusions, read_exclusions
+from stagewise.deployment.reported_position import POSITION_FILE_NAME, read_position_file
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Evidence
 from stagewise.storage.entry import Entry, parse_entries
@@ -34,6 +35,8 @@ class SurvivingExclusions:
         self._ignored_ids: dict[Path, set[str]] = {}
         self._errors: list[str] = []
         self.invitations: dict[str, Evidence | None] = {}
+        self.last_history_id = 0
+        """The highest `LedgerState.history_id` in the sources."""
 
     def list_warnings(self) -> list[str]:
         known_ids = self.invitations.keys() | get_exclusions(self._state).invitations
@@ -65,6 +68,9 @@ class SurvivingExclusions:
         for path in (path for path in files if path.match("exclusions/*.json")):
             with self._report_error(path):
                 found.append(read_exclusions(path))
+        for path in (path for path in files if path.name == POSITION_FILE_NAME):
+            if position := read_position_file(path, self._state.run_id):
+                self.last_history_id = max(self.last_history_id, position.history_id)
         for log_directory in {path.parent for path in files if path.match("events.jsonl*")}:
             with self._report_error(log_directory):
                 found.append(self._read_event_logs(log_directory))
@@ -96,6 +102,7 @@ class SurvivingExclusions:
     def _get_exclusions(self, state: LedgerState) -> Exclusions:
         if state.run_id == self._state.run_id:
             self._evicted_ids.update(state.evictions)
+            self.last_history_id = max(self.last_history_id, state.history_id)
         return get_exclusions(state)
 
     def _read_ledger(self, path: Path) -> Exclusions:

@@ -323,6 +323,8 @@ class Restore(Record, frozen=True):
     """Set if the backup was restored into a new directory, beside which the original may run."""
     verifiers: tuple[str, ...] = ()
     """Set if the backup was restored into a verifier that it lacks, which is the last of these."""
+    last_history_id: int = 0
+    """The first epoch of the latest restore that `restore` found. The next epoch exceeds it."""
 
 
 class Commit(Record, frozen=True):

@@ -7,9 +7,12 @@ import msgspec
 from stagewise.protocol.base import Message
 from stagewise.protocol.records import Evidence, Validation
 from stagewise.protocol.settings import SettingValues
+from stagewise.protocol.storage import LedgerPosition
 
 WorkerState = Literal["active", "shadow", "downloading", "offline", "evicted"]
-RunState = Literal["starting", "training", "stalled", "diverged", "paused", "finished", "stopped"]
+RunState = Literal[
+    "starting", "training", "stalled", "diverged", "paused", "finished", "stopped", "unknown"
+]
 DIVERGENCE_PREFIX = "the model has diverged: "
 """Starts the cause of a stall for which no worker and no machine is to blame."""
 REPAIR_ADVICE = (
@@ -107,10 +110,15 @@ class RunStatus(Message, frozen=True):
     """With 1, the loss of that machine loses the run. None until an epoch has recorded it."""
     ledger_length: int = 0
     """The number of confirmed records."""
+    ledger_position: LedgerPosition | None = None
+    """Set by a current leader whose ledger has `GetStatus.reported_position`."""
 
 
 class GetStatus(Message, frozen=True):
     """Operator to coordinator. A standby replies with the failure `not_leader`."""
+
+    reported_position: LedgerPosition | None = None
+    """The last one that the operator has seen. A ledger that lacks it stops the run."""
 
 
 class StartRun(Message, frozen=True):

@@ -35,7 +35,7 @@ from stagewise.storage.machines import Membership, update_locations
 from stagewise.storage.membership import request_mirror_status
 from stagewise.storage.mirror import STALE_EPOCH_CODE
 from stagewise.storage.quorum import LEDGER_CHANNEL, Quorum, create_quorums, has_moved
-from stagewise.storage.receipts import lacks_position
+from stagewise.storage.receipts import is_other_restore, lacks_position
 from stagewise.storage.unused_epoch import draw_unused_epoch
 from stagewise.storage.witnesses import GRACE_FACTOR, Witnesses
 from stagewise.transport.host import Host
@@ -109,8 +109,11 @@ class Election:
         self._read_timeout_factor = 1
         """Starts low, because the mirror that is read may fail together with the leader."""
 
-    async def run_round(self) -> ElectionResult | None:
-        """Return the result if elected, or None if another coordinator leads or may lead."""
+    async def run_round(self, reported_position: LedgerPosition | None) -> ElectionResult | None:
+        """Return the result if elected, or None if another coordinator leads or may lead.
+
+        `reported_position` is one that the operator has seen.
+        """
         awaits_announcements = self._announcements.may_be_incomplete()
         announced = self._announcements.list_unknown(self._chain.list_memberships()[-1].verifiers)
         statuses, errors = await self._poll_mirrors(GetMirrorStatus())
@@ -131,7 +134,7 @@ class Election:
         min_epoch = await self._check_quorum(available, errors)
         shared_length = await self._adopt_shared_log()
         await self._check_announcements(announced)
-        await self._check_receipts(statuses)
+        await self._check_receipts(statuses, reported_position)
         await self._check_confirmed_heads(statuses)
         await self._check_other_coordinators(available)
         await self._refill_shared_log(shared_length, may_truncate=False)
@@ -145,7 +148,9 @@ class Election:
         epoch = max(promised_epoch + 1, self._chain.last_epoch + 1, min_epoch)
         if self._chain.state.needs_unused_epoch:
             receipts = (receipt for item in statuses.values() for receipt in item.receipts)
-            epoch = max([epoch, *(receipt.epoch + 1 for receipt in receipts)])
+            epoch = max(
+                [epoch, self._chain.state.history_id + 1, *(item.epoch + 1 for item in receipts)]
+            )
             epoch = draw_unused_epoch(epoch, self._host.get_unix_time(), self._host.random)
         await self._witnesses.record_candidacy(epoch)
         await self._collect_promises(epoch)
@@ -218,22 +223,31 @@ class Election:
             item.is_sufficient(item.select_replies(statuses)) for item in self._get_quorums()
         )
 
-    async def _check_receipts(self, statuses: dict[str, MirrorStatus]) -> None:
+    async def _check_receipts(
+        self, statuses: dict[str, MirrorStatus], reported: LedgerPosition | None
+    ) -> None:
         positions = set(self._missing_positions).union(
             *(item.receipts for item in statuses.values())
         )
         self._missing_positions = [
             item for item in sorted(positions) if await lacks_position(self._chain, item)
         ]
-        if not self._missing_positions:
+        if self._missing_positions:
+            holder, position = "a worker", self._missing_positions[-1]
+        elif (
+            reported
+            and not is_other_restore(reported, self._chain.state)
+            and await lacks_position(self._chain, reported)
+        ):
+            holder, position = "the operator's directory", reported
+        else:
             return
-        position = self._missing_positions[-1]
         finding, source = "no reachable node has a ledger", "a backup"
         if self._chain.last_epoch:
             finding = "the best reachable ledger lacks confirmed records"
             source += ", which `stagewise backup --allow-outdated` can make from what remains"
         raise RecordsLostError(
-            f"{finding}, and a worker has proof that the ledger had {position.length:,} records "
+            f"{finding}, and {holder} has proof that the ledger had {position.length:,} records "
             f"and {position.committed_step_count:,} committed steps. Start the nodes with their "
             "latest disks. If those are lost, or if the run has continued from older ones too, "
             f"use `stagewise restore` with {source}"

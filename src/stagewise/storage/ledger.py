@@ -26,6 +26,7 @@ from stagewise.protocol.storage import (
     EncodedLedgerState,
     GetCoordinatorStatus,
     GetLedgerState,
+    LedgerPosition,
 )
 from stagewise.protocol.topology import NodeLocation, Topology
 from stagewise.storage.announcements import Announcements
@@ -44,7 +45,7 @@ from stagewise.storage.log import LocalLog, Log
 from stagewise.storage.machines import ConfiguredLocator, Locator, Membership, update_locations
 from stagewise.storage.membership import find_new_members
 from stagewise.storage.quorum import create_quorums
-from stagewise.storage.receipts import lacks_position
+from stagewise.storage.receipts import is_other_restore, lacks_position
 from stagewise.storage.replication import Replicator
 from stagewise.storage.settings import check_file_settings
 from stagewise.storage.timed_log import HUNG_DISK_FACTOR, TimedLog
@@ -93,6 +94,7 @@ class Ledger:
         self._next_members: tuple[str, ...] = ()
         self._next_locations: dict[str, NodeLocation] = {}
         self._genesis: Genesis | None = None
+        self._reported_position: LedgerPosition | None = None
         self._is_loaded = False
         self._damage: LogDamagedError | None = None
 
@@ -200,6 +202,17 @@ class Ledger:
             self._replicator.stop(LeadershipLostError("the next epoch adds verifiers"))
         return addition.refusal
 
+    async def check_reported_position(self, position: LedgerPosition) -> bool:
+        """Return whether the log has `position`, which the operator has seen. If not, step down."""
+        if is_other_restore(position, self.state) or not await lacks_position(
+            self._chain, position
+        ):
+            return True
+        self._reported_position = max(self._reported_position or position, position)
+        if self._replicator is not None:
+            self._replicator.stop(LeadershipLostError("its log lacks a record that was reported"))
+        return False
+
     async def _receive_announcement(self, announcement: AnnounceLedger) -> None:
         self._announcements.add_announcement(announcement)
         replicator, position = self._replicator, announcement.position
@@ -268,7 +281,7 @@ class Ledger:
                 await self._load_chain()
                 await self._chain.scrub_when_due()
                 self._check_run_file()
-                result = await election.run_round()
+                result = await election.run_round(self._reported_position)
                 self._set_stall_cause(None)
                 if result is not None:
                     return result

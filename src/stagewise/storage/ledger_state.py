@@ -119,7 +119,7 @@ class LedgerState(msgspec.Struct):
     needs_unused_epoch: bool = False
     """No `Epoch` has followed the last `Restore`, so a lost history may have used the next ones."""
     history_id: int = 0
-    """The first epoch after the last `Restore`, or 0 without one."""
+    """The first epoch after the last `Restore`, or 0 without one. Until then, a lower bound."""
     copy_id: str = ""
     """Of the last `Restore`."""
     receipt_head: tuple[int, int, str] = (0, 0, "")
@@ -308,6 +308,7 @@ class LedgerState(msgspec.Struct):
                 self.is_restored, self.checkpoints, self.routes = True, {}, {}
                 self.initial_stages = [] if self.committed_step_count else self.initial_stages
                 self.needs_unused_epoch, self.copy_id = True, record.copy_id
+                self.history_id = max(self.history_id, record.last_history_id)
                 if record.verifiers:
                     self.verifiers, self.topology = record.verifiers, Topology()
         if isinstance(record, Rollback | Restore) or record == Pause(False):

@@ -58,5 +58,10 @@ def is_position_required(position: LedgerPosition, state: LedgerState) -> bool:
     return (is_required or not state.epoch) and not state.needs_unused_epoch
 
 
+def is_other_restore(position: LedgerPosition, state: LedgerState) -> bool:
+    """Return whether only clocks may order the histories of `position` and `state`."""
+    return state.is_restored and position.history_id != state.history_id
+
+
 def _compute_tag(run_secret: bytes, content: bytes) -> bytes:
     return hmac.digest(derive_secret(run_secret, "ledger receipt"), content, "sha256")[:TAG_BYTES]

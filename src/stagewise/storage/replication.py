@@ -202,7 +202,7 @@ class Replicator:
     def has_lease(self) -> bool:
         """Return whether no other coordinator can have been elected yet."""
         min_time = self._loop.time() - LEASE_FACTOR * self._failover_seconds
-        return self._has_majority(
+        return not self.stopped.done() and self._has_majority(
             lambda follower: follower.is_current and follower.request_time >= min_time
         )
 

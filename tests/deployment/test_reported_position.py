@@ -1,0 +1,57 @@
+"""The operator's directory shows that records are lost, and orders the restores."""
+
+import shutil
+
+import msgspec
+import pytest
+
+from stagewise.deployment.reported_position import read_reported_position, store_reported_position
+from stagewise.deployment.run_directory import RunDirectory
+from tests.cluster import invoke_command
+from tests.deployment.machines import Machines
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with Machines(tmp_path, 1) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"])
+        invoke_command("backup", machines.operator, "-o", tmp_path / "backup")
+        yield machines
+
+
+def restore_backup(machines):
+    machines.kill_nodes()
+    machines.copy_bundles()
+    invoke_command("restore", machines.root / "backup", machines.root / "verifier-0")
+    machines.start_nodes()
+    return machines.wait_for_status(lambda status: status["state"] == "paused")
+
+
+def test_old_disks_are_noticed_by_the_operators_commands(machines):
+    uninformed = shutil.copytree(machines.operator, machines.root / "uninformed")
+    machines.kill_nodes()
+    for name in machines.names:
+        shutil.copytree(machines.root / name, machines.root / "old" / name)
+    machines.start_nodes()
+    machines.wait_for_status(lambda status: status["leader_unix_time"])
+    invoke_command("revoke", machines.create_invitation(), machines.operator)
+    machines.kill_nodes()
+    for name in machines.names:
+        machines.replace_disk(name, machines.root / "old" / name)
+    machines.start_nodes()
+    operator, machines.operator = machines.operator, uninformed
+    machines.wait_for_status(lambda status: status["leader_unix_time"] and status["is_current"])
+    machines.operator = operator
+    assert "later records" in invoke_command("invitations", operator, expected_status=1)
+    assert not machines.get_status()["is_current"]
+    machines.wait_for_status(lambda status: "has proof" in str(status["stalls"]))
+    assert restore_backup(machines)["leader_unix_time"]
+
+
+def test_restore_ranks_above_an_earlier_one_whose_clock_was_ahead(machines):
+    operator, epoch = RunDirectory(machines.operator), 10**14
+    position = read_reported_position(operator)
+    position = msgspec.structs.replace(position, history_id=epoch, epoch=epoch)
+    store_reported_position(operator, position)
+    assert restore_backup(machines)["epoch"] > epoch
