@@ -248,3 +248,14 @@ def test_endless_downloads_of_a_larger_stage_neither_block_nor_drain_the_donors(
             run.online[key] = WorkerReport(key, "downloading", None)
         run.advance_time(TIMEOUT_SECONDS)
     assert 6 < run.count_workers()[0] <= 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attackers could select a stage")
+def test_worker_that_cannot_hold_its_new_stage_is_moved_again():
+    run = Run(3, 6)
+    run.remove_workers(range(12, 15))
+    worker_id = run.advance_time(100)[0].worker_id
+    run.remove_workers([worker_id])  # The last stage exceeds its memory.
+    for _ in range(10):
+        run.advance_time(1000)
+    assert run.state.workers[worker_id].stage_index != 2

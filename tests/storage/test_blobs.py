@@ -277,3 +277,16 @@ def test_backup_downloads_no_garbage_for_an_owner_with_an_outdated_ledger(run_wi
         assert ReadBlobChunk not in owner.requests
 
     run_with_nodes(run_test)
+
+
+def test_download_that_waits_for_a_silent_verifier_finds_a_new_copy(run_with_nodes):
+    blob_id, data = create_blob(10)
+
+    async def run_test(owner, backup, silent):
+        silent.gate.clear()
+        download = asyncio.create_task(backup.store.fetch_blob(blob_id))
+        await asyncio.sleep(0.5)
+        await owner.store.replicate_blobs({blob_id: data}, [], None)
+        assert await download == data
+
+    run_with_nodes(run_test)

@@ -52,6 +52,7 @@ class BlobDownloader:
     async def download_blob(self, blob_id: BlobId, source: str | None) -> None:
         """Try `source`, and then all verifiers at once, so that no silent one delays the copy.
 
+        While one is silent, the others are asked again, because they may have the blob by now.
         Raises `BlobUnavailableError`, or `OSError` for this disk.
         """
         verifiers = get_verifier_addresses(self._peers.cluster)
@@ -59,9 +60,16 @@ class BlobDownloader:
         path = get_blob_path(blob_id)
         for names in [[source], peer_names] if source else [peer_names]:
             requests = {self._request_chunk(name, blob_id, 0): name for name in names}
-            timeout = self._failover_seconds if names is not peer_names else None
+            first_requests = list(requests)
             try:
-                while requests and (await _wait_for_first(requests, timeout)):
+                while requests:
+                    if not await _wait_for_first(requests, self._failover_seconds):
+                        if names is not peer_names:
+                            break
+                        if not all(request.done() for request in first_requests):
+                            idle_names = [name for name in names if name not in requests.values()]
+                            requests |= {self._request_chunk(n, blob_id, 0): n for n in idle_names}
+                        continue
                     request = next(request for request in requests if request.done())
                     chunks = self._receive_chunks(requests.pop(request), blob_id, request)
                     with contextlib.suppress(BlobUnavailableError):
