@@ -15,4 +15,4 @@ Detection by the operator's commands alone was rejected, because the run would t
 
 **Cost.** Verifiers must reach the coordinators' port. A run on one machine elects no leader in its coordinator's first second.
 
-**Tests.** `test_old_or_empty_disks_from_before_an_addition_find_the_added_verifier` and `test_disk_from_a_single_machine_run_is_no_quorum_with_a_later_run_file`.
+**Tests.** `test_moved_verifier_blocks_the_old_disks_of_its_first_machine`, `test_old_or_empty_disks_from_before_an_addition_find_the_added_verifier` and `test_disk_from_a_single_machine_run_is_no_quorum_with_a_later_run_file`.

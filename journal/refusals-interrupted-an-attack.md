@@ -9,3 +9,4 @@ results, and was evicted ten attempts after it resumed. [No policy can evict](su
 **Fix.** An attack that has begun continues in all later attempts. A restart of the attacker's process still resets it.
 
 **Test.** `test_attack_continues_if_refusals_lower_the_expected_step` in `tests/testing/test_attack.py`.
+`test_unanswered_challenge_is_answered_before_start_step` covers the opposite fault, in which that attacker withheld its claims from step 0.

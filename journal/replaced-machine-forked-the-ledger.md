@@ -35,7 +35,7 @@ changed. Only [receipts](two-lost-disks-went-unnoticed.md) show the difference.
 ## Cost
 
 With three verifiers, of which one is down and one is beside the only coordinator, a restart of the third stalls the run until the missing one starts.
-A test of release 0.4.0 required progress in that state, which cannot be told from the fork. It asserts the stall and its repair instead.
+A test of release 0.4.0 required progress in that state, which cannot be told from the fork. It is an expected failure, and another test asserts the stall and its repair.
 
 ## Tests
 
