@@ -3,6 +3,7 @@
 Found by an independent model tester of the operator's tools.
 
 **Symptom.** A corpus grew, was prepared again, and became a data revision. The held-out loss included text that the run had trained on.
+Another tester showed the same for a file that was added to the text directory of a run from 0.4.0.
 
 **Cause.** A token file holds out its end. Inserted, reordered or deleted documents move trained text there, and the ledger knew only each file's beginning.
 

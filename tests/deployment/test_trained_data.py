@@ -14,7 +14,7 @@ from tokenizers import Tokenizer, normalizers, pre_tokenizers, processors
 from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.run_directory import RunDirectory
-from tests.cluster import invoke_command, run_command, start_cluster
+from tests.cluster import create_overrides, invoke_command, run_command, start_cluster
 from tests.data.corpora import write_tokenizer
 
 TEXT = "The first document has two paragraphs. " * 50
@@ -190,3 +190,19 @@ def test_run_with_another_sequence_length_holds_out_no_trained_text(text_run, tm
 def test_run_from_trained_weights_cannot_hold_out_more(text_run, tmp_path):
     options = "--from-run", text_run.path, "--set=data.validation_fraction=0.5"
     assert "cannot rise" in invoke_command("init", tmp_path, *options, expected_status=1)
+
+
+def test_init_refuses_tokenizers_that_share_only_their_vocabulary(root):
+    settings = json.loads((path := root / "tokenizer/tokenizer.json").read_text())
+    settings["model"]["merges"] = []
+    path.write_text(json.dumps(settings))
+    invoke_command("prepare-data", root / "a.txt", "-o", root / "b.bin", "--tokenizer", path.parent)
+    options = f"--set=data.sources={root}/*.bin", "--set=model.vocabulary_size=320"
+    assert "other token IDs" in invoke_command("init", root / "new", *options, expected_status=1)
+
+
+def test_local_uses_a_prepared_run_file(tmp_path):
+    (tmp_path / "run.toml").write_text("optimizer.learning_rate = 0.001")
+    overrides = (f"--set={item}" for item in create_overrides(1, stage_count=1))
+    run_command("local", "--run-dir", tmp_path, *overrides)
+    assert RunDirectory(tmp_path).read_config().optimizer.learning_rate == 0.001

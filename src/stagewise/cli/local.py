@@ -71,14 +71,16 @@ def command(
     from stagewise.launcher.cluster import LocalCluster, read_existing_config
 
     run_directory = RunDirectory(directory)
-    existing = read_existing_config(run_directory)
-    if not (run_file or preset or existing):
+    base = existing = read_existing_config(run_directory)
+    if not (existing or run_directory.list_credential_names()) and run_directory.run_file.exists():
+        base = load_config(run_directory.run_file)
+    if not (run_file or preset or base):
         preset = "tiny"
     overrides += tuple(
         f"{SHORTHAND_KEYS[name]}={value}" for name, value in shorthands.items() if value is not None
     )
     all_overrides = (*list_quorum_overrides(run_file), *overrides)
-    config = load_config(run_file, preset, all_overrides, base=existing, is_started=True)
+    config = load_config(run_file, preset, all_overrides, base=base, is_started=True)
     arguments = resolve_arguments(run_directory, existing, config, run_file, overrides)
     config = arguments.config
     # For `module:Class` adversaries. The nodes inherit the path.

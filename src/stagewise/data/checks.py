@@ -132,5 +132,12 @@ def _check_tokenizers(config: RunConfig, shards: list[Shard]) -> None:
     if len(descriptions) > 1:
         conflict = ", but ".join(list(descriptions.values())[:2])
         raise DataError(f"{conflict}. {SAME_TOKENIZER_ADVICE}")
+    encodings = {hash_encoding(tokenizer): "model.checkpoint"} if tokenizer else {}
+    encodings |= {item.metadata.encoding_hash or "": item.name for item in shards if item.metadata}
+    if len(names := [name for key, name in encodings.items() if key]) > 1:
+        raise DataError(
+            f"the tokenizer of {names[1]} gives other token IDs than that of {names[0]}. "
+            f"{SAME_TOKENIZER_ADVICE}"
+        )
     tables = {shard.name: shard.metadata.added_tokens for shard in shards if shard.metadata}
     _check_added_tokens({"model.checkpoint": tokenizer.added_tokens if tokenizer else {}} | tables)

@@ -65,7 +65,7 @@ def _check_held_out_passages(recorded: DataVersion, local: DataVersion) -> None:
     if moved_count >= max(MIN_MOVED_PASSAGE_COUNT, MAX_MOVED_FRACTION * len(held_out)):
         raise DataError(
             f"about {moved_count / len(held_out):.0%} of the held-out part was training data "
-            "before. Keep the earlier files and add the new text as another one, end each token "
+            "before. Keep the earlier sources and add new text as another one, end each token "
             "file with new text, or set data.validation_fraction = 0."
         )
 
