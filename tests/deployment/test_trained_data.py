@@ -165,7 +165,8 @@ def test_local_checks_data_that_was_edited_in_the_run_file(root):
     sources = [{"path": str(root / name)} for name in ("a.bin", "a.txt")]
     settings["data"].update(sources=sources, revision=1)
     run_file.write_text(tomlkit.dumps(settings))
-    assert "tokenizer" in run_command("local", "--run-dir", root / "run", expected_status=1)
+    result = run_command("local", "--run-dir", root / "run", expected_status=1)
+    assert "tokenizer" in result.stderr
 
 
 @pytest.fixture(scope="module")
