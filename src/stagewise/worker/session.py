@@ -234,6 +234,7 @@ class Session:
                 self._progress.activity = f"waiting for {owner}, which does not answer"
                 if is_draining:
                     return None
+                connection.send_keepalive()  # The owner may have rebooted, and kept its stage.
                 self._has_joined_again = True
                 if new_owner := await joiner.find_owner(owner):
                     return new_owner
