@@ -190,6 +190,12 @@ class OpenAttempt:
             if all(work.microbatch in confirmed for work in audit.share)
             for case in audit.list_cases()
         ]
+        # A sample of paths often contains no whole share, and a false reviewer still needs a test.
+        cases = cases or [
+            case
+            for case in self.path_audit.cases
+            if all(work.microbatch in confirmed for work in case.work_items)
+        ]
         work_items = [self.shares.work_items[index] for index in sorted(confirmed)]
         return self._sample_sources(work_items, cases, True) if work_items else None
 

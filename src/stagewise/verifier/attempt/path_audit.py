@@ -7,7 +7,7 @@ from collections.abc import Iterable, Mapping
 
 from stagewise.protocol.paths import get_path_index, get_path_length
 from stagewise.protocol.trusted import Direction
-from stagewise.verifier.attempt.audit_cases import MAX_GROUP_SIZE
+from stagewise.verifier.attempt.audit_cases import MAX_GROUP_SIZE, AuditCase
 from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.attempt.share_audit import open_case
 from stagewise.verifier.attempt.shares import Shares
@@ -24,6 +24,7 @@ class PathAudit:
         self._auditors = auditors
         self.confirmed_microbatches: set[int] = set()
         """Those whose whole path is confirmed."""
+        self.cases: list[AuditCase] = []
 
     def compute_prefix_lengths(
         self, passes: Iterable[tuple[WorkItem, Direction]]
@@ -113,3 +114,4 @@ class PathAudit:
     async def _audit_group(self, group: list[WorkItem]) -> None:
         case = await open_case(self._tasks, group, None)
         await self._auditors.find_unconfirmed(case, self._auditors.quorum.size - 1)
+        self.cases.append(case)
