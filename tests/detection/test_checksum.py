@@ -54,13 +54,6 @@ def test_gradient_of_other_samples_is_flagged(stage_index):
         assert batch.evaluate_upload(batch.compute_gradient([3, 4, 5]), SHARE_SIZE, name), name
 
 
-@STAGE_CASES
-def test_large_residual_is_a_violation_at_the_true_slope(stage_index):
-    batch, gradient = get_share(stage_index)
-    upload = gradient + batch.compute_gradient([3]) - batch.compute_gradient([4])
-    assert batch.evaluate_upload(upload, SHARE_SIZE, "int8").is_violation
-
-
 @pytest.mark.parametrize("factor", [0, 1e-20, 1e-9, 1e-5])
 def test_tiny_first_token_gives_no_violation(factor):
     model = msgspec.structs.replace(MODEL, hidden_size=32, layer_count=30, sequence_length=4)

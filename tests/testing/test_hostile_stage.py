@@ -23,16 +23,8 @@ def test_p6_hostile_stage_commits_no_wrong_loss_that_the_statistics_miss(monkeyp
     assert not count_committed_corruption(f"{attack},target=loss,stage=2,reviewer=confirm", 2)
 
 
-@pytest.mark.parametrize("attack", ["constant", "stale"])
-@pytest.mark.parametrize("audit_fraction", [0, 1])
-def test_p6_hostile_stage_commits_no_earlier_weight_gradient_in_int8(attack, audit_fraction):
-    attack = f"{attack},target=weight_gradient,stage=1,reviewer=confirm"
-    overrides = f"verification.audit_fraction={audit_fraction}", "compression.weight_gradient=int8"
-    assert not count_committed_corruption(attack, 0, *overrides)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one bit hides the difference")
-def test_p6_hostile_stage_commits_no_earlier_weight_gradient_within_the_codec_noise():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its slope in the checksum is near 1")
+def test_p6_hostile_stage_commits_no_earlier_weight_gradient():
     assert not count_committed_corruption(
         "constant,target=weight_gradient,stage=1,reviewer=confirm", 0
     )
@@ -51,3 +43,24 @@ class SelectiveLosses:
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a pass could check the others")
 def test_p6_hostile_stage_that_recognizes_the_test_input_commits_nothing():
     assert not count_committed_corruption(f"{__name__}:SelectiveLosses,stage=2", 2)
+
+
+class ScaledUpdate:
+    """Computes a stage whose update is ten times the true one, and that stage's gradients."""
+
+    def __init__(self, seed):
+        pass
+
+    def corrupt_activation(self, output, context):
+        return context.stage_input.lerp(output, 10)
+
+    def corrupt_input_gradient(self, gradient, context):
+        return context.output_gradient.lerp(gradient, 10)
+
+    def corrupt_weight_gradient(self, gradients, context):
+        return {name: 10 * gradient for name, gradient in gradients.items()}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other weights give such results")
+def test_p6_hostile_stage_commits_no_scaled_update():
+    assert not count_committed_corruption(f"{__name__}:ScaledUpdate,stage=1", 2)

@@ -190,18 +190,26 @@ class Inspector:
             update_average(baseline.weight_sample, self._weight_sample),
         )
 
-    def are_baseline_violations(self, violations: list[Observation], is_forward: bool) -> bool:
-        """Return whether a wider baseline would pass `violations`, as opposed to the gate."""
-        statistics = self._baselines[0 if is_forward else 1].statistics
-        has_baseline = statistics is not None or self._is_untrained
-        return has_baseline and _select_measured(violations) == violations
+    def can_checksum_confirm(self, violations: list[Observation], is_forward: bool) -> bool:
+        """Return whether a confirmed upload would show the baseline of `violations` to be wrong.
 
-    def has_usual_gain(self, activation: Observation) -> bool:
-        """Return whether `activation` cannot be a usual one times a factor beyond √2."""
-        statistics = self._baselines[0].statistics
-        if statistics is None or activation.features is None or self._is_untrained:
+        The checksum does not involve the losses. See also `may_be_rescaled`.
+        """
+        if (self._layout.is_last and is_forward) or _select_measured(violations) != violations:
             return False
-        return is_gain_usual(activation.features, statistics.centers)
+        return self.select_statistics(violations, is_forward)[0] is not None
+
+    def may_be_rescaled(self, result: Observation, is_forward: bool) -> bool:
+        """Return whether `result` may be a usual one times a negative factor, or one beyond √2.
+
+        The checksum still holds if all its terms are scaled. An activation that passed rules that
+        out for the input gradient of a middle stage.
+        """
+        if not (is_forward or self._layout.is_last):
+            return False
+        statistics = self.select_statistics([result], is_forward)[0]
+        assert statistics is not None and result.features is not None
+        return not is_gain_usual(result.features, statistics.centers)
 
     def needs_loss_audits(self) -> bool:
         """Return whether the statistics would miss a doubled loss, as with a large vocabulary."""

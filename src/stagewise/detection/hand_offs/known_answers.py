@@ -1,8 +1,8 @@
-"""A task whose results the verifier knows without evaluating any layer.
+"""A task of the last stage whose losses the verifier knows without evaluating any layer.
 
 Its first token is zero and stays zero. The others are equal, and so large that the layers' updates
-vanish beside them. A middle stage therefore returns its input. At the last stage, the first loss
-is the logarithm of the vocabulary size, and the others differ only by their labels' alignments.
+vanish beside them. So the first loss is the logarithm of the vocabulary size, and the others
+differ only by their labels' alignments.
 
 A worker can recognize this task, so it exposes only those that alter their results regardless of
 the input. See journal/stage-of-only-attackers.md.
@@ -20,7 +20,6 @@ TOKEN_MAGNITUDE = 2.0**48
 """The largest activation that a stage hands on."""
 LOSS_TOLERANCE = 1e-3
 """Relative to the first loss, and for the others to the largest loss that the head allows."""
-HAND_OFF_TOLERANCE = 0.1
 
 
 def create_known_operands(model: ModelConfig, seed: int) -> tuple[np.ndarray, np.ndarray]:
@@ -31,28 +30,18 @@ def create_known_operands(model: ModelConfig, seed: int) -> tuple[np.ndarray, np
     return inputs, generator.integers(model.vocabulary_size, size=inputs.shape[:2])
 
 
-def is_known_activation_right(inputs: np.ndarray, activation: np.ndarray) -> bool:
-    return np.allclose(activation, inputs, rtol=0, atol=HAND_OFF_TOLERANCE * TOKEN_MAGNITUDE)
-
-
 @np.errstate(all="ignore")
 def are_known_losses_right(
     model: ModelConfig,
     sketcher: Sketcher,
     operands: tuple[np.ndarray, np.ndarray],
     losses: np.ndarray,
-    input_gradient: np.ndarray | None,
 ) -> bool:
-    """Check `losses` [tokens], and the first token of any `input_gradient` [1, tokens, hidden]."""
+    """Check `losses` [tokens] for a result of `create_known_operands`."""
     inputs, labels = operands
     sketches = sketcher.project_rows(view_hand_offs(inputs))
-    alignments, gradients = sketcher.compute_label_references(inputs, sketches, labels)
+    alignments, _ = sketcher.compute_label_references(inputs, sketches, labels)
     normalizers = losses + alignments[0]
     errors = (normalizers - normalizers[-1]) / sketcher.max_loss
     errors[0] = (losses[0] - math.log(model.vocabulary_size)) / math.log1p(model.vocabulary_size)
-    if not np.abs(errors).max() <= LOSS_TOLERANCE:
-        return False
-    if input_gradient is None:
-        return True
-    error = sketcher.project_rows(view_hand_offs(input_gradient))[0, 0] - gradients[0, 0]
-    return bool(np.linalg.norm(error) <= HAND_OFF_TOLERANCE * np.linalg.norm(gradients[0, 0]))
+    return bool(np.abs(errors).max() <= LOSS_TOLERANCE)

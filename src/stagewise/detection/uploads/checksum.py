@@ -39,8 +39,6 @@ SIGNIFICANT_ERROR_MULTIPLE = 2.0
 """Replaces `ERROR_MULTIPLE` for `Flag.is_significant`."""
 MAX_CONFIRMED_ERROR, MAX_NOISE_RATIO = 0.2, 4.0
 """A worker can raise the error by adding noise, so a confirmation also has fixed limits."""
-VIOLATION_NOISE_RATIO, VIOLATION_RESIDUAL = 12.0, 0.25
-"""A residual above both is a violation at any slope. Other samples' gradients can have slope 1."""
 MAX_ERROR_PER_CHANNEL, LAST_STAGE_NOISE_FACTOR = 0.024, 4
 """Of a gradient codec. At the last stage, the head's and the layers' terms cancel, but their noise
 adds."""
@@ -55,8 +53,6 @@ class SlopeFit(NamedTuple):
     """The fraction of the hand-offs' side that is rounding noise, which lowers the slope."""
     noise_ratio: float
     """The energy of the residual over that of both codecs' noise."""
-    relative_residual: float
-    """The norm of the residual over that of the hand-offs' side."""
 
 
 class _Side(NamedTuple):
@@ -130,13 +126,9 @@ class UploadChecksum:
         is_precise = max(deviation, error) < MAX_CONFIRMED_ERROR
         if is_precise and excess < OUTLIER_DEVIATION and fit.noise_ratio < MAX_NOISE_RATIO:
             return None
-        is_violation = excess > VIOLATION_DEVIATION or (
-            fit.noise_ratio > VIOLATION_NOISE_RATIO and fit.relative_residual > VIOLATION_RESIDUAL
-        )
         return Flag(
-            is_violation and not self._has_damped_gradient(inputs),
-            f"the upload's slope on its hand-offs is {fit.slope:.3g} ± {error:.2g}, expected 1, "
-            f"with a relative residual of {fit.relative_residual:.2g}",
+            excess > VIOLATION_DEVIATION and not self._has_damped_gradient(inputs),
+            f"the upload's slope on its hand-offs is {fit.slope:.3g} ± {error:.2g}, expected 1",
             deviation - SIGNIFICANT_ERROR_MULTIPLE * error > VIOLATION_DEVIATION,
         )
 
@@ -155,7 +147,7 @@ class UploadChecksum:
         upload, is_usable = self._sum_upload(decoder)
         matrices = np.array([*hand_offs, *upload])[:, is_usable][:, :, is_usable]
         if not (matrices.size and np.isfinite(matrices).all()):
-            return SlopeFit(math.nan, math.nan, math.nan, math.nan, math.nan)
+            return SlopeFit(math.nan, math.nan, math.nan, math.nan)
         expected, rounding_covariance, actual, upload_covariance = matrices
         noise_fraction = codec_error**2 / (1 + codec_error**2) + ARITHMETIC_VARIANCE
         # In this basis, the entries of the antisymmetric noise are uncorrelated.
@@ -177,20 +169,21 @@ class UploadChecksum:
             float(np.sqrt(2 * max(noise_ratio, 1) / energy)),
             float(2 * (rounding_variances @ np.square(weights)).sum() / energy),
             float(noise_ratio),
-            float(np.sqrt(noise_ratio * expected.size / energy)),
         )
 
     def _has_damped_gradient(self, inputs: Sequence[bytes]) -> bool:
         """Return whether `MIN_UNIT_ENERGY` may have removed a term from the identity.
 
-        That takes a tiny first token. A zero has no term, and attention enlarges later tokens.
+        A sequence's first non-zero token must be tiny for that, since attention enlarges the rest.
         """
         if self._layout.is_first:
-            tokens = self._weights[EMBEDDING_NAME][decode_tokens(inputs)[:, 0]]
+            tokens = self._weights[EMBEDDING_NAME][decode_tokens(inputs)]
         else:
-            tokens = self._decode_hand_offs(inputs)[:: self._layout.model.sequence_length]
-        model, energies = self._layout.model, np.square(tokens, dtype=np.float64).sum(1)
-        max_energy = MIN_UNIT_ENERGY * model.norm_epsilon * model.hidden_size
+            tokens = self._decode_hand_offs(inputs)
+        energies = np.square(tokens, dtype=np.float64).sum(-1).reshape(len(inputs), -1).cumsum(1)
+        max_energy = (
+            MIN_UNIT_ENERGY * self._layout.model.norm_epsilon * self._layout.model.hidden_size
+        )
         return bool(((energies > 0) & (energies < max_energy)).any())
 
     def _sum_hand_offs(

@@ -3,7 +3,7 @@
 A refused attempt changes neither the weights nor the baseline, so its repetition has the same
 violations. Two checks together refute the baseline. The upload checksum holds for any honest
 result, and stops a stage of gross attackers. A quorum's audit stops a minority that forges it.
-The checksum still holds if all its terms are scaled, so a third check rules that out.
+The checksum still holds if all its terms are scaled, so the gain is checked too.
 """
 
 import msgspec
@@ -20,7 +20,6 @@ from stagewise.detection.hand_offs.jacobian import (
 from stagewise.detection.hand_offs.observation import Observation
 from stagewise.protocol.trusted import Direction
 from stagewise.verifier.attempt.auditors import Auditors
-from stagewise.verifier.attempt.known_answers import request_known_results
 from stagewise.verifier.attempt.share_audit import open_case
 from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.attempt.tasks import EncodedGradient, StageTasks
@@ -40,7 +39,7 @@ async def widen_outdated_baselines(shares: Shares, auditors: Auditors) -> bool:
     for direction in Direction:
         is_forward, work_items = direction is Direction.FORWARD, list_violations(shares, direction)
         violations = list_observations(work_items, direction)
-        if not (violations and tasks.inspector.are_baseline_violations(violations, is_forward)):
+        if not (violations and tasks.inspector.can_checksum_confirm(violations, is_forward)):
             continue
         if not (sources := select_confirmed_operands(work_items, direction)):
             continue
@@ -77,15 +76,14 @@ async def _confirm_violation(
         probe = verified[0].results[direction].observation
         if not (
             probe
-            and tasks.inspector.are_baseline_violations([probe], is_forward)
+            and tasks.inspector.can_checksum_confirm([probe], is_forward)
             and tasks.inspector.find_flags([probe], is_forward)
         ):
             return None
-        if not layout.is_first:
-            is_right = await request_known_results(tasks, source.link, layout.is_last)
-            return probe if is_right else None
-        if tasks.inspector.has_usual_gain(probe):
+        if not tasks.inspector.may_be_rescaled(probe, is_forward):
             return probe
+        if not layout.is_first:
+            return None
         slopes.append(await tasks.host.run_blocking(_measure_slopes, tasks, *verified))
         if (is_unscaled := has_unit_slope(slopes)) is not None:
             return probe if is_unscaled else None

@@ -11,7 +11,6 @@ from stagewise.codecs.tokens import encode_tokens
 from stagewise.detection.hand_offs.known_answers import (
     are_known_losses_right,
     create_known_operands,
-    is_known_activation_right,
 )
 from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.attempt.tasks import StageTasks
@@ -32,13 +31,13 @@ async def find_loss_problem(shares: Shares) -> str | None:
     contributors = sorted(share_sizes, key=share_sizes.__getitem__)
     live = tasks.pool.list_live_links(tasks.replica_hash)
     for link in dict.fromkeys([*(item for item in contributors if item in shares.active), *live]):
-        if await request_known_results(tasks, link, needs_gradient=False):
+        if await _request_known_losses(tasks, link):
             return None
     return "no worker returned the right losses for a test input"
 
 
-async def request_known_results(tasks: StageTasks, link: WorkerLink, needs_gradient: bool) -> bool:
-    """Return whether the worker's results are right. The first stage has no such task."""
+async def _request_known_losses(tasks: StageTasks, link: WorkerLink) -> bool:
+    """Return whether the worker's losses are right."""
     codecs, model = tasks.codecs, tasks.codecs.layout.model
     run_blocking, seed = tasks.hand_off_host.run_blocking, tasks.attempt.number
     inputs, labels = operands = await run_blocking(create_known_operands, model, seed)
@@ -46,15 +45,8 @@ async def request_known_results(tasks: StageTasks, link: WorkerLink, needs_gradi
     work = WorkItem(KNOWN_MICROBATCH, payload, encode_tokens(labels)[0], link)
     if not await tasks.request_forward([work]):
         return False
-    if needs_gradient and not await tasks.request_backward([work]):
-        return False
-
-    def check_results() -> bool:
-        [output] = codecs.decode_outputs([work.output]).numpy()
-        if not codecs.layout.is_last:
-            return is_known_activation_right(inputs[0], output)
-        gradient = codecs.hand_off.decode([work.input_gradient]).numpy() if needs_gradient else None
-        sketcher = tasks.inspector.load_sketcher()
-        return are_known_losses_right(model, sketcher, operands, output, gradient)
-
-    return await run_blocking(check_results)
+    [losses], sketcher = (
+        codecs.decode_outputs([work.output]).numpy(),
+        tasks.inspector.load_sketcher(),
+    )
+    return await run_blocking(are_known_losses_right, model, sketcher, operands, losses)
