@@ -28,7 +28,7 @@ def create_identities(
     first_id = max(max(ledger.workers, default=-1) + 1, ledger.epoch if ledger.is_restored else 0)
     for application in applications:
         key, invitation_id = application.public_key, application.invitation_id
-        if key in ledger.workers_by_key or key in identities:
+        if key in ledger.workers_by_key or key in ledger.revoked_keys or key in identities:
             continue
         if invitation_id in ledger.used_invitation_ids or invitation_id in invitation_ids:
             continue

@@ -213,7 +213,7 @@ class Coordinator:
             evidence = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, message.reason)
             return _evict_worker(self._leader, EvictionDecision(message.worker_id, evidence))
         if isinstance(message, RevokeInvitations):
-            return self._append_record(Revocation(message.invitation_ids))
+            return self._append_record(Revocation(message.invitation_ids, message.public_keys))
         raise RequestError("unexpected_message", f"a coordinator does not accept {type(message)}")
 
     async def _report_status(self, reported_position: LedgerPosition | None) -> RunStatus:

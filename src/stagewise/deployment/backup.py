@@ -142,17 +142,23 @@ def restore_backup(
     # No source shows that it is complete. Only a local run's workers are all the operator's own.
     is_paused |= FIRST_COORDINATOR_NAME not in run_directory.list_credential_names()
     is_paused |= bool(exclusions.list_warnings())
-    decisions = list_missing_evictions(state, exclusions.invitations)
+    decisions = list_missing_evictions(state, exclusions.invitations, exclusions.evicted_keys)
     unused_ids = sorted(exclusions.invitations.keys() - state.used_invitation_ids)
     verifiers = _extend_members(backup, state, run_directory, verifier_names)
+    restore = Restore(manifest.unix_time, run_directory.read_copy_id())
     records = [
-        Restore(
-            manifest.unix_time, run_directory.read_copy_id(), verifiers, exclusions.last_history_id
-        ),
+        restore,
         *([Pause(True)] if is_paused else []),
         *(Eviction((decision,)) for decision in decisions),
         *map(Revocation, split_invitation_ids(unused_ids)),
     ]
+    if keys := exclusions.evicted_keys.difference(state.workers_by_key, state.revoked_keys):
+        records.append(Revocation((), tuple(sorted(keys))))
+    # It comes last, so that the ledger of a verifier with fewer sources is a prefix of this one.
+    if verifiers or exclusions.last_history_id > state.history_id:
+        records.append(
+            Restore(manifest.unix_time, restore.copy_id, verifiers, exclusions.last_history_id)
+        )
     for name in verifier_names:
         _write_ledger(
             run_directory.get_node_directory(name), _extend_ledger(backup, state, records)

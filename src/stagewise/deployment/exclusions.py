@@ -1,6 +1,7 @@
 """The invitations that admit no worker, in a form that outlasts the ledger that banned them.
 
-A restored run does not know a worker that joined after its backup, so bans name invitations.
+A restored run does not know a worker that joined after its backup, so bans name invitations
+and keys.
 """
 
 import secrets
@@ -29,6 +30,7 @@ class Exclusions(msgspec.Struct, frozen=True):
     invitations: dict[str, Evidence | None]
     """By invitation ID, why its worker was evicted, or None if it was revoked."""
     format_version: Literal[1] = 1
+    evicted_keys: frozenset[bytes] = frozenset()
 
 
 def get_exclusions(state: LedgerState) -> Exclusions:
@@ -38,7 +40,8 @@ def get_exclusions(state: LedgerState) -> Exclusions:
         if worker_id in state.evictions
     }
     revoked = dict.fromkeys(sorted(state.revoked_invitation_ids))
-    return Exclusions(state.run_id, state.copy_id, revoked | evicted)
+    keys = state.revoked_keys | {state.workers[key].public_key for key in state.evictions}
+    return Exclusions(state.run_id, state.copy_id, revoked | evicted, evicted_keys=frozenset(keys))
 
 
 def split_invitation_ids(invitation_ids: list[str]) -> list[tuple[str, ...]]:
@@ -48,15 +51,16 @@ def split_invitation_ids(invitation_ids: list[str]) -> list[tuple[str, ...]]:
 
 
 def list_missing_evictions(
-    state: LedgerState, invitations: dict[str, Evidence | None]
+    state: LedgerState, invitations: dict[str, Evidence | None], keys: set[bytes]
 ) -> list[EvictionDecision]:
-    """Return a decision for each worker that `state` admits by one of `invitations`."""
+    """Return a decision for each worker that `state` admits by `invitations` or `keys`."""
     step = state.committed_step_count
     revocation = Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, "its invitation was revoked")
     return [
-        EvictionDecision(worker.worker_id, invitations[worker.invitation_id] or revocation)
+        EvictionDecision(worker.worker_id, invitations.get(worker.invitation_id) or revocation)
         for worker in state.workers.values()
-        if worker.invitation_id in invitations and worker.worker_id not in state.evictions
+        if (worker.invitation_id in invitations or worker.public_key in keys)
+        and worker.worker_id not in state.evictions
     ]
 
 
@@ -69,15 +73,18 @@ def read_exclusions(path: Path) -> Exclusions:
 
 def store_exclusions(run_directory: RunDirectory, state: LedgerState) -> None:
     """Add the bans of `state` to the operator's directory."""
-    exclusions, (stored, _) = get_exclusions(state), _read_stored_invitations(run_directory)
-    if added := {key: item for key, item in exclusions.invitations.items() if key not in stored}:
+    exclusions, (stored, keys, _) = get_exclusions(state), _read_stored_invitations(run_directory)
+    added = {key: item for key, item in exclusions.invitations.items() if key not in stored}
+    if (added_keys := exclusions.evicted_keys - keys) or added:
         path = run_directory.exclusions_directory / f"{secrets.token_hex(12)}.json"
-        write_json(path, msgspec.structs.replace(exclusions, invitations=added))
+        write_json(
+            path, msgspec.structs.replace(exclusions, invitations=added, evicted_keys=added_keys)
+        )
 
 
 def repeat_exclusions(run_directory: RunDirectory) -> tuple[int, int]:
     """Apply the stored bans that a restored run lacks. Return (evictions, revocations)."""
-    invitations, errors = _read_stored_invitations(run_directory)
+    invitations, keys, errors = _read_stored_invitations(run_directory)
     if (
         not (invitations or errors)
         or not (state := request_leader_state(run_directory)).is_restored
@@ -91,8 +98,10 @@ def repeat_exclusions(run_directory: RunDirectory) -> tuple[int, int]:
     unused_ids = sorted(invitations.keys() - state.used_invitation_ids)
     for invitation_ids in split_invitation_ids(unused_ids):
         call_leader(run_directory, RevokeInvitations(invitation_ids), Done)
+    if unknown_keys := keys.difference(state.workers_by_key, state.revoked_keys):
+        call_leader(run_directory, RevokeInvitations((), tuple(sorted(unknown_keys))), Done)
     # Read after the revocations, so that no worker joins unnoticed in between.
-    decisions = list_missing_evictions(request_leader_state(run_directory), invitations)
+    decisions = list_missing_evictions(request_leader_state(run_directory), invitations, keys)
     for decision in decisions:
         call_leader(run_directory, EvictWorker(decision.worker_id, decision.evidence.detail), Done)
     return len(decisions), len(unused_ids)
@@ -100,12 +109,14 @@ def repeat_exclusions(run_directory: RunDirectory) -> tuple[int, int]:
 
 def _read_stored_invitations(
     run_directory: RunDirectory,
-) -> tuple[dict[str, Evidence | None], list[str]]:
-    """Return the bans of the intact files, and an error for each other one."""
-    invitations, errors = {}, []
+) -> tuple[dict[str, Evidence | None], set[bytes], list[str]]:
+    """Return the invitations and keys of the intact files, and an error for each other one."""
+    invitations, keys, errors = {}, set[bytes](), []
     for path in sorted(run_directory.exclusions_directory.glob("*.json")):
         try:
-            invitations.update(read_exclusions(path).invitations)
+            exclusions = read_exclusions(path)
+            invitations.update(exclusions.invitations)
+            keys.update(exclusions.evicted_keys)
         except DeploymentError as error:
             errors.append(str(error))
-    return invitations, errors
+    return invitations, keys, errors

@@ -40,7 +40,11 @@ def read_launch_settings(run_directory: RunDirectory) -> LaunchSettings:
         return LaunchSettings()
     worker_count = run_directory.read_config().local.workers_per_stage
     history = list_recorded_settings(run_directory)
-    settings = LaunchSettings(worker_count, 1 if worker_count == 1 else None)
+    state, member_count = read_longest_ledger(run_directory)[1], worker_count
+    if state.copy_id:  # The volunteers of a backup are members, and cannot reach its trial.
+        counts = *state.enrolment_counts.values(), *map(len, state.eligible_worker_ids)
+        member_count = max(worker_count, *counts)
+    settings = LaunchSettings(member_count, 1 if worker_count == 1 else None)
     # Release 0.4.0 lowered the value for a launch with one worker, or with fewer than before.
     previous: SettingValues = {QUORUM_KEY: "auto", WORKER_COUNT_KEY: 2}
     for values in history:

@@ -154,7 +154,9 @@ def discard_lost_settings(run_directory: RunDirectory) -> list[str]:
     changes = describe_changes(recorded, get_shared_settings(run_directory.read_config()))
     values = recorded | {REVISION_KEY: revision}
     request_change(run_directory, ChangeSettings(values, recorded[REVISION_KEY]), Applied)
-    write_shared_settings(run_directory, values | {HISTORY_KEY: []})
+    # Without the history, this revision would replace the settings of a newer backup.
+    history = [identify_settings(recorded), identify_settings(values)]
+    write_shared_settings(run_directory, values | {HISTORY_KEY: history})
     return changes
 
 

@@ -35,6 +35,7 @@ class SurvivingExclusions:
         self._ignored_ids: dict[Path, set[str]] = {}
         self._errors: list[str] = []
         self.invitations: dict[str, Evidence | None] = {}
+        self.evicted_keys: set[bytes] = set()
         self.last_history_id = 0
         """The highest `LedgerState.history_id` in the sources."""
 
@@ -96,6 +97,7 @@ class SurvivingExclusions:
         self._add_exclusions(self._get_exclusions(state))
 
     def _add_exclusions(self, exclusions: Exclusions) -> None:
+        self.evicted_keys.update(exclusions.evicted_keys)
         for invitation_id, evidence in exclusions.invitations.items():
             self.invitations[invitation_id] = self.invitations.get(invitation_id) or evidence
 

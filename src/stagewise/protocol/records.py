@@ -244,6 +244,8 @@ class Revocation(Record, frozen=True):
     """The operator withdrew invitations. It has no effect on one that is already used."""
 
     invitation_ids: tuple[str, ...]
+    public_keys: tuple[bytes, ...] = ()
+    """Of workers that a lost history evicted. They cannot enrol."""
 
 
 class Strikes(Record, frozen=True):

@@ -137,6 +137,7 @@ class RevokeInvitations(Message, frozen=True):
     """Operator to coordinator. The reply follows the durable `Revocation` record."""
 
     invitation_ids: tuple[str, ...]
+    public_keys: tuple[bytes, ...] = ()
 
 
 class EvictWorker(Message, frozen=True):

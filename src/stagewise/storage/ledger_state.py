@@ -130,6 +130,7 @@ class LedgerState(msgspec.Struct):
     used_invitation_ids: set[str] = set()
     """The invitations that admit no new key, including the revoked ones."""
     revoked_invitation_ids: set[str] = set()
+    revoked_keys: set[bytes] = set()
     bound_invitations: dict[str, int] = {}
     """Worker IDs, by the ID of an invitation that they presented after their enrolment."""
     eligible_worker_ids: list[set[int]] = []
@@ -300,6 +301,7 @@ class LedgerState(msgspec.Struct):
                     worker = self.workers[worker_id]
                     self._store_worker(msgspec.structs.replace(worker, is_pinned=False))
             case Revocation():
+                self.revoked_keys.update(record.public_keys)
                 self.revoked_invitation_ids |= {*record.invitation_ids} - self.used_invitation_ids
                 self.used_invitation_ids.update(record.invitation_ids)
             case Rollback():

@@ -111,6 +111,8 @@ def _validate_enrolment(state: LedgerState, record: Enrolment) -> None:
             raise RecordError(f"worker ID {worker.worker_id} is already in use")
         if worker.public_key in state.workers_by_key:
             raise RecordError(f"the key of worker {worker.worker_id} is already enrolled")
+        if worker.public_key in state.revoked_keys:
+            raise RecordError(f"the key of worker {worker.worker_id} is revoked")
         if worker.invitation_id in state.used_invitation_ids:
             raise RecordError(f"invitation {worker.invitation_id} is already used")
         if not 0 <= worker.stage_index < len(state.stages):

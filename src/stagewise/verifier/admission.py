@@ -174,6 +174,8 @@ class Admissions:
     async def _enrol_worker(self, ticket: Ticket, request: Join) -> WorkerIdentity:
         """An enrolled key uses up the invitation too, unless that key is evicted."""
         _check_ledger_continuity(self._mirror.state, request)
+        if request.public_key in self._mirror.state.revoked_keys:
+            raise RequestError("invalid_invitation", "This worker's key was evicted from the run.")
         await self._redeem_ticket(ticket, request)
         if (identity := self._mirror.state.workers_by_key.get(request.public_key)) is not None:
             return identity

@@ -1,0 +1,78 @@
+"""Restores that follow other restores or a newcomer's eviction, and trials of a backup."""
+
+import shutil
+
+import pytest
+
+from stagewise.deployment.launch_settings import lower_quorum, read_launch_settings
+from stagewise.deployment.provisioning import provision_run
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.protocol.records import Enrolment, Genesis, Restore, WorkerIdentity
+from stagewise.storage.files import read_records
+from tests.cluster import create_config, invoke_command
+from tests.deployment.machines import Machines
+from tests.deployment.test_restored_history import restore_deployment, start_worker
+from tests.storage.records import write_ledger
+
+RATE_KEY = "optimizer.learning_rate"
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with Machines(tmp_path, 1) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"])
+        invoke_command("backup", machines.operator, "-o", tmp_path / "first/backup")
+        yield machines
+
+
+def resume_from_backup(machines, name):
+    restore_deployment(machines, machines.root / name / "backup")
+    machines.wait_for_status(lambda status: status["state"] == "paused")
+    invoke_command("resume", machines.operator)
+
+
+def test_restore_of_an_older_backup_leaves_the_settings_of_a_newer_one(machines, tmp_path):
+    invoke_command("configure", machines.operator, f"--set={RATE_KEY}=0.001")
+    invoke_command("backup", machines.operator, "-o", tmp_path / "second/backup")
+    # The first leader's run file lacks the change.
+    shutil.copy(tmp_path / "coordinator-0/run.toml", machines.operator / "bundles/coordinator-0")
+    for name in ("first", "second"):
+        resume_from_backup(machines, name)
+    assert machines.get_status()["settings"][RATE_KEY] == 0.001
+    machines.kill_nodes()
+    bundle = machines.operator.rename(tmp_path / "elsewhere") / "bundles/verifier-0"
+    ledgers = []
+    for name, options in (("without", ()), ("with", ("--evictions-from", tmp_path / "verifier-0"))):
+        shutil.copytree(bundle, tmp_path / name)
+        invoke_command("restore", tmp_path / "first/backup", tmp_path / name, *options)
+        ledgers.append(list(read_records(tmp_path / name / "nodes/verifier-0")))
+    assert ledgers[0] == ledgers[1][:-1] and ledgers[1][-1].last_history_id
+
+
+@pytest.mark.parametrize("command", ["restore", "resume"])
+def test_key_of_an_evicted_newcomer_stays_banned(machines, command):
+    invoke_command(
+        "evict", start_worker(machines, "worker", machines.create_invitation()), machines.operator
+    )
+    machines.kill_nodes("worker")
+    if command == "resume":
+        machines.operator = machines.operator.rename(machines.root / "elsewhere")
+    resume_from_backup(machines, "first")
+    machines.start_worker("worker", invitation := machines.create_invitation(), invitation)
+    process = machines.processes["worker"]
+    assert not machines.wait_for_status(lambda status: process.poll() or status["workers"])[
+        "workers"
+    ]
+    assert "was evicted" in machines.read_output("worker")
+
+
+def test_trial_of_a_deployments_backup_needs_only_its_local_workers(tmp_path):
+    config = create_config(stage_count=1)
+    provision_run(directory := RunDirectory(tmp_path), config)
+    directory.launcher_directory.mkdir()
+    workers = tuple(WorkerIdentity(i, 0, bytes([i]), str(i), "") for i in range(30))
+    records = [Genesis("run", config.model), Enrolment(workers), Restore(0.0, "trial")]
+    write_ledger(directory.get_node_directory("verifier-0"), records)
+    _, config = lower_quorum(read_launch_settings(directory), config)
+    assert config.verification.min_live_workers == 2
