@@ -226,3 +226,21 @@ def test_outputs_keep_no_event_of_a_discarded_ledger(tmp_path, step_count):
     assert [point.last_step for point in monitor.history.curve.points] == list(range(step_count))
     (path,) = tmp_path.glob("before-refill-*/events.jsonl")
     assert len(read_events(path)) == 6
+
+
+def test_stall_of_a_standby_ends_when_another_coordinator_leads(tmp_path, monkeypatch):
+    monkeypatch.setattr("stagewise.dashboard.monitor.STALL_POLL_SECONDS", 0)
+    statuses = [None, create_status(stalls=(Stall(None, "waiting for ledger mirrors"),))]
+
+    def get_status():
+        return statuses.pop() if statuses else None
+
+    async def run_session():
+        config = MonitoringConfig(dashboard=False)
+        async with run_monitor(config, "run-id", "coordinator-1", tmp_path, tmp_path, get_status):
+            while statuses:
+                await asyncio.sleep(0)
+
+    asyncio.run(run_session())
+    events = read_events(tmp_path / "events.jsonl")
+    assert [event["event"] for event in events] == ["stall", "stall_end"]

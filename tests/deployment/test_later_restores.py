@@ -37,8 +37,11 @@ def test_restore_of_an_older_backup_leaves_the_settings_of_a_newer_one(machines,
     invoke_command("backup", machines.operator, "-o", tmp_path / "second/backup")
     # The first leader's run file lacks the change.
     shutil.copy(tmp_path / "coordinator-0/run.toml", machines.operator / "bundles/coordinator-0")
-    for name in ("first", "second"):
-        resume_from_backup(machines, name)
+    text = (machines.operator / "run.toml").read_text()
+    resume_from_backup(machines, "first")
+    (machines.operator / "run.toml").write_text(text)  # As if `resume` had been interrupted.
+    assert RATE_KEY in invoke_command("resume", machines.operator)
+    resume_from_backup(machines, "second")
     assert machines.get_status()["settings"][RATE_KEY] == 0.001
     machines.kill_nodes()
     bundle = machines.operator.rename(tmp_path / "elsewhere") / "bundles/verifier-0"
@@ -64,7 +67,7 @@ def test_key_of_an_evicted_newcomer_stays_banned(machines, command):
     assert not machines.wait_for_status(lambda status: process.poll() or status["workers"])[
         "workers"
     ]
-    assert "was evicted" in machines.read_output("worker")
+    assert process.wait() == 3 and "was evicted" in machines.read_output("worker")
 
 
 def test_trial_of_a_deployments_backup_needs_only_its_local_workers(tmp_path):

@@ -12,13 +12,14 @@ from msgspec.structs import replace
 
 from stagewise.config import ClusterConfig, RunConfig
 from stagewise.coordinator.status import create_run_status
+from stagewise.deployment import quorum_read
 from stagewise.deployment.control import NoLeaderError, _call_coordinators, call_leader
 from stagewise.deployment.provisioning import provision_bundles, provision_run
 from stagewise.deployment.quorum_read import LedgerView, open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.protocol.base import Done, RequestError
-from stagewise.protocol.status import GetStatus, RunStatus, SetPaused
+from stagewise.protocol.status import GetStatus, RevokeInvitations, RunStatus, SetPaused
 from stagewise.protocol.storage import CoordinatorStatus, LedgerPosition
 from stagewise.protocol.topology import NodeLocation
 from stagewise.storage.ledger_state import LedgerState
@@ -208,3 +209,18 @@ def test_run_whose_leader_only_the_operator_cannot_reach_is_not_reported_as_stop
         assert (status["state"], status["is_current"]) == ("unknown", False)
         machines.kill_nodes("coordinator-0")
         assert machines.get_status()["state"] == "stopped"
+
+
+def test_read_continues_if_the_verifier_with_the_longest_ledger_fails(tmp_path, monkeypatch):
+    async def kill_first_verifier(peers, copies):
+        monkeypatch.undo()
+        machines.kill_nodes(copies[0].name)
+
+    with Machines(tmp_path, 2) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"])
+        archive = RunDirectory(shutil.copytree(machines.operator, tmp_path / "archive"))
+        call_leader(RunDirectory(machines.operator), RevokeInvitations(("unused",)), Done)
+        monkeypatch.setattr(quorum_read, "request_leader_status", kill_first_verifier)
+        with open_ledger(archive) as ledger:
+            assert len(ledger.running_names) == 1 and ledger.state.settings

@@ -89,13 +89,14 @@ class Monitor:
     async def publish_stalls(self, get_status: GetStatus) -> None:
         """Publishes each change of the stalls, which the ledger does not record. Runs forever."""
         previous_causes: list[tuple[int | None, str]] = []
+        step = 0
         while True:
-            status = get_status()
-            if status is not None and (causes := _list_causes(status.stalls)) != previous_causes:
+            status = get_status()  # None once another coordinator leads.
+            step, stalls = (status.committed_step_count, status.stalls) if status else (step, ())
+            if (causes := _list_causes(stalls)) != previous_causes:
                 previous_causes = causes
-                name = "stall" if status.stalls else "stall_end"
-                step, stalls = status.committed_step_count, msgspec.to_builtins(status.stalls)
-                self._publish_event(create_event(name, time.time(), step=step, stalls=stalls))
+                name, items = "stall" if stalls else "stall_end", msgspec.to_builtins(stalls)
+                self._publish_event(create_event(name, time.time(), step=step, stalls=items))
             await asyncio.sleep(STALL_POLL_SECONDS)
 
     def stop_sinks(self) -> None:

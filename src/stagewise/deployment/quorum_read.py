@@ -56,7 +56,6 @@ class LedgerView:
     ) -> None:
         """`reported_position` is one that an earlier command has seen."""
         self._leader = leader
-        self._reported_position = reported_position
         self.coordinators: Sequence[CoordinatorStatus] = ()
         """Those that were asked, and answered."""
         self._runner = runner
@@ -72,6 +71,10 @@ class LedgerView:
         """Confirmed, but possibly old. See `get_current_state`."""
         self.conflict = self._find_conflict()
         self.is_tail_decided = self.conflict is not None or self._apply_tail()
+        receipts = [receipt for copy in copies for receipt in copy.receipts]
+        if reported_position and not is_other_restore(reported_position, self.state):
+            receipts.append(reported_position)
+        self._lacks_receipt = any(map(self._lacks_position, receipts))
 
     @property
     def _quorum(self) -> Quorum:
@@ -80,7 +83,7 @@ class LedgerView:
 
     def describe_uncertainty(self) -> str | None:
         """Return why `state` may lack a reported record, or None if it cannot."""
-        is_outdated = self._is_outdated()
+        is_outdated = self._lacks_receipt or self.is_behind_coordinator()
         if self.conflict or (self.is_tail_decided and self._include_holder(self._copies)):
             if cause := self.conflict or self._describe_copied_sources():
                 return cause
@@ -175,13 +178,6 @@ class LedgerView:
         if not (entries := parse_entries(start, self._runner.run(read_batch()))):
             raise DeploymentError(f"{self._copies[0].name} is refilling its ledger. Try again.")
         return entries
-
-    def _is_outdated(self) -> bool:
-        """Return whether a worker, a coordinator or a command has seen records after `state`."""
-        receipts = [receipt for copy in self._copies for receipt in copy.receipts]
-        if self._reported_position and not is_other_restore(self._reported_position, self.state):
-            receipts.append(self._reported_position)
-        return any(map(self._lacks_position, receipts)) or self.is_behind_coordinator()
 
     def _lacks_position(self, position: LedgerPosition) -> bool:
         if not position.length or not is_position_required(position, self.state):
@@ -309,11 +305,16 @@ def open_ledger(run_directory: RunDirectory, accepts_backup: bool = False) -> It
     with asyncio.Runner() as runner:
         try:
             # In a live run, an undecided entry is on its way to the other verifiers.
-            for _ in range(READ_ATTEMPT_COUNT):
+            for remaining_count in reversed(range(READ_ATTEMPT_COUNT)):
                 names = Quorum(peers.cluster).names
                 copies, errors = runner.run(collect_copies(run_directory, peers, names))
                 leader = runner.run(request_leader_status(peers, copies))
-                ledger = LedgerView(runner, cluster, copies, errors, leader, reported_position)
+                try:
+                    ledger = LedgerView(runner, cluster, copies, errors, leader, reported_position)
+                except ConnectionError:  # The verifier with the longest ledger has failed since.
+                    if remaining_count == 0:
+                        raise
+                    continue
                 ledger.coordinators = coordinators or ()
                 # A running verifier without a leader may have been replaced, or have an old disk.
                 needs_witness = not (ledger.has_live_leader and ledger.has_quorum())

@@ -149,15 +149,22 @@ def discard_lost_settings(run_directory: RunDirectory) -> list[str]:
     if not (revision := request_min_revision(run_directory)):
         return []
     recorded = call_leader(run_directory, GetStatus(), RunStatus).settings
-    if revision <= recorded.get(REVISION_KEY, revision):
+    if not recorded or revision < recorded[REVISION_KEY]:
         return []
-    changes = describe_changes(recorded, get_shared_settings(run_directory.read_config()))
-    values = recorded | {REVISION_KEY: revision}
-    request_change(run_directory, ChangeSettings(values, recorded[REVISION_KEY]), Applied)
+    stored, values = (
+        get_shared_settings(run_directory.read_config()),
+        recorded | {REVISION_KEY: revision},
+    )
+    if values != recorded:
+        request_change(run_directory, ChangeSettings(values, recorded[REVISION_KEY]), Applied)
+    elif stored[REVISION_KEY] >= revision:  # Otherwise, a call ended before it wrote the files.
+        return []
+    else:
+        recorded = recorded | {REVISION_KEY: 0}  # A lower bound of the backup's revision.
     # Without the history, this revision would replace the settings of a newer backup.
     history = [identify_settings(recorded), identify_settings(values)]
     write_shared_settings(run_directory, values | {HISTORY_KEY: history})
-    return changes
+    return describe_changes(recorded, stored)
 
 
 def _request_settings(run_directory: RunDirectory, config: RunConfig) -> SettingValues:

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Mapping
 from stagewise import __version__
 from stagewise.config import RunConfig
 from stagewise.protocol.base import Done, Message, RequestError
-from stagewise.protocol.records import WorkerIdentity
+from stagewise.protocol.records import OPERATOR_CHECK, Evidence, WorkerIdentity
 from stagewise.protocol.trusted import Application, LostOwner
 from stagewise.protocol.worker import (
     DUPLICATE_KEY_REASON,
@@ -103,6 +103,8 @@ class Admissions:
         async def join(request: Join) -> Admission:
             nonlocal expected, identity, settings_hash, timer
             identity = await self._authenticate_worker(request, nonce)
+            if identity is None:
+                return self._describe_lost_eviction()
             await _enforce_rate_limit(self._join_buckets[identity.worker_id], "joins")
             owner = self._mirror.state.placements[identity.stage_index].owner
             if (
@@ -154,7 +156,8 @@ class Admissions:
                     connection.notify(LedgerReceipt(receipt))
                     self._sent_receipts[connection] = receipt
 
-    async def _authenticate_worker(self, request: Join, nonce: bytes) -> WorkerIdentity:
+    async def _authenticate_worker(self, request: Join, nonce: bytes) -> WorkerIdentity | None:
+        """Return None for a key that was evicted in a history that a restore has discarded."""
         statement = create_join_statement(self._name, nonce)
         if not is_signature_valid(request.public_key, statement, request.signature):
             raise RequestError("invalid_signature", "the signature does not match the public key")
@@ -169,13 +172,13 @@ class Admissions:
                 await self._mirror.wait_for_position(position)
             while not self._mirror.state.placements:
                 await self._mirror.wait_for_length(self._mirror.state.length + 1)
+            if request.public_key in self._mirror.state.revoked_keys:
+                return None
             return await self._enrol_worker(ticket, request)
 
     async def _enrol_worker(self, ticket: Ticket, request: Join) -> WorkerIdentity:
         """An enrolled key uses up the invitation too, unless that key is evicted."""
         _check_ledger_continuity(self._mirror.state, request)
-        if request.public_key in self._mirror.state.revoked_keys:
-            raise RequestError("invalid_invitation", "This worker's key was evicted from the run.")
         await self._redeem_ticket(ticket, request)
         if (identity := self._mirror.state.workers_by_key.get(request.public_key)) is not None:
             return identity
@@ -222,6 +225,19 @@ class Admissions:
             model=config.model,
             compression=config.compression,
             eviction=eviction.evidence if eviction else None,
+        )
+
+    def _describe_lost_eviction(self) -> Admission:
+        step, config = self._mirror.state.committed_step_count, self._config
+        detail = "this key was evicted before the run was restored from a backup"
+        return Admission(
+            worker_id=0,
+            stage_index=0,
+            owner=self._name,
+            verifiers={},
+            model=config.model,
+            compression=config.compression,
+            eviction=Evidence(OPERATOR_CHECK, step, step, 0.0, 0.0, detail),
         )
 
     def _replace_admitted(self, worker_id: int, connection: Connection) -> None:
