@@ -12,3 +12,5 @@ Ranges of a fixed length were rejected: they would be too long for small corpora
 **Cost.** If samples become longer, a held-out one joins several ranges, which raises its loss, and a training sample skips the ranges within it.
 
 **Tests.** `test_run_with_another_sequence_length_holds_out_no_trained_text` and `test_run_from_trained_weights_cannot_hold_out_more`.
+
+**The first fix covered only the first `init`**, as an independent model tester showed. The length is stored even if it is unchanged, and `trained-data.json` keeps the earlier run's data.

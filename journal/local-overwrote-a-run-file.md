@@ -6,6 +6,9 @@ Found by an independent model tester of the operator's tools.
 
 **Cause.** The launcher read the file only beside a ledger.
 
-**Fix.** A file in a directory without credentials is the base of the new run, as for `init`. It has no cost.
+**Fix.** The file is the base of the new run, as for `init`. It has no cost.
 
 **Test.** `test_local_uses_a_prepared_run_file`.
+
+**The first fix was incomplete.** An independent model tester interrupted the first launch, after which the directory had credentials. And a checkpoint
+that `--set` added did not get its lower default learning rate, which only `init` applied. `load_config` applies it.

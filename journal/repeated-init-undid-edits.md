@@ -12,3 +12,6 @@ It also undid edits of `[data]` and `[cluster]` without a message, so revision 1
 **Cost.** To return an edited key to a value that an earlier `--set` had, edit the file again. The command says so.
 
 **Test.** `tests/deployment/test_repeated_init.py`.
+
+**Two faults of the fix**, found by an independent model tester: the default addresses counted as edits, and `--add-verifier` extended the command's
+addresses instead of the kept ones.

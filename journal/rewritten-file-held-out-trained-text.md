@@ -32,3 +32,6 @@ A sample that covers every fraction would grow with the corpus. `test_small_held
 
 **Tests.** `tests/data/test_passages.py`. The "new" file of `test_added_file_does_not_allow_a_larger_validation_fraction` was the old one with
 one more token, which is now rightly refused. It has other tokens.
+
+**Passages as long as a sample failed.** Only one fits into a held-out window of text, so an independent model tester's edit of a file's start passed half the time.
+Below 128 tokens a sample, a passage is half of one, and at least 24 tokens.

@@ -59,3 +59,15 @@ def test_cached_passages_equal_the_computed_ones(tmp_path, monkeypatch):
     monkeypatch.setattr(content_hash, "MIN_CACHED_AGE_SECONDS", -1)
     monkeypatch.setattr(content_hash, "MIN_CACHED_BYTES", 0)
     assert expected == Sampler(config).version == Sampler(config).version
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_edit_of_a_text_file_cannot_move_short_held_out_windows(tmp_path, seed):
+    text, versions = np.random.default_rng(seed).bytes(50_000).hex(), []
+    for title in ("", "A title"):
+        (path := tmp_path / "a.txt").write_text(title + text)
+        versions.append(
+            Sampler(create_config(path, sequence_length=64, validation_fraction=0.02)).version
+        )
+    with pytest.raises(DataError, match="was training data"):
+        check_data_version(versions[0], replace(versions[1], revision=1))

@@ -27,3 +27,19 @@ def test_edit_survives_the_first_command(tmp_path, argument, key, value):
     invoke_command("init", tmp_path)
     assert f"Kept from a later change: {key}" in invoke_command(*command)
     assert flatten_config(directory.get_bundle("verifier-0").read_config())[key] == value
+
+
+def test_added_verifier_follows_the_edited_addresses(tmp_path):
+    directory = RunDirectory(tmp_path)
+    invoke_command(*(command := ("init", tmp_path, "--preset=tiny", "--verifier=a:1,b:1")))
+    directory.run_file.write_text(directory.run_file.read_text().replace('"a:1"', '"d:1"'))
+    for _ in range(2):
+        invoke_command(*command, "--add-verifier=c:1")
+        assert directory.read_config().cluster.verifiers == ("d:1", "b:1", "c:1")
+
+
+def test_run_file_replaces_the_default_addresses(tmp_path):
+    (path := tmp_path / "own.toml").write_text('cluster.coordinators = ["a:1"]')
+    invoke_command("init", tmp_path / "run", "--preset=tiny")
+    invoke_command("init", tmp_path / "run", "--run-file", path)
+    assert RunDirectory(tmp_path / "run").read_config().cluster.coordinators == ("a:1",)

@@ -13,7 +13,9 @@ from tokenizers import Tokenizer, normalizers, pre_tokenizers, processors
 
 from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
+from stagewise.deployment.provisioning import provision_run
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.run_file import load_config
 from tests.cluster import create_overrides, invoke_command, run_command, start_cluster
 from tests.data.corpora import write_tokenizer
 
@@ -202,8 +204,27 @@ def test_init_refuses_tokenizers_that_share_only_their_vocabulary(root):
     assert "other token IDs" in invoke_command("init", root / "new", *options, expected_status=1)
 
 
-def test_local_uses_a_prepared_run_file(tmp_path):
+@pytest.mark.parametrize("was_interrupted", [False, True])
+def test_local_uses_a_prepared_run_file(tmp_path, was_interrupted):
+    if was_interrupted:
+        provision_run(RunDirectory(tmp_path), load_config(preset="tiny"))
     (tmp_path / "run.toml").write_text("optimizer.learning_rate = 0.001")
     overrides = (f"--set={item}" for item in create_overrides(1, stage_count=1))
     run_command("local", "--run-dir", tmp_path, *overrides)
     assert RunDirectory(tmp_path).read_config().optimizer.learning_rate == 0.001
+
+
+def test_second_init_of_a_derived_run_keeps_the_held_out_part(text_run, tmp_path):
+    invoke_command("init", tmp_path, "--from-run", text_run.path)
+    invoke_command("init", tmp_path, "--set=model.sequence_length=16")
+    assert RunDirectory(tmp_path).read_config().data.split_length == 33
+    option = "--set=data.validation_fraction=0.5"
+    assert "cannot rise" in invoke_command("init", tmp_path, option, expected_status=1)
+
+
+def test_checkpoint_that_is_added_to_a_run_file_lowers_the_default_rate(text_run, tmp_path):
+    invoke_command("export", text_run.path, "-o", tmp_path / "model")
+    config = load_config(
+        overrides=[f"model.checkpoint={tmp_path / 'model'}"], base=text_run.read_config()
+    )
+    assert config.optimizer.learning_rate == 2e-4

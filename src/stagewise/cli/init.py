@@ -28,12 +28,16 @@ from stagewise.deployment.checkpoint_metadata import (
     store_checkpoint_metadata,
 )
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.expected_data import store_expected_data
+from stagewise.deployment.expected_data import (
+    read_trained_data,
+    store_expected_data,
+    store_trained_data,
+)
 from stagewise.deployment.launch_settings import list_quorum_overrides, restore_quorum
 from stagewise.deployment.provisioning import provision_bundles
 from stagewise.deployment.quorum_read import open_ledger, read_current_state
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
-from stagewise.deployment.run_file import CHECKPOINT_DEFAULTS, list_explicit_keys, load_config
+from stagewise.deployment.run_file import list_explicit_keys, load_config
 from stagewise.deployment.run_update import prepare_update, replace_history
 from stagewise.deployment.settings import format_value
 from stagewise.model.huggingface import check_checkpoint_weights, has_tied_embeddings
@@ -118,7 +122,7 @@ def command(
     base = _read_base_config(run_directory)
     is_started = has_started(run_directory)
     has_history = is_started or has_argument_history(run_directory)
-    trained_data = None
+    trained_data = read_trained_data(run_directory)
     for key, arguments in hosts.items():
         if arguments:
             overrides += (_format_addresses(key, arguments),)
@@ -133,6 +137,9 @@ def command(
         overrides = (*_list_model_edits(run_directory, base), *overrides)
     own_overrides, overrides = overrides, (*list_quorum_overrides(run_file), *overrides)
     config = load_config(run_file, preset, overrides, base, is_started)
+    if empty_keys := [key for key in hosts if not getattr(config.cluster, key)]:
+        defaults = [_format_addresses(key, LOOPBACK_HOSTS[key]) for key in empty_keys]
+        config = load_config(overrides=defaults, base=config, is_started=is_started)
     resolved = resolve_arguments(
         run_directory, base if has_history else None, config, run_file, own_overrides
     )
@@ -148,15 +155,13 @@ def command(
         )
     if base and from_run and config.model.checkpoint != base.model.checkpoint:
         raise click.UsageError("--from-run sets model.checkpoint.")
-    if base and config.model.checkpoint and not base.model.checkpoint:
-        config = load_config(run_file, preset, overrides, _lower_default_rate(base), is_started)
-        resolved = resolve_arguments(
-            run_directory, base if has_history else None, config, run_file, own_overrides
-        )
-    verifiers = (*(hosts["verifiers"] or config.cluster.verifiers), *added_verifiers)
-    addresses = {key: LOOPBACK_HOSTS[key] for key in hosts if not getattr(config.cluster, key)}
-    for key, names in (addresses | ({"verifiers": verifiers} if added_verifiers else {})).items():
-        override = _format_addresses(key, names)
+    if added_verifiers:
+        names = (*(hosts["verifiers"] or config.cluster.verifiers), *added_verifiers)
+        added = _complete_addresses(names, FIRST_PORTS["verifiers"])
+        if hosts["verifiers"]:  # The command is repeatable, and the file may have other addresses.
+            given = _complete_addresses(hosts["verifiers"], FIRST_PORTS["verifiers"])
+            added = [*dict.fromkeys((*config.cluster.verifiers, *added[len(given) :]))]
+        override = _format_addresses("verifiers", added)
         config = load_config(overrides=[override], base=config, is_started=is_started)
     if from_run and trained_data and trained_data.text_sources:
         config = _keep_text_split(trained_data, RunDirectory(from_run).read_config(), config)
@@ -170,6 +175,8 @@ def command(
     if trained_data:
         check_held_out_part(trained_data, sampler.version)
     run_id = provision_bundles(run_directory, config).run_id
+    if from_run and trained_data:
+        store_trained_data(run_directory, trained_data)
     resolved.store_history(run_directory)
     for message in resolved.messages:
         click.echo(message)
@@ -207,13 +214,6 @@ def _list_model_edits(run_directory: RunDirectory, base: RunConfig) -> list[str]
         for key, value in flatten_config(base).items()
         if key.startswith("model.") and value not in (previous[key], None)
     ]
-
-
-def _lower_default_rate(base: RunConfig) -> RunConfig:
-    """Return `base` with the default learning rate of a checkpoint, unless it has its own."""
-    if base.optimizer.learning_rate != RunConfig().optimizer.learning_rate:
-        return base
-    return replace(base, optimizer=replace(base.optimizer, **CHECKPOINT_DEFAULTS["optimizer"]))
 
 
 def _format_addresses(key: str, arguments: Sequence[str]) -> str:
@@ -265,7 +265,7 @@ def _keep_text_split(trained_data: DataVersion, source: RunConfig, config: RunCo
 
     length = source.data.split_length or source.model.sequence_length + 1
     is_new_data = set(trained_data.prefix_hashes).isdisjoint(Sampler(config).version.prefix_hashes)
-    if is_new_data or length == config.model.sequence_length + 1:
+    if is_new_data:
         length = 0
     return replace(config, data=replace(config.data, split_length=length))
 

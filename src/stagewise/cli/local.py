@@ -14,6 +14,7 @@ from stagewise.cli.progress import ProgressDisplay
 from stagewise.deployment.arguments import resolve_arguments
 from stagewise.deployment.launch_settings import (
     list_quorum_overrides,
+    restore_quorum,
 )
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_file import load_config
@@ -72,8 +73,8 @@ def command(
 
     run_directory = RunDirectory(directory)
     base = existing = read_existing_config(run_directory)
-    if not (existing or run_directory.list_credential_names()) and run_directory.run_file.exists():
-        base = load_config(run_directory.run_file)
+    if existing is None and run_directory.run_file.exists():
+        base = restore_quorum(run_directory, load_config(run_directory.run_file))
     if not (run_file or preset or base):
         preset = "tiny"
     overrides += tuple(

@@ -12,7 +12,8 @@ from blake3 import blake3
 from stagewise.data.sources import Shard
 from stagewise.protocol.records import PASSAGE_SAMPLE_SIZE
 
-MAX_PASSAGE_LENGTH = 64
+MIN_PASSAGE_LENGTH, MAX_PASSAGE_LENGTH = 24, 64
+"""In between, a passage is half a sample, so that many fit into a held-out window."""
 CHUNK_TOKEN_COUNT = 1 << 16
 _TOKEN_HASHES = np.frombuffer(blake3(b"passages").digest(8 << 16), "<u8")
 
@@ -21,7 +22,9 @@ def sample_passages(
     training: Iterable[Shard], held_out: Iterable[Shard], sequence_length: int
 ) -> tuple[tuple[int, ...], tuple[int, ...]]:
     """Returns the sampled passages that occur in `training`, and those that are only held out."""
-    length = min(sequence_length + 1, MAX_PASSAGE_LENGTH)
+    length = min(
+        max(sequence_length // 2, MIN_PASSAGE_LENGTH), MAX_PASSAGE_LENGTH, sequence_length + 1
+    )
     trained = _sample_shards(training, "training", length)
     others = _sample_shards(held_out, "held-out", length)
     others = np.setdiff1d(_merge_samples(trained, others), trained)

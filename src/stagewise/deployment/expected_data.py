@@ -16,6 +16,7 @@ from stagewise.storage.files import read_state
 from stagewise.transport.peers import get_coordinator_addresses
 
 FILE_NAME = "expected-data.json"
+TRAINED_DATA_FILE_NAME = "trained-data.json"
 
 
 class _ExpectedData(msgspec.Struct, frozen=True):
@@ -57,6 +58,16 @@ def check_expected_data(
             f"{expected.token_count:,} of `stagewise init`. Complete the copy or, "
             f"if this data is right, delete {path}."
         )
+
+
+def store_trained_data(run_directory: RunDirectory, version: DataVersion) -> None:
+    """Keep the data of the run that gave the initial weights, for each later `init`."""
+    write_json(run_directory.path / TRAINED_DATA_FILE_NAME, version)
+
+
+def read_trained_data(run_directory: RunDirectory) -> DataVersion | None:
+    path = run_directory.path / TRAINED_DATA_FILE_NAME
+    return msgspec.json.decode(path.read_bytes(), type=DataVersion) if path.exists() else None
 
 
 def _describe_data(config: RunConfig, version: DataVersion) -> _ExpectedData:

@@ -60,6 +60,9 @@ def load_config(
         settings = _merge_settings(settings, read_settings(PRESET_DIRECTORY / f"{preset}.toml"))
     settings = _merge_settings(settings, explicit)
     config = convert_settings(settings)
+    adds_checkpoint = base and config.model.checkpoint and not base.model.checkpoint
+    if base and adds_checkpoint and (lowered := _lower_default_rate(base)) != base:
+        return load_config(path, preset, overrides, lowered, is_started)
     is_known = base and is_started and base.model.checkpoint == config.model.checkpoint
     known_model = base.model if base and is_known else None
     if config.model.checkpoint:
@@ -72,6 +75,15 @@ def load_config(
 
         check_parity(config.model)
     return config
+
+
+def _lower_default_rate(base: RunConfig) -> RunConfig:
+    """Return `base` with the default learning rate of a checkpoint, unless it has its own."""
+    if base.optimizer.learning_rate != RunConfig().optimizer.learning_rate:
+        return base
+    return msgspec.structs.replace(
+        base, optimizer=msgspec.structs.replace(base.optimizer, **CHECKPOINT_DEFAULTS["optimizer"])
+    )
 
 
 def list_explicit_keys(path: Path | None, overrides: Sequence[str]) -> set[str]:
