@@ -266,3 +266,14 @@ def test_inflated_round_trip_excuses_no_delay_of_a_task():
         return link._compute_delay(link.pending[0], 0.2)
 
     assert run_in_virtual_time(measure_delay()) > 0.15
+
+
+def test_worker_with_an_admitted_strike_is_selected_although_faster_workers_suffice():
+    pool = OpenPool(worker_count=10, model=LARGE_MODEL)
+    for worker_id, ratio in enumerate((0.6, 0.6, 0.1)):
+        pool.links[worker_id].connection.receive_bytes_per_second *= ratio
+    for worker_id in (1, 2):
+        pool.detector.add_strike(worker_id, AttemptId(1, 0, 0), "audit", "wrong", is_admitted=True)
+        pool.detector.pass_shadow_share(worker_id)
+    pool.select_workers("replica")
+    assert pool.selected.keys() & {0, 1, 2} == {1}

@@ -124,3 +124,12 @@ def test_attempts_wait_at_once_if_a_retest_needs_an_absent_peer(member_count, ex
     pool.detector.add_strike(0, AttemptId(1, 0, 0), "audit", "wrong")
     pool.detector.attempt_number, pool.member_count = 2, member_count
     assert WorkerMaintenance(pool, mock.Mock(), 1024).compute_max_attempt_number() == expected
+
+
+@pytest.mark.parametrize(("is_overdue", "expected"), [(False, 13), (True, 12)])
+def test_late_retest_opens_only_once_the_worker_can_take_part(is_overdue, expected):
+    pool = OpenPool(worker_count=4)
+    pool.detector.attempt_number = 12
+    pool.detector.add_strike(0, AttemptId(1, 0, 0), "audit", "wrong")
+    pool.links[0].pending.append(mock.Mock(is_abandoned=is_overdue))
+    assert WorkerMaintenance(pool, mock.Mock(), 1024).compute_max_attempt_number() == expected

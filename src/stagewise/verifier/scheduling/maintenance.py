@@ -102,6 +102,7 @@ class WorkerMaintenance:
         admitted = pool.list_admitted_attempts(worker_id)
         if (
             worker_id in pool.pending_strike_ids
+            or link.is_overdue
             or self._has_shadow_share(link)
             or any(attempt.number > record.last_strike_attempt for attempt in admitted)
         ):

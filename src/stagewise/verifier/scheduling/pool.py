@@ -210,6 +210,15 @@ class WorkerPool:
         count = sum(upload_size <= uplink * budget_seconds for uplink in uplinks)
         candidates = sorted(candidates, key=lambda link: -link.uplink)
         selected = select_rotating(candidates, count, rotates=self.capacity.depth > 1)
+        # Only admitted work tests a worker with a strike for it, so it skips no rotation.
+        min_uplink = candidates[count - 1].uplink / MAX_RATE_DECLINE_RATIO
+        get_record, number = self.detector.get_record, self.detector.attempt_number
+        selected += [
+            link
+            for link in candidates
+            if link.uplink >= min_uplink
+            and needs_admitted_share(get_record(link.worker_id), number)
+        ]
         self.selected = {link.worker_id: link for link in selected}
         self._cover_microbatches(candidates, prompt)
         self.capacity.set_upload_budget(self.selected.values(), free_seconds)
