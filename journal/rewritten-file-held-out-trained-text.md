@@ -35,3 +35,5 @@ one more token, which is now rightly refused. It has other tokens.
 
 **Passages as long as a sample failed.** Only one fits into a held-out window of text, so an independent model tester's edit of a file's start passed half the time.
 Below 128 tokens a sample, a passage is half of one, and at least 24 tokens.
+The same tester hid a small source with a high weight behind a large one, so the limit applies to each source. And if no node runs, `init` cannot
+refuse a revision, so it accepts the return to the ledger's one. `np.unique` made a start with 2,000 small files slow; a sort replaced it.

@@ -31,7 +31,7 @@ def apply_revisions(directory, *corpora, **settings):
     ids=["prepended", "reordered", "truncated", "restored"],
 )
 def test_rewritten_token_file_cannot_hold_out_trained_text(tmp_path, corpora):
-    with pytest.raises(DataError, match="of the held-out part was training data"):
+    with pytest.raises(DataError, match="of a held-out part was training data"):
         apply_revisions(tmp_path, [OLD], *corpora)
 
 
@@ -69,5 +69,14 @@ def test_edit_of_a_text_file_cannot_move_short_held_out_windows(tmp_path, seed):
         versions.append(
             Sampler(create_config(path, sequence_length=64, validation_fraction=0.02)).version
         )
+    with pytest.raises(DataError, match="was training data"):
+        check_data_version(versions[0], replace(versions[1], revision=1))
+
+
+def test_small_source_cannot_hold_out_trained_text(tmp_path):
+    web, versions = write_nanogpt_file(tmp_path / "web.bin", OLD.ravel()), []
+    for documents in (NEW[:20], NEW[:20][::-1]):
+        path = write_nanogpt_file(tmp_path / f"{len(versions)}.bin", documents.ravel())
+        versions.append(Sampler(create_config(web, path)).version)
     with pytest.raises(DataError, match="was training data"):
         check_data_version(versions[0], replace(versions[1], revision=1))

@@ -61,3 +61,7 @@ def test_init_refuses_a_revision_that_holds_out_trained_text(tmp_path):
         assert "was training data" in invoke_command(*command, expected_status=1)
         write_corpus(corpus, seed=1)
         invoke_command(*command)
+        write_corpus(
+            corpus, seed=0
+        )  # The ledger has not adopted the revision, so it can be undone.
+        invoke_command("init", machines.operator, "--set=data.revision=0")

@@ -43,3 +43,13 @@ def test_run_file_replaces_the_default_addresses(tmp_path):
     invoke_command("init", tmp_path / "run", "--preset=tiny")
     invoke_command("init", tmp_path / "run", "--run-file", path)
     assert RunDirectory(tmp_path / "run").read_config().cluster.coordinators == ("a:1",)
+
+
+def test_edit_survives_the_first_command_after_an_upgrade(tmp_path):
+    directory = RunDirectory(tmp_path)
+    invoke_command(*(command := ("init", tmp_path, "--preset=tiny", "--coordinator=127.0.0.1:1")))
+    directory.mark_started()
+    (tmp_path / "arguments.json").unlink()
+    directory.run_file.write_text(directory.run_file.read_text().replace('.1:1"', '.2:1"'))
+    invoke_command(*command)
+    assert directory.read_config().cluster.coordinators == ("127.0.0.2:1",)

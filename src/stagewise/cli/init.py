@@ -19,7 +19,7 @@ from stagewise.cli.options import (
 )
 from stagewise.config import DataConfig, RunConfig
 from stagewise.data.errors import DataError
-from stagewise.data.version import check_data_version, check_held_out_part
+from stagewise.data.version import check_held_out_part
 from stagewise.deployment.arguments import has_argument_history, resolve_arguments
 from stagewise.deployment.checkpoint_metadata import (
     find_checkpoint_metadata,
@@ -35,7 +35,7 @@ from stagewise.deployment.expected_data import (
 )
 from stagewise.deployment.launch_settings import list_quorum_overrides, restore_quorum
 from stagewise.deployment.provisioning import provision_bundles
-from stagewise.deployment.quorum_read import open_ledger, read_current_state
+from stagewise.deployment.quorum_read import read_current_state
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.deployment.run_file import list_explicit_keys, load_config
 from stagewise.deployment.run_update import prepare_update, replace_history
@@ -170,8 +170,6 @@ def command(
     if config.model.checkpoint and not is_started:
         check_checkpoint_weights(config.model)
     sampler = check_data(replace_checkpoint(config, metadata_location))
-    if is_started:
-        _check_data_revision(run_directory, sampler.version)
     if trained_data:
         check_held_out_part(trained_data, sampler.version)
     run_id = provision_bundles(run_directory, config).run_id
@@ -249,14 +247,6 @@ def _replaces_stored_data(base: RunConfig, config: RunConfig) -> bool:
     except DataError:  # The files have moved, perhaps to the new sources.
         return False
     return hashes.isdisjoint(Sampler(config).version.prefix_hashes)
-
-
-def _check_data_revision(run_directory: RunDirectory, version: DataVersion) -> None:
-    """Refuse a new revision for which the coordinators would exit."""
-    bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
-    if bundle.run_file.exists() and version.revision > bundle.read_config().data.revision:
-        with open_ledger(bundle) as ledger:
-            check_data_version(ledger.state.data, version)
 
 
 def _keep_text_split(trained_data: DataVersion, source: RunConfig, config: RunConfig) -> RunConfig:

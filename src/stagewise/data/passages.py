@@ -19,16 +19,19 @@ _TOKEN_HASHES = np.frombuffer(blake3(b"passages").digest(8 << 16), "<u8")
 
 
 def sample_passages(
-    training: Iterable[Shard], held_out: Iterable[Shard], sequence_length: int
-) -> tuple[tuple[int, ...], tuple[int, ...]]:
-    """Returns the sampled passages that occur in `training`, and those that are only held out."""
+    training: Iterable[Shard], held_out: Iterable[list[Shard]], sequence_length: int
+) -> tuple[tuple[int, ...], tuple[tuple[int, ...], ...]]:
+    """Returns the sampled passages of `training`, and by source those that are only held out."""
     length = min(
         max(sequence_length // 2, MIN_PASSAGE_LENGTH), MAX_PASSAGE_LENGTH, sequence_length + 1
     )
     trained = _sample_shards(training, "training", length)
-    others = _sample_shards(held_out, "held-out", length)
-    others = np.setdiff1d(_merge_samples(trained, others), trained)
-    return tuple(trained.tolist()), tuple(others.tolist())
+    others = (
+        _merge_samples(trained, _sample_shards(item, "held-out", length)) for item in held_out
+    )
+    return tuple(trained.tolist()), tuple(
+        tuple(np.setdiff1d(item, trained).tolist()) for item in others
+    )
 
 
 def _sample_shards(shards: Iterable[Shard], part_name: str, length: int) -> np.ndarray:
@@ -56,4 +59,7 @@ def _sample_tokens(tokens: np.ndarray, length: int) -> bytes:
 def _merge_samples(sample: np.ndarray, hashes: np.ndarray) -> np.ndarray:
     if len(sample) == PASSAGE_SAMPLE_SIZE:
         hashes = hashes[hashes < sample[-1]]
-    return np.union1d(sample, hashes)[:PASSAGE_SAMPLE_SIZE] if len(hashes) else sample
+    if not len(hashes):
+        return sample
+    values = np.sort(np.concatenate((sample, hashes)))  # `np.unique` is many times slower.
+    return values[np.append(True, values[1:] != values[:-1])][:PASSAGE_SAMPLE_SIZE]

@@ -46,7 +46,7 @@ class Sampler:
         self._validation = [split.validation for split in splits]
         trained, held_out = sample_passages(
             (shard for split in self._training for shard in split.shards),
-            (shard for split in self._validation for shard in split.shards),
+            (split.shards for split in self._validation),
             config.model.sequence_length,
         )
         self.version = msgspec.structs.replace(

@@ -54,17 +54,17 @@ def check_held_out_part(recorded: DataVersion, local: DataVersion) -> None:
             "a source has the same tokens as before, but another held-out part, on which the "
             "run may have trained. Keep its earlier files and data.reader_version."
         )
-    _check_held_out_passages(recorded, local)
+    for passages in local.held_out_passages:
+        _check_held_out_passages(recorded.trained_passages, set(passages))
 
 
-def _check_held_out_passages(recorded: DataVersion, local: DataVersion) -> None:
-    trained, held_out = recorded.trained_passages, set(local.held_out_passages)
+def _check_held_out_passages(trained: tuple[int, ...], held_out: set[int]) -> None:
     if len(trained) == PASSAGE_SAMPLE_SIZE:
         held_out = {passage for passage in held_out if passage <= trained[-1]}
     moved_count = len(held_out.intersection(trained))
     if moved_count >= max(MIN_MOVED_PASSAGE_COUNT, MAX_MOVED_FRACTION * len(held_out)):
         raise DataError(
-            f"about {moved_count / len(held_out):.0%} of the held-out part was training data "
+            f"about {moved_count / len(held_out):.0%} of a held-out part was training data "
             "before. Keep the earlier sources and add new text as another one, end each token "
             "file with new text, or set data.validation_fraction = 0."
         )

@@ -16,7 +16,7 @@ from stagewise.deployment.constraints import check_relations
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.launch_settings import list_recorded_settings
 from stagewise.deployment.quorum_read import open_ledger
-from stagewise.deployment.run_directory import RunDirectory
+from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
 from stagewise.deployment.run_file import list_explicit_keys
 from stagewise.files import write_json
 from stagewise.protocol.records import Settings
@@ -137,6 +137,9 @@ def _infer_history(run_directory: RunDirectory, current: SettingValues) -> Argum
             recorded = [*islice((item.values for item in records if isinstance(item, Settings)), 1)]
     if not recorded:
         return None
+    if (bundle := run_directory.get_bundle(FIRST_COORDINATOR_NAME)).run_file.exists():
+        written = _get_values(bundle.read_config())  # The ledger lacks the keys of the nodes.
+        recorded[0] = written | recorded[0] if current[REVISION_KEY] else written
     history = ArgumentHistory(STORED_RUN_DEFAULTS | recorded[0])
     for values in recorded:
         history = _extend_history(history, {}, list(values.items()))

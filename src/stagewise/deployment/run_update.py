@@ -55,7 +55,7 @@ def prepare_update(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
     try:
         check_continuation(previous, config)
         _check_data_change(
-            *(resolve_checkpoint(run_directory, item) for item in (previous, config))
+            bundle, *(resolve_checkpoint(run_directory, item) for item in (previous, config))
         )
     except (DeploymentError, DataError):
         if detect_start(run_directory):
@@ -203,9 +203,13 @@ def _remove_pending_verifiers(bundle: RunDirectory, config: RunConfig) -> RunCon
         return replace(config, cluster=select_members(config.cluster, ledger.state.verifiers))
 
 
-def _check_data_change(previous: RunConfig, config: RunConfig) -> None:
+def _check_data_change(bundle: RunDirectory, previous: RunConfig, config: RunConfig) -> None:
     from stagewise.data.sampler import Sampler
 
+    if config.data.revision != previous.data.revision:
+        with open_ledger(bundle) as ledger:
+            if ledger.state.data:
+                return check_data_version(ledger.state.data, Sampler(config).version)
     if config.data == previous.data or config.data.revision > previous.data.revision:
         return
     try:

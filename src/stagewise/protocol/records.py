@@ -153,8 +153,8 @@ class DataVersion(msgspec.Struct, frozen=True):
     """The fingerprints of the sources that are split by their documents."""
     trained_passages: tuple[int, ...] = ()
     """The lowest hashes of the training part's passages. In a ledger's state, of all revisions."""
-    held_out_passages: tuple[int, ...] = ()
-    """The hashes, in the same range, of the passages that only the held-out part has."""
+    held_out_passages: tuple[tuple[int, ...], ...] = ()
+    """By source, the hashes in the same range of the passages that only the held-out part has."""
 
     def remove_passages(self) -> "DataVersion":
         return msgspec.structs.replace(self, trained_passages=(), held_out_passages=())
