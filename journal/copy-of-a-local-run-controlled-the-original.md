@@ -13,7 +13,17 @@ An independent model tester of the tools then showed that a plain copy still wro
 copy's rollback. A launch stores the directory's path, and draws a copy ID if that has changed. The first fix derived the ID from the path, so a run that was
 moved to a deleted copy's path adopted that copy's rollback. A moved run therefore refills etcd under
 new keys, and starts a new run in Weights & Biases. A saved copy that replaced its original adopted etcd's later ledger and deleted its own weights, so the
-launch stores the directory's inode too. A copy with the same path and inode number, or one made before the first launch of 0.5.0, is not recognized.
+launch stores the directory's inode too.
 Deriving every local run's keys from its path was rejected, because the keys are documented.
 
-Test: `test_commands_on_a_copy_of_a_local_run_do_not_reach_the_original`.
+A later model closed two gaps:
+
+| Gap | Fix | Cost |
+|---|---|---|
+| Release 0.4.0 stored no path. With a real etcd, the rollback of a copy without one took the original from 2 steps to 0. | Every existing run without a stored path draws an ID. | An upgraded local run refills etcd under new keys, and starts a new run in Weights & Biases. |
+| After `rm -r run; cp -r saved run`, ext4 gave the copy the same inode number at the first try. | The launch also stores the ctime of an empty file, which no copy can set. | `chmod -R` and `chown -R` count as a move. |
+
+`audit` compared a copy with the original's keys, and `init` let the ID of a former local run change with each move of the operator's directory.
+Both use the stored ID.
+
+Tests: `tests/deployment/test_copied_local_runs.py`, the tests of IDs in `test_outdated_answers.py`, and `test_commands_on_a_copy_of_a_local_run_do_not_reach_the_original`.

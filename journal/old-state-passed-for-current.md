@@ -20,7 +20,7 @@ A sole coordinator was first exempt from that lease. A new tester added a standb
 Copied directories first gave only a warning, and were refused once a command in that directory had seen a later state. But the copies of a run
 that stayed stopped and of one that continued are the same bytes, so only the operator can tell them apart.
 
-If neither a coordinator nor the other verifier answers, a replaced verifier of two still looks like the survivor of a lost machine to an old run file.
+A replaced verifier could still [answer alone](replaced-verifier-answered-alone.md).
 
 ## Cost
 

@@ -8,3 +8,17 @@ Suspected by an independent model tester of the volunteer's client.
 so attackers could use it to [select their stage](rebalancing-gives-attackers-a-quorum.md). The end stage gets another worker, as after any that does not arrive.
 
 **Test.** `test_memory_error_at_an_end_stage_names_a_smaller_stage`.
+
+## Moving it again
+
+A later model tried two rules in the planner, with 4 stages of 30 workers, of which 6 each were hostile. The attackers faked 60 shortages by absence,
+and claimed too little memory for the end stages.
+
+| Rule | Runs of 500 in which attackers exceeded a third of a stage |
+|---|--:|
+| No further move | 59 |
+| Move the worker to a random smaller stage | 114 |
+| Move the worker back | 446 |
+
+Any rule that serves an honest worker's claim serves an attacker's too, and gathers attackers in the smaller stages. That trades one volunteer's
+second invitation for committed corruption, so `test_worker_that_cannot_hold_its_new_stage_is_moved_again` is expected to fail.

@@ -35,8 +35,8 @@ log, and a leader steps down for one that it lacks. A worker can thus stop the r
 
 A second independent model tester found two more gaps. Receipts of *every* other history were ignored, so a disk from before a
 restore took the run from 41 steps to 8, and readmitted an evicted worker. Only earlier histories and trial copies are ignored now.
-Histories are ordered by the clock at the restore, and by the receipts that its election sees. If the clock was behind and a receipt
-arrives later, the restore must be repeated.
+Histories are ordered by the clock at the restore, and by the receipts that its election sees. For a clock that is behind, see
+[the order of restores](restores-were-ordered-by-the-clock.md).
 And `export` trusted a mirror that a leader had once accepted, and compared receipts by epoch. It now looks up their hashes.
 
 Electing a leader and pausing the run was rejected: it would fork the ledger, although the right disk may only be
@@ -55,17 +55,25 @@ A later model confirmed the testers' remaining suspicions:
 
 Ignoring a receipt with a later epoch than the log's own entry was rejected: a [replaced leader](replaced-machine-forked-the-ledger.md) sees the true history in just that way.
 
+## The operator's receipt
+
+A paused or finished run may have no workers, so `export` wrote an old step. The directory of `init` now keeps the last position that a command
+has seen. Commands that read the ledger check it, and `status` presents it to the coordinators, which stop as for a worker's receipt. It is replaced
+only by a position of a ledger that has it. A restored ledger ignores one of another history, or a wrong clock would let the operator block their own restore.
+
 ## What remains
 
-Until a worker with a later receipt connects, the loss is silent: `test_old_and_empty_disk_are_noticed_without_a_worker` is expected
-to fail. The operator's directory could hold a receipt too, as of its last command; that is not built.
+Until a worker or the operator presents a later receipt, the loss is silent: `test_old_and_empty_disk_are_noticed_without_a_worker` is expected
+to fail. By the argument above, passing it means stalling after one power loss and one lost disk, which P2 forbids. Waiting for a worker
+would prove nothing, because a newcomer has no receipt.
 
 If both branches have results, either choice loses reported records, so the run stops until the operator restores one.
 
 ## Cost
 
-The first start of a deployment, and an election with an empty disk after a power loss, take 4 s longer.
+The first start of a deployment, and an election with an empty disk after a power loss, take 4 s longer. `status` writes a small file, and
+`evict`, `revoke`, `configure` and `rollback` make one more request.
 
 ## Tests
 
-`tests/storage/test_lost_records.py`, `tests/verifier/test_receipts.py` and `test_directories_that_were_archived_before_the_start_train_nothing`.
+`tests/storage/test_lost_records.py`, `tests/verifier/test_receipts.py`, `tests/deployment/test_reported_position.py` and `test_directories_that_were_archived_before_the_start_train_nothing`.

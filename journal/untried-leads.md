@@ -24,22 +24,25 @@ None has a reproduction or a test, and a later fix may cover some.
 - A task error more than 10 attempts after a strike ends the tests of admitted work. Nothing limits how many workers await a retest.
 - Subnormal gradients could make honest workers late on some processors.
 - False shortages can use up the budget of moves. Each leader has new budgets. An offline worker's failures do not follow a move.
-- A worker that is moved to a stage too large for its memory is not moved back, because attackers could steer with that.
+- In the planner, a hostile fifth that [faked 60 shortages](stage-too-large-for-a-moved-worker.md) exceeded a third of some stage in 12% of runs.
 - A move just after two newcomers had joined once left an attempt open for 60 s.
 - After a rollback or a lower depth, one step uses a replica that was predicted for the old depth.
 
 ## Ledger, restores and settings
 
 - A replaced verifier that returns beside an old disk is untested with four or more verifiers. Receipts do not cover refusals.
-- With etcd over its quota, candidates raise their promised epochs quickly. A standby's event log can keep a gap while the run is paused.
-- `resume` and `evict` download the leader's state within a fixed 60 s.
-- `configure` between `restore` and `resume` may apply the discarded settings again. So may a repeated `init --set` after an upgrade.
-- `init` on a backup's files accepts a hand edit without a new revision. The coordinator then exits, and names the keys.
+- A standby's event log can keep a gap while the run is paused.
+- A repeated `init --set` after an upgrade may apply settings that a restore has discarded.
+- If the coordinator cannot resolve an etcd member's URL, etcd is never a witness.
+- A verifier that was added after a backup and missed the restore may block the next election without an earlier warning.
 - A run of 0.4.0 has no fingerprint of its checkpoint. A 0.3.0 worker stays pinned under a new invitation.
 
 ## Blobs and failover
 
-- Settings that `init` applies skip the leader's capacity check. Workers that return after a takeover may exceed the substitute's memory.
+- Settings that `init` applies skip the leader's capacity check: 5,000 checkpoints applied on a disk of 200 MB. The recovery was not tested.
+- After a frozen disk, `status` once blamed the workers' link to the verifier.
+- A replaced owner that wakes up may accept hand-offs, so that attempts hang.
+- Workers that return after a takeover may exceed the substitute's memory.
 - The response to a failed link may cut off the only holders of retained steps until its repair.
 - With two spellings of one host, the checks of disk space may count it twice. `init`'s estimate may omit the ledger's write-ahead log.
 - Many addresses together can occupy a node with TLS handshakes.

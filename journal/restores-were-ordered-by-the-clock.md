@@ -1,0 +1,17 @@
+# Only the clock ordered two restores
+
+Known from the design of [receipts](two-lost-disks-went-unnoticed.md).
+
+**Symptom.** If the clock of a second restore was behind that of the first, a late receipt of the first stopped the run.
+
+**Fix.** `restore` reads the highest history ID from its sources of evictions: ledgers, etcd, later backups and the operator's stored position.
+The next epoch exceeds it. The first version put the ID into the `Restore` record, so two verifiers with different sources had conflicting ledgers.
+It is now in a second such record, which comes last.
+
+**What is impossible.** Let restores A and B have clocks 2 and 1, and let no record of the earlier one reach the later. If B came last, A's receipt must be ignored.
+If A came last and B's disks have returned, that receipt is the only proof of lost steps. The disks and the receipt are the same bytes in both cases.
+The age of a receipt would be a worker's own claim. The stall is the safe choice, so `test_late_receipt_does_not_block_a_second_restore_with_an_earlier_clock` is expected to fail.
+
+**Cost.** Such a restore logs two `restore` events.
+
+**Test.** `test_restore_ranks_above_an_earlier_one_whose_clock_was_ahead`, which writes the position instead of changing a clock.
