@@ -109,7 +109,8 @@ class ShareAudit:
         is_repeated = all(map(_is_repeated, self.list_cases()))
         if not (names or is_repeated) and self._relies_on_audits:
             await self._inspect_upload(relies_on_audits=False)
-        if names or self.is_violation:
+        # A violation that no review repeats is its worker's fault, and a redo gives it a failure.
+        if names or (self.is_violation and is_repeated):
             return Verdict.REJECT
         if self._needs_exact_repetition() and not is_repeated:
             return Verdict.REDO_UPLOAD
@@ -119,7 +120,7 @@ class ShareAudit:
     def _needs_exact_repetition(self) -> bool:
         """Reviewers can pass any difference off as rounding, so that excuses no likely forgery."""
         return self._flag is not None and (
-            self._flag.is_significant or self._has_recent_violation()
+            self.is_violation or self._flag.is_significant or self._has_recent_violation()
         )
 
     def _has_recent_violation(self) -> bool:
