@@ -98,10 +98,12 @@ def compute_min_slope_errors(gradient_references: np.ndarray) -> np.ndarray:
     return SINGLE_TOKEN_SLOPE_ERROR * np.vecdot(fractions, fractions) ** 2
 
 
-def is_gain_usual(features: np.ndarray, centers: np.ndarray) -> bool:
-    """Return whether a result's signed gain is within a factor of √2 of the usual one."""
-    log_ratio = features[Feature.GAIN] - centers[Feature.GAIN]
-    return bool(features[Feature.SLOPE] >= 0 and abs(log_ratio) <= math.log(2) / 2)
+def find_rescaling(features: np.ndarray, centers: np.ndarray) -> float | None:
+    """Return a result's signed gain over the usual one, or None if it is within √2 of 1."""
+    log_ratio, slope = features[Feature.GAIN] - centers[Feature.GAIN], features[Feature.SLOPE]
+    if slope >= 0 and abs(log_ratio) <= math.log(2) / 2:
+        return None
+    return math.copysign(math.exp(log_ratio), slope)
 
 
 def compute_widenings(features: np.ndarray, centers: np.ndarray) -> np.ndarray:

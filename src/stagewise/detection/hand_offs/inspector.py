@@ -24,7 +24,7 @@ from stagewise.detection.hand_offs.features import (
     Measurements,
     compute_min_slope_errors,
     compute_widenings,
-    is_gain_usual,
+    find_rescaling,
     measure_hand_offs,
     predict_untrained_centers,
 )
@@ -153,7 +153,7 @@ class Inspector:
         features, worker_ids = _stack_features(measured), [item.worker_id for item in measured]
         thresholds = select_thresholds(self._layout, is_forward)
         row_flags = find_cohort_outliers(features, worker_ids, thresholds)
-        statistics, weight_change = self.select_statistics(measured, is_forward)
+        statistics, weight_change = self._select_statistics(features, worker_ids, is_forward)
         if statistics is not None and weight_change < 1:
             is_loss = self._layout.is_last and is_forward
             compute = compute_loss_widenings if is_loss else compute_widenings
@@ -193,23 +193,27 @@ class Inspector:
     def can_checksum_confirm(self, violations: list[Observation], is_forward: bool) -> bool:
         """Return whether a confirmed upload would show the baseline of `violations` to be wrong.
 
-        The checksum does not involve the losses. See also `may_be_rescaled`.
+        The checksum does not involve the losses. See also `find_rescaling`.
         """
-        if (self._layout.is_last and is_forward) or _select_measured(violations) != violations:
+        statistics = self._baselines[0 if is_forward else 1].statistics
+        if statistics is None or self._is_untrained or (self._layout.is_last and is_forward):
             return False
-        return self.select_statistics(violations, is_forward)[0] is not None
+        return _select_measured(violations) == violations
 
-    def may_be_rescaled(self, result: Observation, is_forward: bool) -> bool:
-        """Return whether `result` may be a usual one times a negative factor, or one beyond √2.
+    def find_rescaling(self, result: Observation, is_forward: bool) -> float | None:
+        """Return the factor by which `result` may be a usual one, or None if it has no large one.
 
         The checksum still holds if all its terms are scaled. An activation that passed rules that
         out for the input gradient of a middle stage.
         """
-        if not (is_forward or self._layout.is_last):
-            return False
-        statistics = self.select_statistics([result], is_forward)[0]
-        assert statistics is not None and result.features is not None
-        return not is_gain_usual(result.features, statistics.centers)
+        statistics = self._baselines[0 if is_forward else 1].statistics
+        if (
+            statistics is None
+            or result.features is None
+            or not (is_forward or self._layout.is_last)
+        ):
+            return None
+        return find_rescaling(result.features, statistics.centers)
 
     def needs_loss_audits(self) -> bool:
         """Return whether the statistics would miss a doubled loss, as with a large vocabulary."""
@@ -220,30 +224,28 @@ class Inspector:
             statistics.centers, statistics.spreads
         )
 
-    def select_statistics(
-        self, cohort: list[Observation], is_forward: bool
+    def _fit_predictor(self, moments: Moments | None, is_forward: bool) -> Predictor:
+        size = min(self._layout.model.hidden_size, WIDTH)
+        token_floor = FORWARD_TOKEN_FLOOR if is_forward else BACKWARD_TOKEN_FLOOR
+        return fit_predictor(moments, size, token_floor, self._rounding_energy)
+
+    def _select_statistics(
+        self, features: np.ndarray, worker_ids: list[int], is_forward: bool
     ) -> tuple[Statistics | None, float]:
-        """Return what is expected of the `cohort`, and the change of the weights since then."""
-        baseline = self._baselines[0 if is_forward else 1]
+        """Return what is expected of the `features`, and the change of the weights since then."""
         if self._is_untrained:
-            worker_ids = [item.worker_id for item in cohort]
-            medians = compute_statistics(_stack_features(cohort), worker_ids).lower_medians
+            medians = compute_statistics(features, worker_ids).lower_medians
             if self._layout.is_last and is_forward:
                 centers = predict_untrained_loss_centers(medians, self._layout.model)
             else:
                 centers = predict_untrained_centers(medians)
-            spreads = baseline.statistics.spreads if baseline.statistics else np.zeros_like(centers)
-            return Statistics(centers, spreads), 0.0
+            return Statistics(centers, np.zeros_like(centers)), 0.0
+        baseline = self._baselines[0 if is_forward else 1]
         if baseline.weight_sample is None:
             return baseline.statistics, 0.0
         return baseline.statistics, compute_weight_change(
             self._weight_sample, baseline.weight_sample, self._layout.model.hidden_size
         )
-
-    def _fit_predictor(self, moments: Moments | None, is_forward: bool) -> Predictor:
-        size = min(self._layout.model.hidden_size, WIDTH)
-        token_floor = FORWARD_TOKEN_FLOOR if is_forward else BACKWARD_TOKEN_FLOOR
-        return fit_predictor(moments, size, token_floor, self._rounding_energy)
 
     def _observe_losses(
         self,
