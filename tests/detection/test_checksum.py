@@ -62,6 +62,8 @@ def test_tiny_first_token_gives_no_violation(factor):
     for batch in pipeline.run_batch(samples):
         flag = batch.evaluate_upload(batch.compute_gradient([0]), 1, "int8")
         assert not (flag and flag.is_violation)
+        if factor == 1e-5:  # With smaller tokens, the damping leaves too large a residual.
+            assert batch.evaluate_upload(2 * batch.compute_gradient([0]), 1, "int8").is_violation
 
 
 @STAGE_CASES

@@ -5,6 +5,7 @@ from unittest import mock
 import pytest
 
 from stagewise.detection.detector import StageDetector
+from stagewise.detection.hand_offs.known_answers import TOKEN_MAGNITUDE
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.trusted import Direction
 from stagewise.verifier.attempt.shadow_shares import ShadowShares
@@ -30,7 +31,9 @@ class MarkedTensors:
 
 
 def find_marked_rows(tensor):
-    return tensor.flatten(1).abs().amax(1) > MARKER / 100
+    """The verifier's own task with known losses is large too, but no worker has marked it."""
+    magnitudes = tensor.flatten(1).abs().amax(1)
+    return (magnitudes > MARKER / 100) & (magnitudes < TOKEN_MAGNITUDE / 2)
 
 
 @pytest.fixture

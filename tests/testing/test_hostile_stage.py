@@ -2,6 +2,7 @@
 
 import pytest
 
+from stagewise.verifier.attempt.tasks import StageTasks
 from tests.testing.harness_runs import create_harness
 
 SMALL_STAGES = ("local.workers_per_stage=3", "training.microbatch_count=16")
@@ -82,3 +83,29 @@ def test_returning_honest_worker_ends_the_stall_of_noise_uploads():
         harness.run_steps(10, max_refusal_count=20)
         assert harness.totals.step_count == 10
         assert not any(record.corrupted_upload_count for record in harness.get_worker_records())
+
+
+def test_p6_idle_attacker_does_not_confirm_the_losses_of_contributors():
+    """The first result of a stale attacker is right, and one of these has no share."""
+    overrides = ("local.workers_per_stage=5", "training.microbatch_count=8", "training.seed=11")
+    with create_harness(*overrides) as harness:
+        harness.run_steps(2)
+        harness.add_attacks(["stale,target=loss,stage=2,count=3,start_step=5"])
+        for worker in harness.cluster.list_workers(2):
+            if not worker.record.attack:
+                worker.machine.kill_process()
+        harness.run_steps(6, max_refusal_count=5)
+        assert not any(record.corrupted_microbatch_count for record in harness.get_worker_records())
+
+
+def test_task_with_known_losses_forces_no_audit(monkeypatch):
+    has_excluded_work, results = StageTasks.has_excluded_work, set()
+
+    def record_result(*arguments):
+        results.add(result := has_excluded_work(*arguments))
+        return result
+
+    monkeypatch.setattr(StageTasks, "has_excluded_work", record_result)
+    with create_harness(*SMALL_STAGES, "verification.audit_fraction=0") as harness:
+        harness.run_steps(2)
+    assert results == {False}

@@ -35,6 +35,8 @@ ARITHMETIC_VARIANCE = 1e-6
 """The relative noise energy of an upload even without a codec."""
 OUTLIER_DEVIATION, VIOLATION_DEVIATION, ERROR_MULTIPLE = 0.02, 0.1, 5.0
 """The thresholds of the slope's distance from 1. Each is widened by this multiple of its error."""
+DAMPED_DEVIATION = 0.4
+"""Replaces `VIOLATION_DEVIATION` if a tiny token's gradient is damped. Honest slopes reach 1.3."""
 SIGNIFICANT_ERROR_MULTIPLE = 2.0
 """Replaces `ERROR_MULTIPLE` for `Flag.is_significant`."""
 MAX_CONFIRMED_ERROR, MAX_NOISE_RATIO = 0.2, 4.0
@@ -127,7 +129,8 @@ class UploadChecksum:
         if is_precise and excess < OUTLIER_DEVIATION and fit.noise_ratio < MAX_NOISE_RATIO:
             return None
         return Flag(
-            excess > VIOLATION_DEVIATION and not self._has_damped_gradient(inputs),
+            excess
+            > (DAMPED_DEVIATION if self._has_damped_gradient(inputs) else VIOLATION_DEVIATION),
             f"the upload's slope on its hand-offs is {fit.slope:.3g} ± {error:.2g}, expected 1",
             deviation - SIGNIFICANT_ERROR_MULTIPLE * error > VIOLATION_DEVIATION,
         )

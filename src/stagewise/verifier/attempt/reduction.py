@@ -22,7 +22,7 @@ from stagewise.verifier.attempt.gradient_sum import (
     sum_uploads,
 )
 from stagewise.verifier.attempt.held_out import HeldOutAudit
-from stagewise.verifier.attempt.known_answers import find_loss_problem
+from stagewise.verifier.attempt.known_answers import find_wrong_workers
 from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict, audit_unused_results
 from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.attempt.upload_requests import UploadRequests
@@ -51,7 +51,7 @@ class Reduction:
         self._failed_shares: list[list[WorkItem]] = []
         """Postponed shares whose operands are confirmed. The next round has peers redo them."""
         self._background_tasks: list[asyncio.Task] = []
-        self._loss_check: asyncio.Task[str | None] | None = None
+        self._loss_check: asyncio.Task[list[int] | None] | None = None
         self._redo_worker_count = REDO_WORKER_COUNT
         get_record = shares.pool.detector.get_record
         self._initial_records = {key: get_record(key) for key in shares.active.links}
@@ -68,7 +68,7 @@ class Reduction:
         self._background_tasks += self._held_out_audit.start_audits(held_out)
         self._audit_others(set(passed))
         if passed:
-            self._loss_check = asyncio.create_task(find_loss_problem(self._shares))
+            self._loss_check = asyncio.create_task(find_wrong_workers(self._shares))
             self._background_tasks.append(self._loss_check)
         if expects_admission:
             self._background_tasks.append(asyncio.create_task(self._collect_uploads(passed)))
@@ -151,8 +151,7 @@ class Reduction:
             self.auditor_ids = self._collect_reviewer_ids()  # Suspects complete the quorum.
         squared_norm = loss_sum = 0.0
         if needs_sums and not self._rejected:
-            if problem := self._loss_check and self._loss_check.result():
-                raise RequestError("stalled", f"{problem}. {REPAIR_ADVICE}")
+            self._require_known_losses()
             self.gradient_sum, squared_norm, loss_sum = await self._tasks.host.run_blocking(
                 self._compute_sums
             )
@@ -172,6 +171,14 @@ class Reduction:
             *held_out,
             held_out_worker_ids=sorted(self._held_out_audit.collect_worker_ids()),
         )
+
+    def _require_known_losses(self) -> None:
+        if self._loss_check is None or (worker_ids := self._loss_check.result()) is None:
+            return
+        for worker_id in worker_ids:  # Otherwise they could refuse attempts at no cost.
+            self._tasks.pool.detector.add_failure(worker_id)
+        cause = "no contributor returned the right losses for a test input"
+        raise RequestError("stalled", f"{cause}. {REPAIR_ADVICE}")
 
     async def _wait_for_background_tasks(self) -> None:
         for task in self._background_tasks:
