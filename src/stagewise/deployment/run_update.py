@@ -210,6 +210,11 @@ def _check_data_change(bundle: RunDirectory, previous: RunConfig, config: RunCon
         with open_ledger(bundle) as ledger:
             if ledger.state.data:
                 return check_data_version(ledger.state.data, Sampler(config).version)
+    if config.data.revision < previous.data.revision:
+        raise DataError(
+            f"data.revision = {config.data.revision}, but the run may have changed to the data of "
+            f"revision {previous.data.revision}. If it has not, start the verifiers and try again."
+        )
     if config.data == previous.data or config.data.revision > previous.data.revision:
         return
     try:
