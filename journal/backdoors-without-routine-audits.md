@@ -18,4 +18,7 @@ At a fraction `f`, a forger therefore commits about `1 / f` claims before its fi
 
 One seed does not show that 0.1 is safe: with one auditor, the worst of three reached 0.198.
 
+Two later checks without a peer do not help. The [checksum's residual](stage-of-only-attackers.md) is unchanged by this forgery, and the test still failed with it.
+The [Jacobian's slope](honest-change-of-gain.md) is one more linear constraint, which a tester's forger solved with a pseudo-inverse.
+
 `test_forgery_in_the_null_space_is_rejected_without_routine_audits` is expected to fail.

@@ -23,18 +23,26 @@ so the probe refuses every gain beyond √2 again.
 attackers sends the same bytes, so no rule can both commit the one and refuse the other. For the losses, a probe could compare their
 differences with the input gradient. It was not built, because it would admit any constant offset.
 
+## A second attempt, also removed
+
+Commit da38389 replaced the limit on the gain by two checks that are not homogeneous in the results. The probe then covered the losses and step 0 too.
+Every honest test case recovered, and `extreme/3246` ran all 140 steps, where it had stalled at step 86. Independent model testers broke both checks on real processes.
+
+| Check | Honest results | Attack by a whole stage |
+|---|---|---|
+| A [known answer](stage-of-only-attackers.md): a middle stage returns an input of size 2⁴⁸ unchanged | Passed | Scale by 2 to 1,000, and clamp to 2⁴⁸. After 2 refusals, every step committed. |
+| At the first stage, the slope of the embedding gradient on a random output gradient, which is the Jacobian's mean diagonal | 0.92 to 1.01 through the spikes of `extreme/3246`, but 0.62 in SmolLM2's middle stages | Scale by 1,000, keep the true embedding gradient, and move the checksum's missing term into `up_proj`. After 1 refusal, every step committed. |
+
+The verifier knows the answer only for degenerate inputs, which a worker recognizes. Every other check without a pass is a set of linear constraints on the
+upload, which has far more values than constraints. So each appeal that ends the honest stall also admits an attack that is refused without it.
+The probe at step 0 was removed for the same reason. The repair remains `stagewise rollback`.
+
 ## Step 1 of a checkpoint
 
 Imported models had step 1 refused at the first stage. The slope is measured after whitening, and the first cohort has no whitener. On
 SmolLM2-135M it was 0.14 without one, and 1.07 with one. The first baseline takes its slope from the same rows, measured again with their own whitener.
 
-## Zero embeddings: not fixed
-
-If a sequence starts with a zero embedding, that token stays zero in every layer, and each norm multiplies its gradient by `1 / sqrt(epsilon)`.
-With random weights it grew about tenfold in each layer, to 2e6 after six. The gate drops gradients above 2²⁴, which protects the earlier stages
-from overflow. A higher limit would buy only a few layers, since the true gradient of a deep model exceeds float32.
-
 ## Tests
 
 `test_stage_cannot_hide_a_scaled_activation_behind_one_changed_token` and `test_first_baseline_of_a_checkpoint_fits_the_next_step`. Expected to fail:
-`test_honest_run_recovers_from_a_change_that_looks_like_an_attack` and `test_deep_model_with_zero_embeddings_trains`.
+`test_honest_run_recovers_from_a_change_that_looks_like_an_attack`.

@@ -7,12 +7,10 @@ None has a reproduction or a test, and a later fix may cover some.
 
 - Deferred strikes are only in memory, so a verifier's fault in their attempt discards them. That attempt commits nothing.
 - An auditor sees the hand-offs, so it can echo them without computing. The bounds on collusion already assume that.
-- Gradients just below 2²⁴ could give an honest quorum violations, after which disputes strike nobody.
 - No case may exist to retest a false reviewer, and wrong reviews of released weights give no strike.
 - After a fault, the quorum's audit of a strike's operands may time out on slow links, which loses the strike.
 - A saturated verifier link gave 3 of 18 honest workers timeouts, in one run without a control.
-- An upload error just above the tolerance could start disputes without a strike. A checksum violation that auditors confirm has no penalty.
-- With 3 attackers of 5, one of ten seeds stayed `diverged` after the honest workers returned.
+- The checksum underestimates its noise for very unequal gains or a massive embedding channel. Such a checkpoint had 3 refusals in 15 steps.
 - An error in one slice of an audit is reported as `unexpected_message`, which hides its cause.
 - Emulated devices charge no time for audits that arrive in parts.
 

@@ -1,0 +1,12 @@
+# Newcomers without the weights prevent strikes (open)
+
+Found by an independent model tester of the verification. With 3 members and 3 newcomers on very slow downlinks, an attacker sent zeros in 199 attempts without a strike. None of them was committed.
+
+**Cause.** A strike needs more than a third of the connected workers, and those without the weights cannot vote.
+
+**Why counting only the voters is no fix.** Take 3 honest members, 4 fast hostile newcomers and 5 slow honest ones. A third of the stage is hostile, but so are 4 of the 7 voters, who
+would evict the honest members. The verifier sees the same in both cases: a majority of the voters that is at most a third of the stage. Evicting honest workers is the greater harm.
+
+**Cost.** The attacker's shares are repeated or dropped until the newcomers have the weights, or leave.
+
+**Test.** `test_p4_attacker_is_evicted_while_newcomers_lack_the_weights` is expected to fail.
