@@ -1,5 +1,7 @@
 """Limits the time for which attempts wait for the retests of workers with a strike."""
 
+from stagewise.coordinator.health import POLL_SECONDS
+
 MAX_WAIT_ATTEMPT_COUNT = 4
 """One wait takes at most this many usual durations of an attempt, plus the task timeout."""
 MAX_FULL_WAIT_COUNT = 4
@@ -31,5 +33,6 @@ class RetestWait:
     def end_wait(self, now: float) -> None:
         """Call it whenever an attempt opens."""
         if self._end_time is not None:
-            self._used_seconds += min(now, self._end_time) - self._update_time
+            # The leader notices the end of a wait only at its next poll.
+            self._used_seconds += min(now, self._end_time + POLL_SECONDS) - self._update_time
             self._end_time = None
