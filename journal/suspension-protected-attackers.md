@@ -92,6 +92,8 @@ computation can decide, and verifiers run none. Evicting either would break P7 i
 
 ## Open
 
+Later fixes address [slow and admitted shares](retests-did-not-fit-the-deadline.md), and [the absent member](one-missing-reviewer-prevented-strikes.md).
+
 A worker that corrupts only its admitted uploads took 23 attempts with 16 stages, and 27 with 8 steps in flight. Such a share can be open for
 7 attempts, and one fault in the device's memory spoils all open shares, so overlapping shares count once. Four strikes would
 be faster, but miss P5 by the calculation above. It is not shown that no other policy meets both.

@@ -245,6 +245,14 @@ def test_p4_attacker_with_one_peer_is_evicted():
     assert_evicted_without_damage(result)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="most of its shadow shares are right")
+def test_p4_attacker_that_alters_few_samples_is_evicted():
+    attack = "token_scale,factor=3,probability=0.1,stage=0,reviewer=honest"
+    assert_evicted_without_damage(
+        run_attacks([attack], *TWO_STAGES, start_step=0, attempt_limit=30)
+    )
+
+
 def test_p4_stale_uploads_evict_an_attacker_with_one_peer():
     overrides = ("local.workers_per_stage=2", "training.microbatch_count=8")
     with create_harness(*overrides) as harness:
