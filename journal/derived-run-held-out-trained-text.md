@@ -14,3 +14,4 @@ Ranges of a fixed length were rejected: they would be too long for small corpora
 **Tests.** `test_run_with_another_sequence_length_holds_out_no_trained_text` and `test_run_from_trained_weights_cannot_hold_out_more`.
 
 **The first fix covered only the first `init`**, as an independent model tester showed. The length is stored even if it is unchanged, and `trained-data.json` keeps the earlier run's data.
+The check also compared passages of different lengths, and had nothing to compare for a run of 0.4.0. It uses the earlier run's length and, if necessary, its files.

@@ -47,7 +47,10 @@ None has a reproduction or a test, and a later fix may cover some.
 
 ## Data
 
-- `validation_fraction` can rise at the first start after an upgrade.
+- `validation_fraction` can rise at the first start after an upgrade. A revision that replaces all sources may change their encoding.
+- After a lower `validation_fraction`, the second split of a large text source may block the leader for seconds.
+- `reader_version = 1` refuses an empty `.gz`, and may read a doubled byte-order mark, or a pattern below `dir[1]/`, otherwise than 0.4.0.
+- A killed `export` or `backup` may leave its staging directory behind.
 
 ## Not covered by those testers
 

@@ -17,6 +17,7 @@ from stagewise.deployment.provisioning import provision_run
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_file import load_config
 from tests.cluster import create_overrides, invoke_command, run_command, start_cluster
+from tests.compatibility.create_run import RELEASES_DIRECTORY
 from tests.data.corpora import write_tokenizer
 
 TEXT = "The first document has two paragraphs. " * 50
@@ -228,3 +229,17 @@ def test_checkpoint_that_is_added_to_a_run_file_lowers_the_default_rate(text_run
         overrides=[f"model.checkpoint={tmp_path / 'model'}"], base=text_run.read_config()
     )
     assert config.optimizer.learning_rate == 2e-4
+
+
+def test_derived_run_with_longer_samples_recognizes_trained_text(text_run, tmp_path):
+    tokens = np.fromfile(text_run.path.with_name("a.txt"), np.uint8)
+    np.save(path := tmp_path / "a.npy", tokens[100:])
+    options = f"--set=data.sources={path}", "--set=model.sequence_length=128"
+    command = "init", tmp_path / "run", "--from-run", text_run.path, *options
+    assert "was training data" in invoke_command(*command, expected_status=1)
+
+
+def test_run_from_a_released_run_cannot_hold_out_more(tmp_path):
+    source = shutil.copytree(RELEASES_DIRECTORY / "0.4.0", tmp_path / "source")
+    command = "init", tmp_path / "run", "--from-run", source, "--set=data.validation_fraction=0.7"
+    assert "cannot rise" in invoke_command(*command, expected_status=1)

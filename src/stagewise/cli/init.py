@@ -25,10 +25,12 @@ from stagewise.deployment.checkpoint_metadata import (
     find_checkpoint_metadata,
     has_started,
     replace_checkpoint,
+    resolve_checkpoint,
     store_checkpoint_metadata,
 )
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import (
+    TrainedData,
     read_trained_data,
     store_expected_data,
     store_trained_data,
@@ -40,6 +42,7 @@ from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirect
 from stagewise.deployment.run_file import list_explicit_keys, load_config
 from stagewise.deployment.run_update import prepare_update, replace_history
 from stagewise.deployment.settings import format_value
+from stagewise.model.errors import CheckpointError
 from stagewise.model.huggingface import check_checkpoint_weights, has_tied_embeddings
 from stagewise.protocol.records import DataVersion
 from stagewise.protocol.settings import flatten_config
@@ -163,15 +166,18 @@ def command(
             added = [*dict.fromkeys((*config.cluster.verifiers, *added[len(given) :]))]
         override = _format_addresses("verifiers", added)
         config = load_config(overrides=[override], base=config, is_started=is_started)
-    if from_run and trained_data and trained_data.text_sources:
-        config = _keep_text_split(trained_data, RunDirectory(from_run).read_config(), config)
+    if from_run and trained_data and trained_data.version.text_sources:
+        config = _keep_text_split(
+            trained_data.version, RunDirectory(from_run).read_config(), config
+        )
     config = prepare_update(run_directory, config)
     metadata_location = find_checkpoint_metadata(run_directory, config)
     if config.model.checkpoint and not is_started:
         check_checkpoint_weights(config.model)
     sampler = check_data(replace_checkpoint(config, metadata_location))
     if trained_data:
-        check_held_out_part(trained_data, sampler.version)
+        version = sampler.compute_version(trained_data.sequence_length)
+        check_held_out_part(trained_data.version, version)
     run_id = provision_bundles(run_directory, config).run_id
     if from_run and trained_data:
         store_trained_data(run_directory, trained_data)
@@ -262,7 +268,7 @@ def _keep_text_split(trained_data: DataVersion, source: RunConfig, config: RunCo
 
 def _export_initial_weights(
     source: RunDirectory, step: int | None, run_directory: RunDirectory, allows_outdated: bool
-) -> tuple[RunConfig, list[str], DataVersion | None]:
+) -> tuple[RunConfig, list[str], TrainedData | None]:
     """Return the settings of `source`, the overrides that outrank a run file, and its data."""
     from stagewise.deployment.committed_model import open_committed_model
 
@@ -282,12 +288,25 @@ def _export_initial_weights(
     state = read_current_state(source, allows_outdated)
     config = state.resolve_config(source.read_config())
     config = replace_history(restore_quorum(source, config), ())
+    trained_data = _describe_trained_data(state.data, resolve_checkpoint(source, config))
     # With the same seed, the new run would repeat the samples of the first steps.
     overrides = [
         f"model.checkpoint={format_value(str(checkpoint))}",
         f"training.seed={config.training.seed + 1}",
     ]
-    return load_config(overrides=overrides, base=config), overrides, state.data
+    return load_config(overrides=overrides, base=config), overrides, trained_data
+
+
+def _describe_trained_data(recorded: DataVersion | None, config: RunConfig) -> TrainedData | None:
+    """The files supply what the ledger of an earlier release lacks."""
+    from stagewise.data.sampler import Sampler
+
+    if recorded is None or not recorded.sources:
+        try:
+            recorded = Sampler(config).version
+        except (CheckpointError, DataError):
+            return None
+    return TrainedData(recorded, config.model.sequence_length)
 
 
 def _print_requirements(config: RunConfig) -> None:

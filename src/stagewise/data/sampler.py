@@ -26,7 +26,7 @@ from stagewise.data.passages import sample_passages
 from stagewise.data.periods import MixtureHistory
 from stagewise.data.permutation import permute_indices
 from stagewise.data.sources import Shard, open_sources
-from stagewise.protocol.records import DataPeriod
+from stagewise.protocol.records import DataPeriod, DataVersion
 
 STARTUP_CHECK_TOKEN_COUNT = 1 << 16
 """Checked in each shard on construction. This detects a wrong tokenizer without a full scan."""
@@ -44,18 +44,21 @@ class Sampler:
         splits = [self._split_source(index, fraction) for index in range(len(self.sources))]
         self._training = [split.training for split in splits]
         self._validation = [split.validation for split in splits]
+        self.version = compute_data_version(config, self.sources)
+        self.version = self.compute_version(config.model.sequence_length)
+        self._history = self._initial_history = MixtureHistory(
+            [DataPeriod(0, self.version.sources, validation_fraction=fraction)]
+        )
+
+    def compute_version(self, sequence_length: int) -> DataVersion:
+        """Returns `version` with passages as long as those of a run with `sequence_length`."""
         trained, held_out = sample_passages(
             (shard for split in self._training for shard in split.shards),
             (split.shards for split in self._validation),
-            config.model.sequence_length,
+            sequence_length,
         )
-        self.version = msgspec.structs.replace(
-            compute_data_version(config, self.sources),
-            trained_passages=trained,
-            held_out_passages=held_out,
-        )
-        self._history = self._initial_history = MixtureHistory(
-            [DataPeriod(0, self.version.sources, validation_fraction=fraction)]
+        return msgspec.structs.replace(
+            self.version, trained_passages=trained, held_out_passages=held_out
         )
 
     def follow_periods(self, periods: list[DataPeriod]) -> None:

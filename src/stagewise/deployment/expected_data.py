@@ -28,6 +28,14 @@ class _ExpectedData(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
+class TrainedData(msgspec.Struct, frozen=True):
+    """The data of the run that gave the initial weights."""
+
+    version: DataVersion
+    sequence_length: int
+    format_version: Literal[1] = 1
+
+
 def store_expected_data(
     run_directory: RunDirectory, config: RunConfig, version: DataVersion
 ) -> None:
@@ -60,14 +68,13 @@ def check_expected_data(
         )
 
 
-def store_trained_data(run_directory: RunDirectory, version: DataVersion) -> None:
-    """Keep the data of the run that gave the initial weights, for each later `init`."""
-    write_json(run_directory.path / TRAINED_DATA_FILE_NAME, version)
+def store_trained_data(run_directory: RunDirectory, data: TrainedData) -> None:
+    write_json(run_directory.path / TRAINED_DATA_FILE_NAME, data)
 
 
-def read_trained_data(run_directory: RunDirectory) -> DataVersion | None:
+def read_trained_data(run_directory: RunDirectory) -> TrainedData | None:
     path = run_directory.path / TRAINED_DATA_FILE_NAME
-    return msgspec.json.decode(path.read_bytes(), type=DataVersion) if path.exists() else None
+    return msgspec.json.decode(path.read_bytes(), type=TrainedData) if path.exists() else None
 
 
 def _describe_data(config: RunConfig, version: DataVersion) -> _ExpectedData:
