@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
+from stagewise.detection.hand_offs import inspector as inspector_module
 from stagewise.detection.hand_offs.baseline import Statistics, widen_spreads
 from stagewise.detection.hand_offs.features import Feature
 from stagewise.detection.hand_offs.inspector import Inspector
@@ -148,3 +149,21 @@ def test_honest_run_recovers_from_a_change_that_looks_like_an_attack(
         run_until_baseline_is_outdated(harness, monkeypatch, stage_index, True, lowered)
         harness.run_steps(8, max_refusal_count=3)
         assert harness.totals.attempt_count > harness.totals.step_count == 8
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A stage of attackers sends the same results."
+)
+@pytest.mark.parametrize("name", ["predict_untrained_centers", "predict_untrained_loss_centers"])
+def test_honest_run_recovers_from_a_step_0_that_looks_like_an_attack(monkeypatch, name):
+    predict_centers = getattr(inspector_module, name)
+
+    def shift_first_center(*arguments):
+        centers = predict_centers(*arguments)
+        centers[0] += 3
+        return centers
+
+    monkeypatch.setattr(inspector_module, name, shift_first_center)
+    with create_harness(*SMALL_STAGES) as harness:
+        harness.run_steps(3, max_refusal_count=5)
+        assert harness.totals.attempt_count > harness.totals.step_count == 3

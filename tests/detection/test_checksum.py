@@ -55,8 +55,9 @@ def test_gradient_of_other_samples_is_flagged(stage_index):
 
 
 @pytest.mark.parametrize("factor", [0, 1e-20, 1e-9, 1e-5])
-def test_tiny_first_token_gives_no_violation(factor):
-    model = msgspec.structs.replace(MODEL, hidden_size=64, layer_count=30, sequence_length=4)
+@pytest.mark.parametrize("size", [32, 64])
+def test_tiny_first_token_gives_no_violation(factor, size):
+    model = msgspec.structs.replace(MODEL, hidden_size=size, layer_count=30, sequence_length=4)
     pipeline, samples = Pipeline(RunConfig(model=model)), np.array([[0, 1, 2, 3, 4]])
     pipeline.layouts[0].split_fused(pipeline._states[0].replica).embedding[0] *= factor
     for batch in pipeline.run_batch(samples):
