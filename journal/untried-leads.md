@@ -17,7 +17,6 @@ None has a reproduction or a test, and a later fix may cover some.
 ## Eviction and scheduling
 
 - A worker does not release archived weights when its memory shrinks. A reconnection loses them, so a late share may get no verdict.
-- A device fault of five steps may cause a backoff of about 1,536 attempts.
 - The verifier's memory estimate omits the attempt that each suspect's shadow share keeps.
 - A task error more than 10 attempts after a strike ends the tests of admitted work. Nothing limits how many workers await a retest.
 - Subnormal gradients could make honest workers late on some processors.

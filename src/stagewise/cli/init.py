@@ -166,6 +166,7 @@ def command(
             added = [*dict.fromkeys((*config.cluster.verifiers, *added[len(given) :]))]
         override = _format_addresses("verifiers", added)
         config = load_config(overrides=[override], base=config, is_started=is_started)
+        resolved.record_change(config, "cluster.verifiers")
     if from_run and trained_data and trained_data.version.text_sources:
         config = _keep_text_split(
             trained_data.version, RunDirectory(from_run).read_config(), config

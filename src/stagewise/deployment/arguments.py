@@ -50,6 +50,11 @@ class ResolvedArguments(NamedTuple):
     messages: list[str]
     history: ArgumentHistory | None
 
+    def record_change(self, config: RunConfig, key: str) -> None:
+        """Take the value of `key` in `config` as an argument's, unless the key is configured."""
+        if self.history and self.history.values[key] == _get_values(self.config)[key]:
+            self.history.values[key] = _get_values(config)[key]
+
     def store_history(self, run_directory: RunDirectory) -> None:
         if self.history is not None:
             write_json(run_directory.path / FILE_NAME, self.history)
