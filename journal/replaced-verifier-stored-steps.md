@@ -10,7 +10,8 @@ Commits named a backup that lacked them, and the loss of the owner's disk left t
 **Fix.** Every replacement starts an epoch, which the replaced process never receives. A backup stores blobs only once it has the sender's epoch, and
 refuses probes until then. The leader sees a failed link, and selects another backup or relays the link.
 Comparing process IDs was rejected, because each restart of a backup would refuse further attempts.
+The first fix waited for the sender's number of records. An independent model tester showed that a machine from before a restore has more.
 
 **Cost.** After an election, a backup that lags behind delays its first blob until it has the `Epoch` record.
 
-**Test.** `tests/deployment/test_replaced_verifier.py`.
+**Tests.** `tests/verifier/test_replaced_backup.py` and `tests/deployment/test_replaced_verifier.py`.

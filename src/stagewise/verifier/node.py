@@ -188,7 +188,8 @@ class Verifier:
         raise RequestError("unexpected_message", f"a verifier does not accept {type(message)}")
 
     async def _store_after_ledger(self, request: StoreBlobs) -> Message:
-        await self._wait_for_ledger(request.ledger_length)
+        while self._mirror.state.epoch < request.epoch:  # A lost history can have more records.
+            await self._wait_for_ledger(self._mirror.state.length + 1)
         return await self._blobs.handle_request(request)
 
     def _follow_ledger(self) -> None:
