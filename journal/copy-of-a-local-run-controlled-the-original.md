@@ -21,7 +21,7 @@ A later model closed two gaps:
 | Gap | Fix | Cost |
 |---|---|---|
 | Release 0.4.0 stored no path. With a real etcd, the rollback of a copy without one took the original from 2 steps to 0. | Every existing run without a stored path draws an ID. | An upgraded local run refills etcd under new keys, and starts a new run in Weights & Biases. |
-| After `rm -r run; cp -r saved run`, ext4 gave the copy the same inode number at the first try. | The launch also stores the ctime of an empty file, which no copy can set. | `chmod -R` and `chown -R` count as a move. |
+| After `rm -r run; cp -r saved run`, ext4 gave the copy the same inode number at the first try. | The launch also stores the ctime of a symbolic link, which no copy can set. With a regular file, a new tester's `chmod -R` detached the run from etcd. | `chown -R` and a copy by hard links count as a move. |
 
 `audit` compared a copy with the original's keys, and `init` let the ID of a former local run change with each move of the operator's directory.
 Both use the stored ID.

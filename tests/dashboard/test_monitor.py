@@ -228,8 +228,10 @@ def test_outputs_keep_no_event_of_a_discarded_ledger(tmp_path, step_count):
     assert len(read_events(path)) == 6
 
 
-def test_stall_of_a_standby_ends_when_another_coordinator_leads(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_elected", [False, True])
+def test_stall_of_a_standby_ends_when_another_coordinator_leads(tmp_path, monkeypatch, is_elected):
     monkeypatch.setattr("stagewise.dashboard.monitor.STALL_POLL_SECONDS", 0)
+    publish_records(tmp_path, [Epoch(1, "coordinator-0")], start=2)
     statuses = [None, create_status(stalls=(Stall(None, "waiting for ledger mirrors"),))]
 
     def get_status():
@@ -237,10 +239,18 @@ def test_stall_of_a_standby_ends_when_another_coordinator_leads(tmp_path, monkey
 
     async def run_session():
         config = MonitoringConfig(dashboard=False)
-        async with run_monitor(config, "run-id", "coordinator-1", tmp_path, tmp_path, get_status):
+        async with run_monitor(
+            config, "run-id", "coordinator-1", tmp_path, tmp_path, get_status
+        ) as monitor:
             while statuses:
                 await asyncio.sleep(0)
+            if is_elected:
+                monitor.publish_record(1, Epoch(1, "coordinator-0"))
+            await asyncio.sleep(0.01)
 
     asyncio.run(run_session())
     events = read_events(tmp_path / "events.jsonl")
-    assert [event["event"] for event in events] == ["stall", "stall_end"]
+    assert [event["event"] for event in events] == [
+        "stall",
+        *["genesis", "epoch", "stall_end"] * is_elected,
+    ]

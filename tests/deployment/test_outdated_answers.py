@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import json
 import shutil
+import subprocess
 import time
 from types import SimpleNamespace
 
@@ -178,12 +179,15 @@ def test_saved_copy_that_replaces_its_original_has_another_id(tmp_path):
     assert original.read_copy_id()
 
 
-def test_saved_copy_with_the_inode_number_of_its_original_has_another_id(tmp_path):
+@pytest.mark.parametrize("keeps_links", [False, True])
+def test_saved_copy_with_the_inode_number_of_its_original_has_another_id(tmp_path, keeps_links):
     original = RunDirectory(tmp_path / "run")
     original.store_launch_path()
-    shutil.copytree(original.path, tmp_path / "saved")
+    shutil.copytree(original.path, tmp_path / "saved", keeps_links)
+    for path in original.path.iterdir():
+        path.unlink()
     time.sleep(0.05)  # Exceeds the resolution of file timestamps.
-    shutil.copytree(tmp_path / "saved", original.path, dirs_exist_ok=True)
+    shutil.copytree(tmp_path / "saved", original.path, keeps_links, dirs_exist_ok=True)
     assert original.read_copy_id()
 
 
@@ -224,3 +228,10 @@ def test_read_continues_if_the_verifier_with_the_longest_ledger_fails(tmp_path, 
         monkeypatch.setattr(quorum_read, "request_leader_status", kill_first_verifier)
         with open_ledger(archive) as ledger:
             assert len(ledger.running_names) == 1 and ledger.state.settings
+
+
+def test_local_run_keeps_its_id_after_a_change_of_permissions(tmp_path):
+    RunDirectory(tmp_path).store_launch_path()
+    time.sleep(0.05)  # Exceeds the resolution of file timestamps.
+    subprocess.run(["chmod", "-R", "go-rwx", tmp_path], check=True)
+    assert not RunDirectory(tmp_path).read_copy_id()

@@ -55,3 +55,16 @@ def test_restore_ranks_above_an_earlier_one_whose_clock_was_ahead(machines):
     position = msgspec.structs.replace(position, history_id=epoch, epoch=epoch)
     store_reported_position(operator, position)
     assert restore_backup(machines)["epoch"] > epoch
+
+
+def test_restore_that_was_never_resumed_does_not_stop_the_original(machines):
+    machines.kill_nodes()
+    for name in machines.names:
+        shutil.copytree(machines.root / name, machines.root / "original" / name)
+    restore_backup(machines)
+    machines.kill_nodes()
+    for name in machines.names:
+        machines.replace_disk(name, machines.root / "original" / name)
+    machines.start_nodes()
+    status = machines.wait_for_status(lambda s: s["ledger_position"] or "has proof" in str(s))
+    assert status["is_current"]

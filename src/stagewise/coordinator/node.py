@@ -47,7 +47,7 @@ from stagewise.storage.errors import LeadershipLostError, RecordError, StorageEr
 from stagewise.storage.ledger import Ledger
 from stagewise.storage.log import LocalLog, Log
 from stagewise.storage.machines import Locator
-from stagewise.storage.receipts import get_position
+from stagewise.storage.receipts import get_operator_position
 from stagewise.storage.settings import is_change_ignored, select_latest_config
 from stagewise.transport.connection import Connection
 from stagewise.transport.host import Host
@@ -230,7 +230,7 @@ class Coordinator:
         if (status := self.get_status()) is None:
             raise RequestError("not_leader", f"{self._name} does not lead the run")
         if is_complete and status.is_current:
-            return replace(status, ledger_position=get_position(self._ledger.state))
+            return replace(status, ledger_position=get_operator_position(self._ledger.state))
         return replace(status, is_current=False) if is_complete is False else status
 
     async def _start_run(self, run_id: str) -> Done:

@@ -57,6 +57,7 @@ class Monitor:
         self.history = LossHistory(directory / LOSS_CURVE_FILE_NAME, ledger_directory)
         self._name = name
         self._is_leader = False
+        self._has_new_record = False
         sinks: dict[str, OpenSink] = {
             "event_log": functools.partial(
                 open_event_log,
@@ -78,6 +79,7 @@ class Monitor:
 
     def publish_record(self, record_index: int, record: Record) -> None:
         """Queues a confirmed ledger record for every output. Does no I/O and never blocks."""
+        self._has_new_record = True
         if isinstance(record, Epoch):
             self._is_leader = record.coordinator == self._name
         for event in describe_record(record_index, record, time.time()):
@@ -91,9 +93,10 @@ class Monitor:
         previous_causes: list[tuple[int | None, str]] = []
         step = 0
         while True:
-            status = get_status()  # None once another coordinator leads.
+            status = get_status()  # Without one, only a record shows that another node leads.
+            is_known, self._has_new_record = status is not None or self._has_new_record, False
             step, stalls = (status.committed_step_count, status.stalls) if status else (step, ())
-            if (causes := _list_causes(stalls)) != previous_causes:
+            if is_known and (causes := _list_causes(stalls)) != previous_causes:
                 previous_causes = causes
                 name, items = "stall" if stalls else "stall_end", msgspec.to_builtins(stalls)
                 self._publish_event(create_event(name, time.time(), step=step, stalls=items))

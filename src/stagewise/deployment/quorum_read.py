@@ -29,7 +29,7 @@ from stagewise.protocol.storage import CoordinatorStatus, LedgerPosition
 from stagewise.storage.entry import Entry, parse_entries
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.quorum import Quorum, has_moved
-from stagewise.storage.receipts import get_position, is_other_restore, is_position_required
+from stagewise.storage.receipts import get_operator_position, is_other_restore, is_position_required
 from stagewise.transport.peers import Peers, get_coordinator_addresses, select_members
 from stagewise.transport.system import create_host
 
@@ -329,7 +329,7 @@ def open_ledger(run_directory: RunDirectory, accepts_backup: bool = False) -> It
                     break
                 runner.run(asyncio.sleep(RETRY_SECONDS))
             if not ledger.state.needs_unused_epoch and ledger.describe_uncertainty() is None:
-                store_reported_position(run_directory, get_position(ledger.state))
+                store_reported_position(run_directory, get_operator_position(ledger.state))
             yield ledger
         finally:
             runner.run(close_peers())

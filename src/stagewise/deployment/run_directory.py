@@ -10,7 +10,7 @@
     ledger-position.json  `init` only: the last position of the ledger that a command has seen
     copy-id             present if `restore` created the directory, or `local` found it moved
     launch-path         `local` only: the directory's path at its last launch
-    launch-marker       `local` only: an empty file, whose ctime no copy can preserve
+    launch-marker       `local` only: a symbolic link, whose ctime only the original has
     logs/NAME/          a coordinator's event log and other monitoring output
     logs/NAME.log       `local` only, as are `nodes.json`, `summary.json` and `launcher/`
 
@@ -27,7 +27,7 @@ from blake3 import blake3
 from stagewise.config import RunConfig
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.run_file import read_stored_config
-from stagewise.files import replace_file, sync_directory
+from stagewise.files import create_directory, replace_file, sync_directory
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME
 from stagewise.transport.identity import Credentials, CredentialsError
 
@@ -151,14 +151,16 @@ class RunDirectory:
         is_unknown = self.list_credential_names() and not self._launch_path_file.exists()
         if is_unknown or self._is_copied():
             replace_file(self.copy_id_file, secrets.token_hex(8).encode())
-        if not self._launch_marker_file.exists():
-            replace_file(self._launch_marker_file, b"")
+        create_directory(self.path)
+        self._launch_marker_file.unlink(missing_ok=True)
+        self._launch_marker_file.symlink_to("launch-path")  # `chmod -R` skips symbolic links.
         replace_file(self._launch_path_file, self._identify_directory())
 
     def remove_launch_path(self) -> None:
         """Keep the ID from now on. Every copy of an operator's directory is of the same run."""
         if self._launch_path_file.exists():
             self.store_launch_path()
+            self._launch_marker_file.unlink()
             self._launch_path_file.unlink()
 
     def _is_copied(self) -> bool:
@@ -168,7 +170,7 @@ class RunDirectory:
     def _identify_directory(self) -> bytes:
         """A copy that replaces its original has the same path, and often the same inode number."""
         marker = self._launch_marker_file
-        change_time = marker.stat().st_ctime_ns if marker.exists() else 0
+        change_time = marker.lstat().st_ctime_ns if marker.is_symlink() else 0
         return b"%d %d %b" % (
             self.path.stat().st_ino,
             change_time,

@@ -7,7 +7,12 @@ from msgspec.structs import replace
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
 from stagewise.data.version import check_data_version
-from stagewise.deployment.checkpoint_metadata import has_started, resolve_checkpoint
+from stagewise.deployment.checkpoint_metadata import (
+    find_checkpoint_metadata,
+    has_started,
+    replace_checkpoint,
+    resolve_checkpoint,
+)
 from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import (
     PENDING_START,
@@ -85,9 +90,8 @@ def _read_unedited_config(run_directory: RunDirectory, requested: RunConfig) -> 
     with open_ledger(run_directory, accepts_backup=True) as ledger:
         state = ledger.state
     if state.data is not None:
-        check_data_version(
-            state.data, Sampler(resolve_checkpoint(run_directory, requested)).version
-        )
+        location = find_checkpoint_metadata(run_directory, requested)
+        check_data_version(state.data, Sampler(replace_checkpoint(requested, location)).version)
     revision, history = config.training.settings_revision, config.training.settings_history
     identifier = identify_settings(get_shared_settings(config))
     if history[-1:] == (identifier,):

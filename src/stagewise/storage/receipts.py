@@ -25,6 +25,13 @@ def get_position(state: LedgerState) -> LedgerPosition:
     )
 
 
+def get_operator_position(state: LedgerState) -> LedgerPosition:
+    """Name only the history of a restore that has not trained, which the operator may abandon."""
+    if state.is_restored and state.is_paused and state.committed_step_count == state.resumed_step:
+        return LedgerPosition(state.history_id, state.history_id, 0, 0, "", state.copy_id)
+    return get_position(state)
+
+
 def create_receipt(run_secret: bytes, state: LedgerState) -> bytes:
     content = msgspec.msgpack.encode(get_position(state))
     return _compute_tag(run_secret, content) + content
