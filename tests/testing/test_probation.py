@@ -310,3 +310,18 @@ def test_p4_attacker_is_evicted_while_one_of_its_two_peers_is_absent(reviewer):
         harness.cluster.list_workers(0)[0].machine.kill_process()
         result = run_case(harness, Case("", (attack,), 22))
     assert_evicted_without_damage(result)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each crash loses the open verdicts")
+def test_p4_attacker_is_evicted_although_crashes_refuse_most_attempts():
+    with create_harness(*TWO_STAGES, "local.workers_per_stage=4") as harness:
+        harness.run_steps(2)
+        worker, verifier = find_fastest_worker(harness), harness.cluster.verifiers[0]
+        worker.start_attack(parse_attack_spec("zeros,target=activation,reviewer=honest"), {})
+        harness.run_until(lambda: worker.record.first_attack_attempt)
+        while (number := max(worker._logs)) < worker.record.first_attack_attempt + 14:
+            verifier.kill_process()
+            verifier.schedule_start(0.1)
+            harness.run_until(lambda: max(worker._logs) > number)
+        result = run_case(harness, Case("", (), 20))
+    assert_evicted_without_damage(result)
