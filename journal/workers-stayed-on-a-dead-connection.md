@@ -1,6 +1,6 @@
 # Idle workers noticed their verifier's reboot only after 10 s
 
-**Found by** seeds 1317, 1693 and 1927 of the simulator. After a quick reboot of a verifier, an attacker or its peer was missing for
+**Found by** seeds 1317, 1693, 1927, 2222 and 3057 of the simulator. After a quick reboot of a verifier, an attacker or its peer was missing for
 8 s, so the attacker lasted up to 32 attempts.
 
 **Cause.** After 2 s of silence, a worker asked who owned its stage. The owner was the same, so it kept the dead connection until its periodic keepalive.
