@@ -31,7 +31,6 @@ None has a reproduction or a test, and a later fix may cover some.
 - A standby's event log can keep a gap while the run is paused.
 - A repeated `init --set` after an upgrade may apply settings that a restore has discarded.
 - If the coordinator cannot resolve an etcd member's URL, etcd is never a witness.
-- A verifier that was added after a backup and missed the restore may block the next election without an earlier warning.
 - A run of 0.4.0 has no fingerprint of its checkpoint. A 0.3.0 worker stays pinned under a new invitation.
 
 ## Blobs and failover

@@ -1,7 +1,11 @@
 """A standby verifier joins a running run, through the real commands."""
 
 import shutil
+import signal
 
+from click.testing import CliRunner
+
+from stagewise.cli.main import main
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.resources import reserve_addresses
@@ -142,3 +146,30 @@ def test_backup_is_restored_into_a_verifier_that_only_its_own_run_file_names(tmp
         invoke_command("restore", tmp_path / "backup", tmp_path / "verifier-1")
         machines.start_nodes(*machines.names, "verifier-1")
         machines.wait_for_status(lambda status: "verifier-1" in str(status["stages"]))
+
+
+def test_later_verifier_that_missed_a_restore_blocks_no_election(tmp_path):
+    with Machines(tmp_path, 1) as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["settings"])
+        invoke_command("backup", machines.operator, "-o", tmp_path / "backup")
+        (address,) = reserve_addresses([], 1, machines)
+        later = shutil.copytree(machines.operator, tmp_path / "later")
+        invoke_command("init", later, "--add-verifier", address)
+        machines.replace_disk("verifier-1", later / "bundles/verifier-1")
+        machines.start_nodes("verifier-1")
+        wait_until(lambda: CliRunner().invoke(main, ["configure", str(later)]).exit_code == 0)
+        machines.kill_nodes()
+        for name in machines.names:
+            shutil.rmtree(tmp_path / name / "nodes")
+        invoke_command("restore", tmp_path / "backup", tmp_path / "verifier-0")
+        machines.processes["verifier-1"].send_signal(signal.SIGSTOP)
+        machines.start_nodes()
+        machines.wait_for_status(lambda status: status["state"] == "paused")
+        machines.kill_nodes()
+        machines.processes["verifier-1"].send_signal(signal.SIGCONT)
+        machines.start_nodes()
+        status = machines.wait_for_status(
+            lambda status: status["leader_unix_time"] or "differ" in str(status["stalls"])
+        )
+        assert status["state"] == "paused"

@@ -418,7 +418,8 @@ class Election:
                 status = await request_mirror_status(self._peers, name)
             except (OSError, RequestError):
                 continue
-            await self._copy_best_mirror({name: status})
+            if status.last_epoch >= self._chain.state.history_id:  # No restore has discarded it.
+                await self._copy_best_mirror({name: status})
 
     async def _read_mirror(self, name: str, start: int) -> Sequence[bytes]:
         try:
