@@ -11,6 +11,7 @@ Commits named a backup that lacked them, and the loss of the owner's disk left t
 refuses probes until then. The leader sees a failed link, and selects another backup or relays the link.
 Comparing process IDs was rejected, because each restart of a backup would refuse further attempts.
 The first fix waited for the sender's number of records. An independent model tester showed that a machine from before a restore has more.
+It also closed all connections after one refused probe, which any election can cause. Only a lasting refusal does.
 
 **Cost.** After an election, a backup that lags behind delays its first blob until it has the `Epoch` record.
 

@@ -2,9 +2,12 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest import mock
+
+import pytest
 
 from stagewise.config import ClusterConfig
-from stagewise.protocol.base import Done
+from stagewise.protocol.base import Done, RequestError
 from stagewise.protocol.records import Placement
 from stagewise.verifier.reachability import LinkProber, find_linked_verifiers
 from tests.storage.test_replication import use_virtual_time
@@ -52,4 +55,19 @@ async def test_failed_link_is_probed_until_its_recovery_is_reported_once():
     link.is_silent = False
     await asyncio.sleep(10)
     assert (prober.get_silent_seconds(), recovered_names) == ({}, ["verifier-1"])
+    probing.cancel()
+
+
+@pytest.mark.parametrize(("seconds", "expected"), [(0.6, []), (10, [NAMES[1]])])
+@use_virtual_time
+async def test_only_a_lasting_refusal_of_probes_closes_the_other_connections(seconds, expected):
+    link, recovered_names = FakeLink(), []
+    cluster = ClusterConfig(verifiers=tuple(f"{name}:1" for name in NAMES))
+    prober = LinkProber(SimpleNamespace(network=link), cluster, NAMES[0], recovered_names.append)
+    prober.set_placements(PLACEMENTS[:1])
+    probing = asyncio.create_task(prober.run())
+    with mock.patch.object(link, "call", side_effect=RequestError("stalled", "lacks epoch 2")):
+        await asyncio.sleep(seconds)
+    await asyncio.sleep(2)
+    assert (prober.get_silent_seconds(), recovered_names) == ({}, expected)
     probing.cancel()

@@ -86,9 +86,11 @@ class LinkProber:
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_FACTOR * self._failover_seconds):
                 await self._peers.call(name, Probe(PROBE_PADDING, self.epoch), Done)
-        except (TimeoutError, RequestError):  # The name may resolve to a successor by now.
-            self._timed_out_names.add(name)
-            self._peers.disconnect(name)
+        except (TimeoutError, RequestError):
+            # A peer refuses briefly after an election. If that lasts, it may have a successor.
+            if self.get_silent_seconds()[name] > self._failover_seconds:
+                self._timed_out_names.add(name)
+                self._peers.disconnect(name)
         except ConnectionError:
             pass
         else:
