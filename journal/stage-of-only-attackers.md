@@ -41,6 +41,7 @@ to the contributor with the smallest share, and after a wrong answer to the next
 | Send it as a training microbatch | Its worker's upload was then always audited. An independent model tester of the detector noticed that. |
 
 On real processes, three of three workers that multiply their losses by 0.9 committed 8 of 8 steps before, and commit none now.
+In `small_stages.py`, 11 of 80 runs committed corruption just before the change, 6 of them wrong losses. Now 6 do, all with earlier weight gradients.
 
 **Cost.** One hand-off and one forward pass in each attempt. A last stage whose update exceeds about 10¹¹ cannot answer, and stalls.
 An attacker that recognizes the input is not stopped.
