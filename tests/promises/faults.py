@@ -100,15 +100,20 @@ def _run_phases(
 ) -> dict[str, tuple[float, float]]:
     attackers = sorted(read_attack_plan(cluster.run_directory).attacks)
     honest_workers = [name for name in cluster.list_nodes("worker") if name not in attackers]
+    absences = {name: contextlib.ExitStack() for name in attackers}
     with cluster.hold_in_phase("verifier-0", "flow"):
         for name in attackers:
             cluster.stop_node(name)
+    for name in attackers:
+        absences[name].enter_context(cluster.record_outage(name))
     cluster.wait_for_steps(3)
     intervals = {}
     for index, phase in enumerate(scenario.phases):
         leader = _wait_for_full_strength(cluster, honest_workers)
         victim = _choose_victim(cluster, scenario.role, leader, honest_workers, index)
         new_attackers = attackers[index :: len(scenario.phases)]
+        for name in new_attackers:
+            absences[name].close()
         _start_attackers(cluster, new_attackers)
         sees_phase = scenario.role in ("verifier", "worker")
         with contextlib.ExitStack() as outage:

@@ -39,13 +39,14 @@ def test_inflated_scales_do_not_widen_the_tolerance():
 
 
 @functools.cache
-def run_inflated_row_attack(suspends):
+def run_inflated_row_attack(suspends, seed=0):
     result = run_attacks(
         [f"inflated_head_row,count=2,suspends={suspends}"],
         *TWO_STAGES,
         "compression.weight_gradient=int0.5",
         *("local.workers_per_stage=5", "training.microbatch_count=12"),
         "optimizer.learning_rate=0.03",
+        f"training.seed={seed}",
         start_step=30,
         attempt_limit=30,
     )
@@ -63,9 +64,11 @@ def test_one_inflated_row_does_not_widen_its_tolerance(suspends):
 INTERMITTENT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="other shares pass")
 
 
-@pytest.mark.parametrize("suspends", [False, pytest.param(True, marks=INTERMITTENT)])
-def test_forger_of_one_inflated_row_is_evicted(suspends):
-    forger, _ = run_inflated_row_attack(suspends)
+@pytest.mark.parametrize(
+    ("suspends", "seed"), [(False, 0), (True, 0), pytest.param(True, 3, marks=INTERMITTENT)]
+)
+def test_forger_of_one_inflated_row_is_evicted(suspends, seed):
+    forger, _ = run_inflated_row_attack(suspends, seed)
     assert forger.evidence and "far larger than its declared values" in forger.evidence.detail
 
 
