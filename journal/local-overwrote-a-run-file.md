@@ -12,3 +12,4 @@ Found by an independent model tester of the operator's tools.
 
 **The first fix was incomplete.** An independent model tester interrupted the first launch, after which the directory had credentials. And a checkpoint
 that `--set` added did not get its lower default learning rate, which only `init` applied. `load_config` applies it.
+That also lowered the rate of `init --from-run`, as the next tester showed, which therefore names its rate.

@@ -16,3 +16,4 @@ It also undid edits of `[data]` and `[cluster]` without a message, so revision 1
 **Two faults of the fix**, found by an independent model tester: the default addresses counted as edits, and `--add-verifier` extended the command's
 addresses instead of the kept ones.
 A run of 0.4.0 has no history, so a bundle's file supplies the earlier values of these keys.
+The fix also kept `--verifier` from withdrawing an addition. Counting `--add-verifier` as an argument cured that, but let the first run file undo it. An explicit, shorter `--verifier` applies.

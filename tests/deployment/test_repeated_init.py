@@ -53,3 +53,11 @@ def test_edit_survives_the_first_command_after_an_upgrade(tmp_path):
     directory.run_file.write_text(directory.run_file.read_text().replace('.1:1"', '.2:1"'))
     invoke_command(*command)
     assert directory.read_config().cluster.coordinators == ("127.0.0.2:1",)
+
+
+def test_added_verifier_survives_the_first_run_file(tmp_path):
+    (path := tmp_path / "own.toml").write_text('cluster.verifiers = ["a:1", "b:1"]')
+    invoke_command(*(command := ("init", tmp_path / "run", "--run-file", path)))
+    invoke_command("init", tmp_path / "run", "--add-verifier=c:1")
+    invoke_command(*command)
+    assert RunDirectory(tmp_path / "run").read_config().cluster.verifiers == ("a:1", "b:1", "c:1")

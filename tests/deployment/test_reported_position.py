@@ -7,8 +7,11 @@ import pytest
 
 from stagewise.deployment.reported_position import read_reported_position, store_reported_position
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.protocol.records import Epoch, Pause, Restore, Rollback
+from stagewise.storage.receipts import get_operator_position
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines
+from tests.storage.records import create_commit, create_first_records, create_state
 
 
 @pytest.fixture
@@ -68,3 +71,14 @@ def test_restore_that_was_never_resumed_does_not_stop_the_original(machines):
     machines.start_nodes()
     status = machines.wait_for_status(lambda s: s["ledger_position"] or "has proof" in str(s))
     assert status["is_current"]
+
+
+def test_rollback_of_a_restored_run_that_has_trained_has_a_position():
+    state = create_state(create_first_records(checkpoint_interval_steps=1, checkpoint_count=9))
+    state.apply(Restore(0.0))
+    state.apply(Epoch(1000, "coordinator-0"))
+    for _ in range(2):
+        state.apply(create_commit(state))
+    state.apply(Pause(True))
+    state.apply(Rollback(1, 0.0))
+    assert get_operator_position(state).length == state.length

@@ -243,3 +243,8 @@ def test_run_from_a_released_run_cannot_hold_out_more(tmp_path):
     source = shutil.copytree(RELEASES_DIRECTORY / "0.4.0", tmp_path / "source")
     command = "init", tmp_path / "run", "--from-run", source, "--set=data.validation_fraction=0.7"
     assert "cannot rise" in invoke_command(*command, expected_status=1)
+
+
+def test_derived_run_keeps_the_default_learning_rate(text_run, tmp_path):
+    invoke_command("init", tmp_path, "--from-run", text_run.path)
+    assert RunDirectory(tmp_path).read_config().optimizer == text_run.read_config().optimizer

@@ -143,8 +143,13 @@ def command(
     if empty_keys := [key for key in hosts if not getattr(config.cluster, key)]:
         defaults = [_format_addresses(key, LOOPBACK_HOSTS[key]) for key in empty_keys]
         config = load_config(overrides=defaults, base=config, is_started=is_started)
+    forced_keys = []
+    if base and hosts["verifiers"] and not added_verifiers:
+        verifiers = config.cluster.verifiers
+        if verifiers == base.cluster.verifiers[: len(verifiers)]:  # It withdraws an addition.
+            forced_keys.append("cluster.verifiers")
     resolved = resolve_arguments(
-        run_directory, base if has_history else None, config, run_file, own_overrides
+        run_directory, base if has_history else None, config, run_file, own_overrides, forced_keys
     )
     config = resolved.config
     if (
@@ -166,7 +171,6 @@ def command(
             added = [*dict.fromkeys((*config.cluster.verifiers, *added[len(given) :]))]
         override = _format_addresses("verifiers", added)
         config = load_config(overrides=[override], base=config, is_started=is_started)
-        resolved.record_change(config, "cluster.verifiers")
     if from_run and trained_data and trained_data.version.text_sources:
         config = _keep_text_split(
             trained_data.version, RunDirectory(from_run).read_config(), config
@@ -295,7 +299,8 @@ def _export_initial_weights(
         f"model.checkpoint={format_value(str(checkpoint))}",
         f"training.seed={config.training.seed + 1}",
     ]
-    return load_config(overrides=overrides, base=config), overrides, trained_data
+    rate = f"optimizer.learning_rate={config.optimizer.learning_rate}"
+    return load_config(overrides=[*overrides, rate], base=config), overrides, trained_data
 
 
 def _describe_trained_data(recorded: DataVersion | None, config: RunConfig) -> TrainedData | None:

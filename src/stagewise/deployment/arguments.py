@@ -50,11 +50,6 @@ class ResolvedArguments(NamedTuple):
     messages: list[str]
     history: ArgumentHistory | None
 
-    def record_change(self, config: RunConfig, key: str) -> None:
-        """Take the value of `key` in `config` as an argument's, unless the key is configured."""
-        if self.history and self.history.values[key] == _get_values(self.config)[key]:
-            self.history.values[key] = _get_values(config)[key]
-
     def store_history(self, run_directory: RunDirectory) -> None:
         if self.history is not None:
             write_json(run_directory.path / FILE_NAME, self.history)
@@ -66,6 +61,7 @@ def resolve_arguments(
     config: RunConfig,
     run_file: Path | None,
     overrides: Sequence[str],
+    forced_keys: Sequence[str] = (),
 ) -> ResolvedArguments:
     """`config` is `base` with all arguments applied. `base` is None for a new directory."""
     requested = _get_values(config)
@@ -92,7 +88,7 @@ def resolve_arguments(
         else:
             kept = {key: value for key, value in kept.items() if key in override_keys}
     new_keys = {key for key, value in pairs if (key, value) not in history.overrides}
-    kept = {key: value for key, value in kept.items() if key not in new_keys}
+    kept = {key: value for key, value in kept.items() if key not in (*new_keys, *forced_keys)}
     if (requested | kept)["model.checkpoint"] != current["model.checkpoint"]:  # It sets the shape.
         kept = {key: value for key, value in kept.items() if not key.startswith("model.")}
     values = requested | kept

@@ -27,7 +27,7 @@ def get_position(state: LedgerState) -> LedgerPosition:
 
 def get_operator_position(state: LedgerState) -> LedgerPosition:
     """Name only the history of a restore that has not trained, which the operator may abandon."""
-    if state.is_restored and state.is_paused and state.committed_step_count == state.resumed_step:
+    if state.is_restore_unused and state.is_paused:
         return LedgerPosition(state.history_id, state.history_id, 0, 0, "", state.copy_id)
     return get_position(state)
 
