@@ -31,6 +31,22 @@ def test_p6_hostile_stage_commits_no_earlier_weight_gradient():
     )
 
 
+class LossOffset:
+    """Adds `offset` to the loss of every token but the first."""
+
+    def __init__(self, seed, offset):
+        self.offset = offset
+
+    def corrupt_loss(self, losses, context):
+        losses[:, 1:] += self.offset
+        return losses
+
+
+@pytest.mark.parametrize("offset", [-0.5, 0.1])
+def test_p6_hostile_stage_commits_no_loss_with_a_constant_offset(offset):
+    assert not count_committed_corruption(f"{__name__}:LossOffset,stage=2,{offset=}", 2)
+
+
 class SelectiveLosses:
     """Lowers the losses, except those of the task with known results."""
 

@@ -1,6 +1,7 @@
 """Attackers that avoid consecutive strikes, or that protect themselves like the honest program."""
 
 import asyncio
+from collections import Counter
 
 import pytest
 
@@ -89,6 +90,35 @@ class LateZeros(SingleTarget):
         return tensor.zero_()
 
 
+class PartialZeros(SingleTarget):
+    """Zeroes every second activation of a share, and delays its second share by `seconds`."""
+
+    def __init__(self, seconds):
+        super().__init__()
+        self.seconds, self.row_counts = seconds, Counter()
+
+    def transform_tensor(self, tensor, context):
+        number = context.attempt_number
+        if self.seconds and self.row_counts and number not in self.row_counts:
+            context.sleep(self.seconds)
+            self.seconds = 0
+        tensor[1 - self.row_counts[number] % 2 :: 2] = 0
+        self.row_counts[number] += len(tensor)
+        return tensor
+
+
+class OneCorrectRetest(SingleTarget):
+    """Sends zeros, except in its third shadow share, which is late and correct."""
+
+    retest_number = None
+
+    def transform_tensor(self, tensor, context):
+        if self.retest_number is None and len(shadow_attempt_numbers) == 3:
+            self.retest_number = context.attempt_number
+            context.sleep(2.0)
+        return tensor if context.attempt_number == self.retest_number else tensor.zero_()
+
+
 def find_fastest_worker(harness, stage_index=0):
     workers = harness.cluster.list_workers(stage_index)
     return max(workers, key=lambda item: item.link.profile.uplink_bits_per_second)
@@ -133,6 +163,38 @@ def test_p4_admitted_uploads_with_eight_steps_in_flight_evict_in_time(monkeypatc
 
 def test_p4_worker_that_delays_its_shadow_shares_is_evicted_in_time(monkeypatch):
     result = run_shadow_aware_attack(monkeypatch, "DelayedZeros", attempt_limit=24)
+    assert_evicted_without_damage(result)
+
+
+DECLARED_SHARE_LIMIT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an honest worker may lack the memory for more"
+)
+
+
+@pytest.mark.parametrize(
+    "max_share_size", [64, pytest.param(1, marks=DECLARED_SHARE_LIMIT, id="declared_share_limit")]
+)
+def test_p4_late_worker_that_zeroes_half_of_a_share_passes_no_retest(monkeypatch, max_share_size):
+    run_share, passed_results = ShadowShares.run_share, []
+
+    async def record_result(shares, link):
+        detector = shares._tasks.pool.detector
+        if is_suspect := detector.is_suspect(link.worker_id):
+            link.max_share_size = max_share_size
+        await run_share(shares, link)
+        if is_suspect and not detector.is_evicted(link.worker_id):
+            passed_results.append(not detector.get_record(link.worker_id).needs_shadow_share)
+
+    monkeypatch.setattr(ShadowShares, "run_share", record_result)
+    overrides = ("local.workers_per_stage=5", "training.microbatch_count=48")
+    result = run_shadow_aware_attack(monkeypatch, "PartialZeros,seconds=2.0", *overrides)
+    assert set(passed_results) == {False}
+    assert_evicted_without_damage(result)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the passed share ends its series")
+def test_p4_worker_that_passes_one_late_retest_is_evicted_in_time(monkeypatch):
+    result = run_shadow_aware_attack(monkeypatch, "OneCorrectRetest", attempt_limit=24)
     assert_evicted_without_damage(result)
 
 

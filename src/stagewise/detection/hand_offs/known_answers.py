@@ -1,8 +1,8 @@
 """A task of the last stage whose losses the verifier knows without evaluating any layer.
 
-Its first token is zero and stays zero. The others are equal, and so large that the layers' updates
-vanish beside them. So the first loss is the logarithm of the vocabulary size, and the others
-differ only by their labels' alignments.
+Its first token is zero and stays zero. The others have one nonzero channel, which is so large that
+the layers' updates vanish beside it. So the first loss is the logarithm of the vocabulary size, and
+the other tokens' logits are a multiple of one column of the head.
 
 A worker can recognize this task, so it exposes only those that alter their results regardless of
 the input. See journal/stage-of-only-attackers.md.
@@ -12,7 +12,6 @@ import math
 
 import numpy as np
 
-from stagewise.codecs.hand_off import view_hand_offs
 from stagewise.config import ModelConfig
 from stagewise.detection.hand_offs.sketch import Sketcher
 
@@ -20,13 +19,16 @@ TOKEN_MAGNITUDE = 2.0**48
 """The largest activation that a stage hands on."""
 LOSS_TOLERANCE = 1e-3
 """Relative to the first loss, and for the others to the largest loss that the head allows."""
+LOGIT_TOLERANCE = 2.0**-7
+"""Relative to the largest logit, because the verifier's copy of the head can be `bfloat16`."""
 
 
 def create_known_operands(model: ModelConfig, seed: int) -> tuple[np.ndarray, np.ndarray]:
     """Return the inputs [1, tokens, hidden] and the labels [1, tokens]."""
     generator = np.random.default_rng(seed)
     inputs = np.zeros((1, model.sequence_length, model.hidden_size), np.float32)
-    inputs[:, 1:] = generator.choice((-TOKEN_MAGNITUDE, TOKEN_MAGNITUDE), model.hidden_size)
+    channel = generator.integers(model.hidden_size)
+    inputs[:, 1:, channel] = generator.choice((-TOKEN_MAGNITUDE, TOKEN_MAGNITUDE))
     return inputs, generator.integers(model.vocabulary_size, size=inputs.shape[:2])
 
 
@@ -39,9 +41,11 @@ def are_known_losses_right(
 ) -> bool:
     """Check `losses` [tokens] for a result of `create_known_operands`."""
     inputs, labels = operands
-    sketches = sketcher.project_rows(view_hand_offs(inputs))
-    alignments, _ = sketcher.compute_label_references(inputs, sketches, labels)
-    normalizers = losses + alignments[0]
-    errors = (normalizers - normalizers[-1]) / sketcher.max_loss
-    errors[0] = (losses[0] - math.log(model.vocabulary_size)) / math.log1p(model.vocabulary_size)
-    return bool(np.abs(errors).max() <= LOSS_TOLERANCE)
+    token = inputs[0, -1]
+    channel = int(np.abs(token).argmax())
+    logits = np.sign(token[channel]) * sketcher.compute_channel_logits(channel)
+    expected = np.logaddexp.reduce(logits) - logits[labels[0]]
+    tolerance = LOSS_TOLERANCE * sketcher.max_loss + LOGIT_TOLERANCE * np.abs(logits).max()
+    first_error = abs(losses[0] - math.log(model.vocabulary_size))
+    is_first_right = first_error <= LOSS_TOLERANCE * math.log1p(model.vocabulary_size)
+    return bool(is_first_right and (np.abs(losses - expected)[1:] <= tolerance).all())

@@ -84,6 +84,12 @@ class Sketcher:
     def get_embeddings(self, token_ids: np.ndarray) -> np.ndarray:
         return _gather_rows(self._embedding, token_ids)
 
+    def compute_channel_logits(self, channel: int) -> np.ndarray:
+        """Return the float64 logits of a large hidden state that is zero except in `channel`."""
+        [column] = _gather_rows(self._head.T, np.array([channel])).astype(np.float64)
+        logits: np.ndarray = column * self._final_gain[channel] * math.sqrt(self._model.hidden_size)
+        return logits
+
     def compute_label_references(
         self, inputs: np.ndarray, input_sketches: np.ndarray, labels: np.ndarray
     ) -> tuple[np.ndarray, np.ndarray]:

@@ -65,8 +65,14 @@ class ShadowShares:
             if has_new_strike():
                 return
         share = self._draw_share(link)
+        # A wrong result ends a late worker's share early. To pass, it must compute all of it.
+        first_count = self._compute_share_size(link, self._compute_delay_seconds(link))
+        share, remainder = share[:first_count], share[first_count:]
         with link.ignore_delays(is_busy=True):
             is_usable = await self._request_results(share)
+            if remainder and is_usable and not any(work.is_flagged for work in share):
+                is_usable = await self._request_results(remainder)
+                share += remainder
         if Direction.BACKWARD not in share[0].confirmed_operands:
             is_right = await audit_unused_results(tasks, self._auditors, share)
             # A suspect's strike may be for a result that a forward pass does not test.
@@ -102,19 +108,24 @@ class ShadowShares:
                 await self._auditors.test_reviewer(confirmed, link)
 
     def _draw_share(self, link: WorkerLink) -> list[WorkItem]:
+        count = self._compute_share_size(link)
+        drawn = self._tasks.host.random.sample(self._sources.work_items, count)
+        return [work.copy_operands(link) for work in drawn]
+
+    def _compute_share_size(self, link: WorkerLink, delay_seconds: float = 0.0) -> int:
         sources = self._sources
         size = self._tasks.codecs.hand_off_size
         cost = RequestCost(RequestKind.HAND_OFF, size, size)
         seconds = [work.link.compute_transfer_seconds(cost) for work in sources.work_items]
-        peer_seconds = statistics.median(
-            _get_peak_seconds(work.link) for work in sources.work_items
-        )
-        delay_seconds = max(0.0, _get_peak_seconds(link) - MAX_COMPUTE_RATIO * peer_seconds)
         ratio = statistics.mean(seconds) / (link.compute_transfer_seconds(cost) + delay_seconds)
         count = round(sources.mean_share_size * min(ratio, MAX_SHARE_RATIO))
-        count = min(max(1, count), len(sources.work_items), link.max_share_size)
-        drawn = self._tasks.host.random.sample(sources.work_items, count)
-        return [work.copy_operands(link) for work in drawn]
+        return min(max(1, count), len(sources.work_items), link.max_share_size)
+
+    def _compute_delay_seconds(self, link: WorkerLink) -> float:
+        peer_seconds = statistics.median(
+            _get_peak_seconds(work.link) for work in self._sources.work_items
+        )
+        return max(0.0, _get_peak_seconds(link) - MAX_COMPUTE_RATIO * peer_seconds)
 
     async def _request_results(self, share: list[WorkItem]) -> bool:
         """Return whether all results came back, and none is a violation."""
