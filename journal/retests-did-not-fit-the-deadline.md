@@ -13,6 +13,7 @@ missing strikes still fit at two attempts each. The leader waits, within one bud
 
 - The 20 attempts start at a worker's first discarded share, because late results can be wrong too.
 - The size of a shadow share follows the worker's computation time, not only its link. That of the late zeros took 8 s.
+  That [caused a regression](delay-shrank-retests.md).
 - A worker that must pass an admitted share is exempt from the rotation of the selected workers.
 
 The wait mostly saves attempts, not seconds. For a worker that corrupts admitted shares, fewer steps are affected. For one that

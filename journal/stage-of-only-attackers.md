@@ -44,7 +44,7 @@ On real processes, three of three workers that multiply their losses by 0.9 comm
 In `small_stages.py`, 11 of 80 runs committed corruption just before the change, 6 of them wrong losses. Now 6 do, all with earlier weight gradients.
 
 **Cost.** One hand-off and one forward pass in each attempt. A last stage whose update exceeds about 10¹¹ cannot answer, and stalls.
-An attacker that recognizes the input is not stopped.
+An attacker that recognizes the input is not stopped. The input [now has one nonzero channel](loss-offset-passed-the-known-task.md).
 
 ## Tried and removed: the checksum's residual as a violation
 

@@ -51,6 +51,10 @@ None has a reproduction or a test, and a later fix may cover some.
 - After a lower `validation_fraction`, the second split of a large text source may block the leader for seconds.
 - `reader_version = 1` refuses an empty `.gz`, and may read a doubled byte-order mark, or a pattern below `dir[1]/`, otherwise than 0.4.0.
 - A killed `export` or `backup` may leave its staging directory behind.
+- False reviewers took up to 24 attempts to evict.
+- `find_wrong_workers` may wait 10 s for a deactivated worker that is busy with a shadow share.
+- The task with known losses does not count toward `max_share_size`.
+- `is_outvoted` in `_blame_worker` omits the claimant's own repetition, which may lose a strike on partly confirmed operands.
 
 ## Not covered by those testers
 
