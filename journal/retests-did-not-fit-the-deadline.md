@@ -52,6 +52,7 @@ and no step committed for 7.5 s. The retest of an honest worker on such a link d
 
 - The budget ends the wait, or one worker could stop the run. The same tester started four attackers 25 steps apart, each with delays of 3 s.
   Three left within 20 attempts, and the fourth remained after 50.
+- An attacker without a suspension takes 21 attempts at 0.25 Mbit/s. That case of `extremely_slow_link` used to pass, and is now expected to fail.
 - No attempt waits before the first strike, or every paused worker would stop the run. With 1.5 s for each task, that strike comes too late.
 - A worker that alters one sample in ten passes many retests. On the harness it took 18 and 19 attempts with 64 microbatches, and over 26 with 16.
 - A crash refuses the open attempts and loses their verdicts. Seed 3044 of the simulator took 22 attempts that way, and probably seed 3035 its 23.

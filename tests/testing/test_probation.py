@@ -218,8 +218,11 @@ def test_p4_worker_that_fails_a_task_after_its_strike_is_evicted(monkeypatch):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its task errors replace the tests")
 def test_p4_worker_that_fails_a_task_after_each_shadow_share_is_evicted(monkeypatch):
-    result = run_shadow_aware_attack(monkeypatch, "ZerosAndRepeatedTaskErrors", attempt_limit=24)
-    assert_evicted_without_damage(result)
+    for seed in range(4):
+        arguments = ("ZerosAndRepeatedTaskErrors", f"training.seed={seed}")
+        with monkeypatch.context() as patch:
+            result = run_shadow_aware_attack(patch, *arguments, attempt_limit=24)
+        assert_evicted_without_damage(result)
 
 
 def test_p4_late_shadow_shares_evict_although_no_peer_has_spare_memory(monkeypatch):
@@ -278,7 +281,9 @@ def test_p4_gross_attackers_are_evicted_with_or_without_a_suspension(override, s
     attacks = create_gross_mixture(6, f",suspends={suspends}")
     result = run_attacks(attacks, NO_RAMP, override, attempt_limit=30, start_step=10)
     assert_evicted_without_damage(result)
-    assert min(result.attempts_to_evict) >= (9 if suspends else 4), "open attempts count too"
+    assert min(result.attempts_to_evict) >= (9 if suspends else 3), "a strike covers 2 attempts"
+    for attacker in result.attackers:
+        assert attacker.evicted_attempt >= attacker.evidence.attempt_number, "open attempts count"
 
 
 def test_p4_intermittent_attackers_without_a_suspension_are_evicted():

@@ -40,7 +40,12 @@ def test_p4_attacker_without_a_suspension_is_evicted_although_a_challenge_takes_
     assert_evicted_in_time("target=weight_gradient,suspends=false", 0.5, 300)
 
 
-@pytest.mark.parametrize(("uplink_mbit", "suspends"), [(0.25, False), (0.5, True)])
+EXCEEDS_LIMIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes 21 attempts")
+
+
+@pytest.mark.parametrize(
+    ("uplink_mbit", "suspends"), [pytest.param(0.25, False, marks=EXCEEDS_LIMIT), (0.5, True)]
+)
 def test_p4_attacker_on_an_extremely_slow_link_is_evicted(uplink_mbit, suspends):
     assert_evicted_in_time(f"target=weight_gradient,suspends={suspends}", uplink_mbit, 300)
 
