@@ -15,3 +15,4 @@ Ranges of a fixed length were rejected: they would be too long for small corpora
 
 **The first fix covered only the first `init`**, as an independent model tester showed. The length is stored even if it is unchanged, and `trained-data.json` keeps the earlier run's data.
 The check also compared passages of different lengths, and had nothing to compare for a run of 0.4.0. It uses the earlier run's length and, if necessary, its files.
+The next tester moved those files, and derived a third run from the second. `init` also looks at the new paths, and keeps the data of all earlier runs.

@@ -248,3 +248,23 @@ def test_run_from_a_released_run_cannot_hold_out_more(tmp_path):
 def test_derived_run_keeps_the_default_learning_rate(text_run, tmp_path):
     invoke_command("init", tmp_path, "--from-run", text_run.path)
     assert RunDirectory(tmp_path).read_config().optimizer == text_run.read_config().optimizer
+
+
+def test_moved_data_of_a_released_run_cannot_hold_out_more(tmp_path):
+    source = RunDirectory(shutil.copytree(RELEASES_DIRECTORY / "0.4.0", tmp_path / "source"))
+    for path in source.path.glob("data.*"):
+        shutil.move(path, tmp_path)
+    moved = tmp_path / "data.bin"
+    options = f"--set=data.sources={moved}", "--set=data.validation_fraction=0.7"
+    command = "init", tmp_path / "run", "--from-run", source.path, *options
+    assert "cannot rise" in invoke_command(*command, expected_status=1)
+
+
+def test_derived_run_knows_the_data_of_all_earlier_runs(text_run, tmp_path):
+    invoke_command("init", tmp_path / "derived", "--from-run", text_run.path)
+    second = shutil.copytree(RELEASES_DIRECTORY / "0.4.0", tmp_path / "second")
+    shutil.copy(tmp_path / "derived/trained-data.json", second)
+    path = text_run.path.with_name("a.txt")
+    options = f"--set=data.sources={path}", "--set=data.validation_fraction=0.7"
+    command = "init", tmp_path / "third", "--from-run", second, *options
+    assert "cannot rise" in invoke_command(*command, expected_status=1)

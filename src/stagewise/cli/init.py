@@ -1,6 +1,7 @@
 """`stagewise init`."""
 
 import collections
+import contextlib
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
@@ -130,7 +131,7 @@ def command(
         if arguments:
             overrides += (_format_addresses(key, arguments),)
     if from_run:
-        base, required, trained_data = _export_initial_weights(
+        base, required, source_data = _export_initial_weights(
             RunDirectory(from_run), from_step, run_directory, allows_outdated
         )
         overrides = (*required, *overrides)
@@ -171,18 +172,20 @@ def command(
             added = [*dict.fromkeys((*config.cluster.verifiers, *added[len(given) :]))]
         override = _format_addresses("verifiers", added)
         config = load_config(overrides=[override], base=config, is_started=is_started)
-    if from_run and trained_data and trained_data.version.text_sources:
-        config = _keep_text_split(
-            trained_data.version, RunDirectory(from_run).read_config(), config
-        )
+    if from_run:
+        source = RunDirectory(from_run)
+        source_config = resolve_checkpoint(source, source.read_config())
+        latest = _describe_trained_data(source_data, source_config, config)
+        trained_data = [*read_trained_data(source), *filter(None, [latest])]
+        if latest and latest.version.text_sources:
+            config = _keep_text_split(latest.version, source_config, config)
     config = prepare_update(run_directory, config)
     metadata_location = find_checkpoint_metadata(run_directory, config)
     if config.model.checkpoint and not is_started:
         check_checkpoint_weights(config.model)
     sampler = check_data(replace_checkpoint(config, metadata_location))
-    if trained_data:
-        version = sampler.compute_version(trained_data.sequence_length)
-        check_held_out_part(trained_data.version, version)
+    for item in trained_data:
+        check_held_out_part(item.version, sampler.compute_version(item.sequence_length))
     run_id = provision_bundles(run_directory, config).run_id
     if from_run and trained_data:
         store_trained_data(run_directory, trained_data)
@@ -273,7 +276,7 @@ def _keep_text_split(trained_data: DataVersion, source: RunConfig, config: RunCo
 
 def _export_initial_weights(
     source: RunDirectory, step: int | None, run_directory: RunDirectory, allows_outdated: bool
-) -> tuple[RunConfig, list[str], TrainedData | None]:
+) -> tuple[RunConfig, list[str], DataVersion | None]:
     """Return the settings of `source`, the overrides that outrank a run file, and its data."""
     from stagewise.deployment.committed_model import open_committed_model
 
@@ -293,26 +296,29 @@ def _export_initial_weights(
     state = read_current_state(source, allows_outdated)
     config = state.resolve_config(source.read_config())
     config = replace_history(restore_quorum(source, config), ())
-    trained_data = _describe_trained_data(state.data, resolve_checkpoint(source, config))
     # With the same seed, the new run would repeat the samples of the first steps.
     overrides = [
         f"model.checkpoint={format_value(str(checkpoint))}",
         f"training.seed={config.training.seed + 1}",
     ]
     rate = f"optimizer.learning_rate={config.optimizer.learning_rate}"
-    return load_config(overrides=[*overrides, rate], base=config), overrides, trained_data
+    return load_config(overrides=[*overrides, rate], base=config), overrides, state.data
 
 
-def _describe_trained_data(recorded: DataVersion | None, config: RunConfig) -> TrainedData | None:
-    """The files supply what the ledger of an earlier release lacks."""
+def _describe_trained_data(
+    recorded: DataVersion | None, source: RunConfig, config: RunConfig
+) -> TrainedData | None:
+    """The files, at either run's paths, supply what the ledger of an earlier release lacks."""
     from stagewise.data.sampler import Sampler
 
-    if recorded is None or not recorded.sources:
-        try:
-            recorded = Sampler(config).version
-        except (CheckpointError, DataError):
-            return None
-    return TrainedData(recorded, config.model.sequence_length)
+    if recorded and recorded.sources:
+        return TrainedData(recorded, source.model.sequence_length)
+    for sources in (source.data.sources, config.data.sources):
+        with contextlib.suppress(CheckpointError, DataError):
+            version = Sampler(replace(source, data=replace(source.data, sources=sources))).version
+            if recorded is None or version.is_same_data(recorded):
+                return TrainedData(version, source.model.sequence_length)
+    return None
 
 
 def _print_requirements(config: RunConfig) -> None:

@@ -29,7 +29,7 @@ class _ExpectedData(msgspec.Struct, frozen=True):
 
 
 class TrainedData(msgspec.Struct, frozen=True):
-    """The data of the run that gave the initial weights."""
+    """The data of a run that has trained the initial weights."""
 
     version: DataVersion
     sequence_length: int
@@ -68,13 +68,13 @@ def check_expected_data(
         )
 
 
-def store_trained_data(run_directory: RunDirectory, data: TrainedData) -> None:
+def store_trained_data(run_directory: RunDirectory, data: list[TrainedData]) -> None:
     write_json(run_directory.path / TRAINED_DATA_FILE_NAME, data)
 
 
-def read_trained_data(run_directory: RunDirectory) -> TrainedData | None:
+def read_trained_data(run_directory: RunDirectory) -> list[TrainedData]:
     path = run_directory.path / TRAINED_DATA_FILE_NAME
-    return msgspec.json.decode(path.read_bytes(), type=TrainedData) if path.exists() else None
+    return msgspec.json.decode(path.read_bytes(), type=list[TrainedData]) if path.exists() else []
 
 
 def _describe_data(config: RunConfig, version: DataVersion) -> _ExpectedData:
