@@ -84,7 +84,7 @@ lasted long enough to be timed, so each audit's download counted as delay. Delay
 
 ## Results
 
-The [threat model](../docs/threat-model.md#attacks-on-goodput) has the table, for seeds 1 to 3.
+The [threat model](../journal/attack-results-of-0.4.0.md#attacks-on-goodput) has the table, for seeds 1 to 3.
 
 - **48 of 480** leave at least 83% over 300 steps. On the fastest links, delay and rejected uploads leave only 73 to 76%
   of the first 60. These runs had 64 microbatches, because a step with 256 takes 12 to 20 CPU seconds. That flatters

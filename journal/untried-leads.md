@@ -13,6 +13,7 @@ None has a reproduction or a test, and a later fix may cover some.
 - The checksum underestimates its noise for very unequal gains or a massive embedding channel. Such a checkpoint had 3 refusals in 15 steps.
 - An error in one slice of an audit is reported as `unexpected_message`, which hides its cause.
 - Emulated devices charge no time for audits that arrive in parts.
+- The task with known losses does not count against `max_share_size`. A claimant's own repetition may wait for a busy colluder.
 
 ## Eviction and scheduling
 
@@ -34,6 +35,8 @@ None has a reproduction or a test, and a later fix may cover some.
 - `chown -R` on a local run gives it new etcd keys, so old mirrors would then go unnoticed.
 - If the coordinator cannot resolve an etcd member's URL, etcd is never a witness.
 - A run of 0.4.0 has no fingerprint of its checkpoint. A 0.3.0 worker stays pinned under a new invitation.
+- A rollback checks the copies of its target before the open attempts end, [not at its record](long-runs-of-0.5.0.md#the-simulator).
+- A kill during the first launch of a moved run may give it new etcd keys twice. The recovery of a lost operator directory omits `trained-data.json`.
 
 ## Blobs and failover
 

@@ -1,0 +1,27 @@
+# The long runs of release 0.5.0
+
+All ran on one busy machine with 32 AMD EPYC cores. Each names its commit, because later fixes of the retests and of the known losses were not measured again.
+
+| Run | Commit | Result |
+|---|---|---|
+| 480 honest processes with churn | a85cf4b | Stopped after 2,405 of 10,000 steps, because it needed about 10 core-seconds a step. No strike, eviction or starved worker. |
+| 10,000 simulator seeds | e247549 | 21 failures |
+| The attack matrix, without `goodput/*`, `survivor/*` and three cases of `damage/*` | e247549 | See the [threat model](../docs/threat-model.md). |
+| 3,349 device faults | 738d5fd | No eviction. The highest strike score was 2.9. |
+| The fault matrix | e5a149a | 56 of 56, after [a correction of its scenario](fault-matrix-hid-an-outage.md) |
+| The tests on 2 cores | 25020f2 | 67 minutes. Three failed for causes that did not depend on the cores, and are fixed. |
+
+## The simulator
+
+- **19 seeds missed P4**, with 21 to 32 attempts. Three had a dead connection after a reboot, which is fixed. In one or two, crashes refused most attempts.
+  The other 14 were not examined: 5140, 5175, 5515, 6007, 6966, 6999, 7139, 7519, 7658, 7927, 8376, 8488, 8666 and 9460.
+- **Seed 7950 reported a lost strike.** A cut-off owner gave a fourth strike for attempt 10, and its successor a fourth one for attempt 11. The second record
+  replaced the first. One owner would have counted them once too, since a strike covers two attempts. The checker is unchanged.
+- **Seed 9799 lost a stage.** By its log, the holders' copies of step 0 passed the check for a rollback. In the four seconds before the record, the backup's disk was
+  damaged, and the owner lost power. Then the owner's disk was erased. The simulator allowed that, because its test of a repair omits retained steps. So two disks were
+  lost before the repair, which P2 excludes. But a rollback that checked its target just before its record would have been refused, and kept the eight later steps.
+
+## A slow downlink after a reconnection
+
+An independent model tester's script expects a commit within 130 s at 0.08 Mbit/s, and still fails. A trace shows no timeout and no disconnection:
+one audit request has 1.19 MB, which takes 119 s on that link, and it follows the measurement of the link and the step's hand-offs. This is a cost of sending the results to auditors.
