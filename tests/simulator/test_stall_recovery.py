@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from stagewise.coordinator.deferred_records import DeferredRecords
 from stagewise.coordinator.health import HealthMonitor
 from stagewise.coordinator.registry import WorkerRegistry
 from stagewise.protocol.records import Rollback
@@ -339,5 +340,28 @@ def test_rollback_adopts_no_snapshot_with_ranges_of_removed_steps(monkeypatch):
         simulation.cluster.start_operator(RequestRollback(8))
         await simulation.require_commits(1)  # The checker rebuilds each commit from its files.
         assert any(isinstance(record, Rollback) for record in timeline.records)
+
+    run_episode(run)
+
+
+def test_rollback_is_refused_if_its_target_is_lost_while_attempts_end(monkeypatch):
+    append_records = DeferredRecords.append_records
+
+    async def run(simulation, owner):
+        async def delete_target_and_append(records):
+            path = get_blob_path(records._ledger.state.get_retained_stages()[0][0].snapshot)
+            for machine in simulation.cluster.verifiers:
+                deleted_copies.append(machine.disk.files.pop(path, None))
+            await append_records(records)
+
+        deleted_copies = []
+        await change_settings(simulation, {"storage.snapshot_interval_steps": 2})
+        await simulation.require_commits(6)
+        monkeypatch.setattr(DeferredRecords, "append_records", delete_target_and_append)
+        simulation.cluster.start_operator(RequestRollback(0))
+        await asyncio.sleep(3)
+        assert any(deleted_copies)
+        assert not any(isinstance(record, Rollback) for record in simulation.timeline.records)
+        await simulation.require_commits(2)
 
     run_episode(run)

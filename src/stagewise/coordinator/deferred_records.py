@@ -2,12 +2,14 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from stagewise.protocol.records import Record
 from stagewise.protocol.settings import REVISION_KEY
 from stagewise.storage.errors import LeadershipLostError, RecordError
 from stagewise.storage.ledger import Ledger
+
+RecordCheck = Callable[[], Awaitable[None]]
 
 
 class DeferredRecords:
@@ -15,22 +17,29 @@ class DeferredRecords:
 
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
-        self._queue: deque[tuple[Record, Callable[[], None], asyncio.Future[int]]] = deque()
+        self._queue: deque[tuple[Record, RecordCheck, asyncio.Future[int]]] = deque()
         self._is_closed = False
 
     def __len__(self) -> int:
         return len(self._queue)
 
     async def submit_record(
-        self, record: Record, is_withdrawn: Callable[[], bool], base_revision: int | None = None
+        self,
+        record: Record,
+        is_withdrawn: Callable[[], bool],
+        base_revision: int | None = None,
+        check_record: RecordCheck | None = None,
     ) -> int:
         """Wait until `record` is confirmed, and return the committed step count before it.
 
         Raises the errors of `Ledger.append`, and `RecordError` if `is_withdrawn` at its turn,
-        or if the settings then have another revision than `base_revision`.
+        or if the settings then have another revision than `base_revision`. `check_record` runs at
+        that turn too, and may raise `RecordError`.
         """
 
-        def check_request() -> None:
+        async def check_request() -> None:
+            if check_record is not None and not is_withdrawn():
+                await check_record()
             if is_withdrawn():
                 raise RecordError("the command ended before the change could apply")
             if base_revision not in (None, self._ledger.state.settings.get(REVISION_KEY)):
@@ -47,7 +56,7 @@ class DeferredRecords:
             record, check_request, result = self._queue[0]
             step_count = self._ledger.state.committed_step_count
             try:
-                check_request()
+                await check_request()
                 await self._ledger.append(record)
                 result.set_result(step_count)
             except RecordError as error:

@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from msgspec.structs import replace
 
 from stagewise.config import RunConfig
+from stagewise.coordinator.deferred_records import RecordCheck
 from stagewise.coordinator.leader import Leader
 from stagewise.coordinator.public_text import create_public_status
 from stagewise.coordinator.rollback import check_checkpoint_copies
@@ -254,10 +255,18 @@ class Coordinator:
     async def _roll_back_run(
         self, leader: Leader, connection: Connection, step_count: int
     ) -> Applied:
-        with _convert_ledger_errors():
+        """Check the target twice, because the open attempts can take minutes to end.
+
+        Only during the first check can the leader move stages off a failed holder.
+        """
+
+        async def check_target() -> None:
             await check_checkpoint_copies(self._peers, self._ledger.state, step_count)
+
+        with _convert_ledger_errors():
+            await check_target()
         record = Rollback(step_count, self._host.get_unix_time())
-        return await _append_between_attempts(leader, connection, record)
+        return await _append_between_attempts(leader, connection, record, check_record=check_target)
 
     async def _append_record(self, record: Record) -> Done:
         with _convert_ledger_errors():
@@ -276,13 +285,17 @@ async def _evict_worker(leader: Leader, decision: EvictionDecision) -> Done:
 
 
 async def _append_between_attempts(
-    leader: Leader, connection: Connection, record: Record, base_revision: int | None = None
+    leader: Leader,
+    connection: Connection,
+    record: Record,
+    base_revision: int | None = None,
+    check_record: RecordCheck | None = None,
 ) -> Applied:
     """A command that the operator interrupts closes `connection`, which withdraws `record`."""
     with _convert_ledger_errors():
         return Applied(
             await leader.deferred_records.submit_record(
-                record, lambda: connection.is_closed, base_revision
+                record, lambda: connection.is_closed, base_revision, check_record
             )
         )
 
