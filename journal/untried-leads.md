@@ -35,7 +35,6 @@ None has a reproduction or a test, and a later fix may cover some.
 - `chown -R` on a local run gives it new etcd keys, so old mirrors would then go unnoticed.
 - If the coordinator cannot resolve an etcd member's URL, etcd is never a witness.
 - A run of 0.4.0 has no fingerprint of its checkpoint. A 0.3.0 worker stays pinned under a new invitation.
-- A rollback checks the copies of its target before the open attempts end, [not at its record](long-runs-of-0.5.0.md#the-simulator).
 - A kill during the first launch of a moved run may give it new etcd keys twice. The recovery of a lost operator directory omits `trained-data.json`.
 
 ## Blobs and failover
