@@ -315,10 +315,9 @@ def test_short_token_files_are_not_half_held_out_silently(tmp_path):
     for index in range(100):
         np.save(tmp_path / f"{index}.npy", np.arange(18))
     config = create_config(tmp_path)
-    with contextlib.suppress(DataError):
-        sampler = check_data(config)
-        held_out_count = sampler.count_validation_samples(1000) * config.model.sequence_length
-        assert held_out_count < 2 * config.data.validation_fraction * sampler.version.token_count
+    sampler = check_data(config)
+    held_out_count = sampler.count_validation_samples(1000) * config.model.sequence_length
+    assert 0 < held_out_count < 2 * config.data.validation_fraction * sampler.version.token_count
 
 
 def test_short_token_files_are_not_omitted_silently(tmp_path):

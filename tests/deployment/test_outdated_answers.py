@@ -191,6 +191,16 @@ def test_saved_copy_with_the_inode_number_of_its_original_has_another_id(tmp_pat
     assert original.read_copy_id()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the launch marker is not replaced")
+def test_saved_copy_that_overwrites_its_original_in_place_has_another_id(tmp_path):
+    original = RunDirectory(tmp_path / "run")
+    original.store_launch_path()
+    shutil.copytree(original.path, tmp_path / "saved")
+    time.sleep(0.05)  # Exceeds the resolution of file timestamps.
+    shutil.copytree(tmp_path / "saved", original.path, dirs_exist_ok=True)
+    assert original.read_copy_id()
+
+
 def test_copied_operator_directory_of_a_former_local_run_keeps_its_id(tmp_path):
     original = RunDirectory(tmp_path / "run")
     original.store_launch_path()

@@ -2,6 +2,7 @@
 
 import functools
 
+import pytest
 import torch
 
 from stagewise.testing.harness.cases import Case
@@ -37,8 +38,14 @@ def run_attacks(attacks, *overrides, attempt_limit=20, start_step=20, **fields):
     """Run the attacks on a copy of an honest run, and check that no honest worker is blamed."""
     harness = train_without_attackers(start_step, overrides)
     [result] = run_forked_cases(harness, [Case("", tuple(attacks), attempt_limit, **fields)])
-    assert (result.false_evictions, result.false_strikes, result.stall) == ([], [], None)
+    assert_no_blame_or_stall(result)
     return result
+
+
+def assert_no_blame_or_stall(result):
+    """`pytest.fail` also fails a test that is marked `xfail(raises=AssertionError)`."""
+    if result.false_evictions or result.false_strikes or result.stall is not None:
+        pytest.fail(f"{result.false_evictions=}, {result.false_strikes=}, {result.stall=}")
 
 
 def prefer_hostile_auditors(monkeypatch, harness):
@@ -53,6 +60,8 @@ def prefer_hostile_auditors(monkeypatch, harness):
 
 
 def assert_evicted_without_damage(result, attempt_limit=20):
+    """Only a late eviction raises `AssertionError`, so its xfail hides no committed corruption."""
+    if result.corrupted_count:
+        pytest.fail(f"{result.corrupted_count} corrupt results were committed: {result}")
     assert len(result.attempts_to_evict) == len(result.attackers), result
     assert max(result.attempts_to_evict) <= attempt_limit, result
-    assert result.corrupted_count == 0, result

@@ -39,7 +39,7 @@ def test_inflated_scales_do_not_widen_the_tolerance():
 
 
 @functools.cache
-def run_inflated_row_attack(suspends, seed=0):
+def run_inflated_row_attack(suspends, seed):
     result = run_attacks(
         [f"inflated_head_row,count=2,suspends={suspends}"],
         *TWO_STAGES,
@@ -54,9 +54,9 @@ def run_inflated_row_attack(suspends, seed=0):
     return forger, result.corrupted_count
 
 
-@pytest.mark.parametrize("suspends", [False, True])
-def test_one_inflated_row_does_not_widen_its_tolerance(suspends):
-    forger, corrupted_count = run_inflated_row_attack(suspends)
+@pytest.mark.parametrize(("suspends", "seed"), [(False, 0), (True, 0), (True, 3)])
+def test_one_inflated_row_does_not_widen_its_tolerance(suspends, seed):
+    forger, corrupted_count = run_inflated_row_attack(suspends, seed)
     assert forger.first_attack_attempt is not None
     assert corrupted_count == 0
 

@@ -13,7 +13,12 @@ from stagewise.testing.harness.cases import Case, create_gross_mixture
 from stagewise.testing.harness.matrix import run_case
 from stagewise.verifier.attempt.shadow_shares import ShadowShares
 from stagewise.verifier.scheduling import replica_feed
-from tests.testing.harness_runs import assert_evicted_without_damage, create_harness, run_attacks
+from tests.testing.harness_runs import (
+    assert_evicted_without_damage,
+    assert_no_blame_or_stall,
+    create_harness,
+    run_attacks,
+)
 
 NO_RAMP = "training.overlap_ramp_steps=0"
 TWO_STAGES = ("model.stage_count=2", "model.layer_count=2", "training.microbatch_count=16", NO_RAMP)
@@ -139,7 +144,7 @@ def run_shadow_aware_attack(monkeypatch, attack, *overrides, attempt_limit=32, s
         monkeypatch.setattr(ShadowShares, "run_share", reveal_share)
         worker.start_attack(parse_attack_spec(f"{__name__}:{attack}"), {})
         result = run_case(harness, Case("", (), attempt_limit))
-    assert (result.false_strikes, result.stall) == ([], None)
+    assert_no_blame_or_stall(result)
     return result
 
 
@@ -218,6 +223,7 @@ def test_p4_worker_that_fails_a_task_after_its_strike_is_evicted(monkeypatch):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its task errors replace the tests")
 def test_p4_worker_that_fails_a_task_after_each_shadow_share_is_evicted(monkeypatch):
+    """P4 bounds the maximum over all attackers, so every seed must pass."""
     for seed in range(4):
         arguments = ("ZerosAndRepeatedTaskErrors", f"training.seed={seed}")
         with monkeypatch.context() as patch:
@@ -225,25 +231,33 @@ def test_p4_worker_that_fails_a_task_after_each_shadow_share_is_evicted(monkeypa
         assert_evicted_without_damage(result)
 
 
-def test_p4_late_shadow_shares_evict_although_no_peer_has_spare_memory(monkeypatch):
-    monkeypatch.setattr(replica_feed, "MAX_RETAINED_COUNT", 5)
-    monkeypatch.setattr(replica_feed, "MAX_ARCHIVED_COUNT", 0)
-    assert run_shadow_aware_attack(monkeypatch, "DelayedZeros", attempt_limit=40).attempts_to_evict
+NO_ARCHIVED_WEIGHTS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a share that outlasts the weights gets no verdict"
+)
 
 
 @pytest.mark.parametrize(
-    ("target", "suspends", "attempt_limit"),
-    [("activation", False, 32), ("activation", True, 32), ("weight_gradient", True, 40)],
+    "attempt_limit", [40, pytest.param(20, marks=NO_ARCHIVED_WEIGHTS, id="no_archived_weights")]
+)
+def test_p4_late_shadow_shares_evict_although_no_peer_has_spare_memory(monkeypatch, attempt_limit):
+    monkeypatch.setattr(replica_feed, "MAX_RETAINED_COUNT", 5)
+    monkeypatch.setattr(replica_feed, "MAX_ARCHIVED_COUNT", 0)
+    result = run_shadow_aware_attack(monkeypatch, "DelayedZeros", attempt_limit=40)
+    assert_evicted_without_damage(result, attempt_limit)
+
+
+@pytest.mark.parametrize(
+    ("target", "suspends"), [("activation", False), ("activation", True), ("weight_gradient", True)]
 )
 def test_p4_shadow_shares_that_outlast_the_recent_weights_are_audited(
-    monkeypatch, target, suspends, attempt_limit
+    monkeypatch, target, suspends
 ):
     monkeypatch.setattr(replica_feed, "MAX_RETAINED_COUNT", 5)
     attack = f"DelayedZeros,tensor={target},suspends={suspends}"
-    result = run_shadow_aware_attack(monkeypatch, attack, attempt_limit=attempt_limit)
+    result = run_shadow_aware_attack(monkeypatch, attack)
     [attacker] = result.attackers
     assert (attacker.evidence.check, attacker.evidence.score) == ("audit", 5 if suspends else 2)
-    assert result.corrupted_count == 0
+    assert_evicted_without_damage(result)
 
 
 def test_p9_honest_violation_that_outlasts_all_weights_gives_no_strike(monkeypatch):
