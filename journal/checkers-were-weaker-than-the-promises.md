@@ -9,7 +9,7 @@ An independent model reviewer compared each checker with its promise. Several ha
 | Strike score | Any merge that the product reported | Only decay |
 | Durable strikes | The same text in any record or loaded state, at any time | In the simulator, that attempt's strike in a confirmed record before the worker is told. On real processes, the text in the ledger or in a state that it names |
 | Baselines | Any microbatch that the seals passed | In the simulator, no violation, and an outlier only after a peer's repetition |
-| Honest participation | One honest worker in the stage | With up to two attackers, one for each microbatch. Three can be a worker and both its auditors |
+| Honest participation | One honest worker in the stage | With up to four attackers, one for each microbatch. Five can be a worker and all its auditors |
 | Collusion tests | Honest strikes | None |
 
 The simulator's `collusion` scenario has attackers that use the same attack, confirm each other and suspend themselves.

@@ -25,7 +25,7 @@ special tokens come from `AutoTokenizer`.
 
 ## What remains
 
-The comparison misses a setting that acts only beyond 4,096 tokens or after the second layer.
+The comparison misses a setting that acts only beyond 4,096 tokens. It has [since covered all layers](verifiers-read-different-checkpoints.md) for 256 tokens.
 
 ## The default learning rate under Muon
 

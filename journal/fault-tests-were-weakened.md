@@ -50,4 +50,17 @@ The last change had also left a gap: for P1 and P4, the checker took every resul
 
 The planted bug `announce_pending_strikes` had been narrowed, which is no relaxation. The wider one is caught too, by another check of P8.
 
+## A second review
+
+Another independent model reviewer read the later changes, and those of the first reviewer.
+
+| Test | Weakness | Correction |
+|---|---|---|
+| Expected failures of P4 on the harness | The mark also hid committed corruption, honest strikes and stalls. | Those fail the test. None occurred. |
+| `shadow_shares_that_outlast_the_recent_weights` | It allowed 32 or 40 attempts. | It requires 20, and took 11 to 19. |
+| `no_peer_has_spare_memory` | It allowed 40 attempts, and any corruption. | It takes 21, so `no_archived_weights` is expected to fail. |
+| `one_inflated_row` | Seed 3 had no check for committed corruption. | It has one, which passes. |
+| `inode_number_of_its_original` | It deleted the original's files before the copy, which the first version had not. | Both run. `overwrites_its_original` [is expected to fail](copy-of-a-local-run-controlled-the-original.md). |
+| `short_token_files_are_not_half_held_out` | A refusal or an empty held-out part passed. | Neither passes. |
+
 **Cost.** The restored and added tests take about a minute of one core.

@@ -7,6 +7,9 @@ Prints two figures for the links that `stagewise local` draws from the seed:
 - `bound`: the throughput of the busiest resource, with perfect balance and any number of steps in
   flight. No schedule with these codecs and this participation is faster.
 - `queue_model`: this scheduler, with queues at every link and device. Verifiers compute instantly.
+
+Both model one auditor that downloads only the operands, as in release 0.4.0. The default is four
+auditors that also download the results and the upload, so both times are too low.
 """
 
 import argparse

@@ -53,7 +53,10 @@ def command(
     if FIRST_COORDINATOR_NAME in RunDirectory(directory).list_credential_names():
         click.echo(f"Resume the run with `stagewise local --run-dir {directory}`.")
     else:
-        click.echo("Start this verifier, and all other nodes from new copies of their bundles.")
+        click.echo(
+            "Rename nodes/ to nodes.old/ in each bundle that you have not restored, and delete the "
+            "run's keys from etcd if you use it. Then start every trusted node."
+        )
     if result.is_paused:
         click.echo(
             "The run is paused until `stagewise resume`, which first repeats the evictions and "
