@@ -65,3 +65,17 @@ def test_init_refuses_a_revision_that_holds_out_trained_text(tmp_path):
             corpus, seed=0
         )  # The ledger has not adopted the revision, so it can be undone.
         invoke_command("init", machines.operator, "--set=data.revision=0")
+
+
+def test_init_checks_a_revision_while_all_nodes_are_stopped(tmp_path):
+    write_corpus(corpus := tmp_path / "corpus.bin", seed=0)
+    with Machines(tmp_path, 2, f"data.sources={corpus}") as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["is_current"])
+    command = "init", machines.operator, "--set=data.revision=1"
+    option = "--set=data.validation_fraction=0.2"
+    assert "cannot rise" in invoke_command(*command, option, expected_status=1)
+    np.roll(np.fromfile(corpus, "<u2"), 5000).tofile(corpus)
+    assert "was training data" in invoke_command(*command, expected_status=1)
+    write_corpus(corpus, seed=1)
+    invoke_command(*command, option)

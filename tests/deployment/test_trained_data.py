@@ -268,3 +268,20 @@ def test_derived_run_knows_the_data_of_all_earlier_runs(text_run, tmp_path):
     options = f"--set=data.sources={path}", "--set=data.validation_fraction=0.7"
     command = "init", tmp_path / "third", "--from-run", second, *options
     assert "cannot rise" in invoke_command(*command, expected_status=1)
+
+
+def test_repeated_init_selects_the_split_length_for_the_current_text(text_run, tmp_path):
+    (new_text := tmp_path / "b.txt").write_text(random.Random(1).randbytes(10_000).hex())
+    run = RunDirectory(tmp_path / "run")
+    invoke_command("init", run.path, "--from-run", text_run.path, "--set=model.sequence_length=64")
+    old_text = shutil.copy(text_run.path.with_name("a.txt"), tmp_path)
+    for path, expected in [(new_text, 0), (old_text, 33)]:
+        invoke_command("init", run.path, f"--set=data.sources={path}")
+        assert run.read_config().data.split_length == expected
+
+
+def test_derived_run_keeps_an_explicit_split_length(text_run, tmp_path):
+    (path := tmp_path / "b.txt").write_text(random.Random(1).randbytes(10_000).hex())
+    options = f"--set=data.sources={path}", "--set=data.split_length=100"
+    invoke_command("init", tmp_path / "run", "--from-run", text_run.path, *options)
+    assert RunDirectory(tmp_path / "run").read_config().data.split_length == 100

@@ -33,6 +33,7 @@ from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import (
     TrainedData,
     read_trained_data,
+    store_data_version,
     store_expected_data,
     store_trained_data,
 )
@@ -177,8 +178,10 @@ def command(
         source_config = resolve_checkpoint(source, source.read_config())
         latest = _describe_trained_data(source_data, source_config, config)
         trained_data = [*read_trained_data(source), *filter(None, [latest])]
-        if latest and latest.version.text_sources:
-            config = _keep_text_split(latest.version, source_config, config)
+        if latest:
+            config = _select_text_split(trained_data, config)
+    elif trained_data and not is_started:
+        config = _select_text_split(trained_data, config)
     config = prepare_update(run_directory, config)
     metadata_location = find_checkpoint_metadata(run_directory, config)
     if config.model.checkpoint and not is_started:
@@ -193,6 +196,7 @@ def command(
     for message in resolved.messages:
         click.echo(message)
     store_expected_data(run_directory, config, sampler.version)
+    store_data_version(run_directory, sampler.version)
     store_checkpoint_metadata(run_directory, metadata_location)
     click.echo(f"Wrote {run_directory.run_file} and the bundles of run {run_id}.\n")
     if metadata_location and has_tied_embeddings(metadata_location):
@@ -263,15 +267,18 @@ def _replaces_stored_data(base: RunConfig, config: RunConfig) -> bool:
     return hashes.isdisjoint(Sampler(config).version.prefix_hashes)
 
 
-def _keep_text_split(trained_data: DataVersion, source: RunConfig, config: RunConfig) -> RunConfig:
-    """Hold out the same ranges of the text that the run `source` also had."""
+def _select_text_split(trained_data: list[TrainedData], config: RunConfig) -> RunConfig:
+    """Set `data.split_length` to that of the last run that had some of the text, or to 0."""
     from stagewise.data.sampler import Sampler
 
-    length = source.data.split_length or source.model.sequence_length + 1
-    is_new_data = set(trained_data.prefix_hashes).isdisjoint(Sampler(config).version.prefix_hashes)
-    if is_new_data:
-        length = 0
-    return replace(config, data=replace(config.data, split_length=length))
+    lengths = [item.split_length or item.sequence_length + 1 for item in trained_data]
+    if config.data.split_length not in (0, *lengths):  # The operator has set it.
+        return config
+    hashes, split_length = set(Sampler(config).version.prefix_hashes), 0
+    for item, length in zip(trained_data, lengths, strict=True):
+        if item.version.text_sources and not hashes.isdisjoint(item.version.prefix_hashes):
+            split_length = length
+    return replace(config, data=replace(config.data, split_length=split_length))
 
 
 def _export_initial_weights(
@@ -312,12 +319,12 @@ def _describe_trained_data(
     from stagewise.data.sampler import Sampler
 
     if recorded and recorded.sources:
-        return TrainedData(recorded, source.model.sequence_length)
+        return TrainedData(recorded, source.model.sequence_length, source.data.split_length)
     for sources in (source.data.sources, config.data.sources):
         with contextlib.suppress(CheckpointError, DataError):
             version = Sampler(replace(source, data=replace(source.data, sources=sources))).version
             if recorded is None or version.is_same_data(recorded):
-                return TrainedData(version, source.model.sequence_length)
+                return TrainedData(version, source.model.sequence_length, source.data.split_length)
     return None
 
 

@@ -17,6 +17,7 @@ from stagewise.transport.peers import get_coordinator_addresses
 
 FILE_NAME = "expected-data.json"
 TRAINED_DATA_FILE_NAME = "trained-data.json"
+DATA_VERSION_FILE_NAME = "data-version.json"
 
 
 class _ExpectedData(msgspec.Struct, frozen=True):
@@ -33,6 +34,12 @@ class TrainedData(msgspec.Struct, frozen=True):
 
     version: DataVersion
     sequence_length: int
+    split_length: int = 0
+    format_version: Literal[1] = 1
+
+
+class _StoredDataVersion(msgspec.Struct, frozen=True):
+    version: DataVersion
     format_version: Literal[1] = 1
 
 
@@ -75,6 +82,23 @@ def store_trained_data(run_directory: RunDirectory, data: list[TrainedData]) -> 
 def read_trained_data(run_directory: RunDirectory) -> list[TrainedData]:
     path = run_directory.path / TRAINED_DATA_FILE_NAME
     return msgspec.json.decode(path.read_bytes(), type=list[TrainedData]) if path.exists() else []
+
+
+def store_data_version(run_directory: RunDirectory, version: DataVersion) -> None:
+    """Keep the bundles' data for checks without a ledger. A started run's revision is immutable."""
+    stored = read_data_version(run_directory, version.revision)
+    if stored is None or run_directory.new_run_marker.exists():
+        write_json(run_directory.path / DATA_VERSION_FILE_NAME, _StoredDataVersion(version))
+
+
+def read_data_version(run_directory: RunDirectory, revision: int) -> DataVersion | None:
+    """Return None if the file is missing, damaged or of another `revision`."""
+    try:
+        content = (run_directory.path / DATA_VERSION_FILE_NAME).read_bytes()
+        version = msgspec.json.decode(content, type=_StoredDataVersion).version
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        return None
+    return version if version.revision == revision else None
 
 
 def _describe_data(config: RunConfig, version: DataVersion) -> _ExpectedData:

@@ -24,6 +24,7 @@ from stagewise.deployment.control import (
     request_leader_state,
 )
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.expected_data import read_data_version
 from stagewise.deployment.provisioning import write_shared_settings
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
@@ -60,7 +61,9 @@ def prepare_update(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
     try:
         check_continuation(previous, config)
         _check_data_change(
-            bundle, *(resolve_checkpoint(run_directory, item) for item in (previous, config))
+            run_directory,
+            bundle,
+            *(resolve_checkpoint(run_directory, item) for item in (previous, config)),
         )
     except (DeploymentError, DataError):
         if detect_start(run_directory):
@@ -207,7 +210,9 @@ def _remove_pending_verifiers(bundle: RunDirectory, config: RunConfig) -> RunCon
         return replace(config, cluster=select_members(config.cluster, ledger.state.verifiers))
 
 
-def _check_data_change(bundle: RunDirectory, previous: RunConfig, config: RunConfig) -> None:
+def _check_data_change(
+    run_directory: RunDirectory, bundle: RunDirectory, previous: RunConfig, config: RunConfig
+) -> None:
     from stagewise.data.sampler import Sampler
 
     if config.data.revision != previous.data.revision:
@@ -219,10 +224,21 @@ def _check_data_change(bundle: RunDirectory, previous: RunConfig, config: RunCon
             f"data.revision = {config.data.revision}, but the run may have changed to the data of "
             f"revision {previous.data.revision}. If it has not, start the verifiers and try again."
         )
-    if config.data == previous.data or config.data.revision > previous.data.revision:
+    if config.data == previous.data:
         return
+    is_revision = config.data.revision > previous.data.revision
+    stored = read_data_version(run_directory, previous.data.revision) if is_revision else None
     try:
-        previous_version = Sampler(previous).version
+        previous_version = stored or Sampler(previous).version
     except DataError:  # The files have moved. The coordinator compares them with the ledger.
         return
-    check_data_version(previous_version, Sampler(config).version)
+    version = Sampler(config).version
+    try:
+        check_data_version(previous_version, version)
+    except DataError as error:
+        if not is_revision:
+            raise
+        raise DataError(
+            f"{error} If the run has never used data.revision = {previous.data.revision}, start "
+            "the verifiers and try again."
+        ) from None
