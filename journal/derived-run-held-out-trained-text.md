@@ -16,3 +16,7 @@ Ranges of a fixed length were rejected: they would be too long for small corpora
 **The first fix covered only the first `init`**, as an independent model tester showed. The length is stored even if it is unchanged, and `trained-data.json` keeps the earlier run's data.
 The check also compared passages of different lengths, and had nothing to compare for a run of 0.4.0. It uses the earlier run's length and, if necessary, its files.
 The next tester moved those files, and derived a third run from the second. `init` also looks at the new paths, and keeps the data of all earlier runs.
+
+**Two more gaps**, found by an independent model tester. If the files of a 0.4.0 run had changed, `init` skipped the check, and 95% of the held-out part was trained text.
+It refuses to hold out such files, even if their new end is harmless (`test_changed_data_of_a_released_run_is_not_held_out`). Files that have both moved and changed cannot be recognized, because that ledger has only one hash.
+A coordinator's bundle lacked `trained-data.json`, and has it now (`test_coordinator_bundle_has_the_data_of_earlier_runs`).

@@ -17,3 +17,4 @@ It also undid edits of `[data]` and `[cluster]` without a message, so revision 1
 addresses instead of the kept ones.
 A run of 0.4.0 has no history, so a bundle's file supplies the earlier values of these keys.
 The fix also kept `--verifier` from withdrawing an addition. Counting `--add-verifier` as an argument cured that, but let the first run file undo it. An explicit, shorter `--verifier` applies.
+It also removed a verifier that an edit had added, so it withdraws only the addresses of `--add-verifier` (`test_verifier_that_an_edit_added_survives_the_first_command`).

@@ -61,3 +61,11 @@ def test_added_verifier_survives_the_first_run_file(tmp_path):
     invoke_command("init", tmp_path / "run", "--add-verifier=c:1")
     invoke_command(*command)
     assert RunDirectory(tmp_path / "run").read_config().cluster.verifiers == ("a:1", "b:1", "c:1")
+
+
+def test_verifier_that_an_edit_added_survives_the_first_command(tmp_path):
+    invoke_command(*(command := ("init", tmp_path, "--verifier=a:1,b:1")))
+    directory = RunDirectory(tmp_path)
+    directory.run_file.write_text(directory.run_file.read_text().replace('"b:1"', '"b:1", "c:1"'))
+    invoke_command(*command)
+    assert directory.read_config().cluster.verifiers == ("a:1", "b:1", "c:1")

@@ -13,6 +13,7 @@ from tokenizers import Tokenizer, normalizers, pre_tokenizers, processors
 
 from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
+from stagewise.deployment.expected_data import read_trained_data
 from stagewise.deployment.provisioning import provision_run
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_file import load_config
@@ -285,3 +286,30 @@ def test_derived_run_keeps_an_explicit_split_length(text_run, tmp_path):
     options = f"--set=data.sources={path}", "--set=data.split_length=100"
     invoke_command("init", tmp_path / "run", "--from-run", text_run.path, *options)
     assert RunDirectory(tmp_path / "run").read_config().data.split_length == 100
+
+
+def test_derived_run_cannot_change_the_tokenizer_of_deleted_data(root):
+    write_tokenizer(root / "tokenizer", extra_words=["zebra"] * 99)
+    (root / "b.txt").write_text(TEXT[::-1])
+    options = "--tokenizer", root / "tokenizer", "--end-token", "<s>"
+    invoke_command("prepare-data", root / "b.txt", "-o", root / "b.bin", *options)
+    (root / "a.bin").unlink()
+    command = "init", root / "new", "--from-run", root / "run", f"--set=data.sources={root}/b.bin"
+    assert "another tokenizer" in invoke_command(*command, expected_status=1)
+
+
+def test_changed_data_of_a_released_run_is_not_held_out(tmp_path):
+    source = shutil.copytree(RELEASES_DIRECTORY / "0.4.0", tmp_path / "source")
+    tokens = np.array(Sampler(RunDirectory(source).read_config()).sources[0].shards[0].tokens)
+    for path in source.glob("data.*"):
+        path.unlink()
+    np.roll(tokens, len(tokens) // 2).astype("<u2").tofile(source / "data.bin")
+    command = "init", tmp_path / "run", "--from-run", source
+    assert "has changed since that run" in invoke_command(*command, expected_status=1)
+    invoke_command(*command, "--set=data.validation_fraction=0")
+
+
+def test_coordinator_bundle_has_the_data_of_earlier_runs(text_run, tmp_path):
+    invoke_command("init", tmp_path, "--from-run", text_run.path)
+    (trained_data,) = read_trained_data(RunDirectory(tmp_path).get_bundle("coordinator-0"))
+    assert trained_data.version == Sampler(text_run.read_config()).version

@@ -20,8 +20,12 @@ from stagewise.cli.options import (
 )
 from stagewise.config import DataConfig, RunConfig
 from stagewise.data.errors import DataError
-from stagewise.data.version import check_held_out_part
-from stagewise.deployment.arguments import has_argument_history, resolve_arguments
+from stagewise.data.version import check_held_out_part, check_tokenizer
+from stagewise.deployment.arguments import (
+    has_argument_history,
+    resolve_arguments,
+    withdraws_added_verifiers,
+)
 from stagewise.deployment.checkpoint_metadata import (
     find_checkpoint_metadata,
     has_started,
@@ -146,10 +150,9 @@ def command(
         defaults = [_format_addresses(key, LOOPBACK_HOSTS[key]) for key in empty_keys]
         config = load_config(overrides=defaults, base=config, is_started=is_started)
     forced_keys = []
-    if base and hosts["verifiers"] and not added_verifiers:
-        verifiers = config.cluster.verifiers
-        if verifiers == base.cluster.verifiers[: len(verifiers)]:  # It withdraws an addition.
-            forced_keys.append("cluster.verifiers")
+    is_explicit = hosts["verifiers"] and not added_verifiers
+    if base and is_explicit and withdraws_added_verifiers(run_directory, base, config):
+        forced_keys.append("cluster.verifiers")
     resolved = resolve_arguments(
         run_directory, base if has_history else None, config, run_file, own_overrides, forced_keys
     )
@@ -171,6 +174,7 @@ def command(
         if hosts["verifiers"]:  # The command is repeatable, and the file may have other addresses.
             given = _complete_addresses(hosts["verifiers"], FIRST_PORTS["verifiers"])
             added = [*dict.fromkeys((*config.cluster.verifiers, *added[len(given) :]))]
+        resolved.record_added_verifiers(added[len(config.cluster.verifiers) :])
         override = _format_addresses("verifiers", added)
         config = load_config(overrides=[override], base=config, is_started=is_started)
     if from_run:
@@ -188,10 +192,11 @@ def command(
         check_checkpoint_weights(config.model)
     sampler = check_data(replace_checkpoint(config, metadata_location))
     for item in trained_data:
+        check_tokenizer(item.version, sampler.version)
         check_held_out_part(item.version, sampler.compute_version(item.sequence_length))
     run_id = provision_bundles(run_directory, config).run_id
-    if from_run and trained_data:
-        store_trained_data(run_directory, trained_data)
+    if trained_data:
+        store_trained_data(run_directory, config, trained_data)
     resolved.store_history(run_directory)
     for message in resolved.messages:
         click.echo(message)
@@ -325,7 +330,26 @@ def _describe_trained_data(
             version = Sampler(replace(source, data=replace(source.data, sources=sources))).version
             if recorded is None or version.is_same_data(recorded):
                 return TrainedData(version, source.model.sequence_length, source.data.split_length)
+    _check_changed_data(source, config)
     return None
+
+
+def _check_changed_data(source: RunConfig, config: RunConfig) -> None:
+    """Refuse to hold out the changed data of `source`, whose trained part is unknown."""
+    from stagewise.data.sampler import Sampler
+
+    if not (source.data.sources and config.data.validation_fraction):
+        return
+    try:
+        hashes = set(Sampler(source).version.prefix_hashes)
+    except (CheckpointError, DataError):
+        return
+    if not hashes.isdisjoint(Sampler(config).version.prefix_hashes):
+        raise DataError(
+            "the data of --from-run has changed since that run, whose release did not record its "
+            "training text, so the held-out part may include it. Restore those files and add new "
+            "text as another source, or set data.validation_fraction = 0."
+        )
 
 
 def _print_requirements(config: RunConfig) -> None:

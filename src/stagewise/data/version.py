@@ -16,15 +16,7 @@ def check_data_version(recorded: DataVersion | None, local: DataVersion | None) 
     if recorded is None or local is None or local.is_same_data(recorded):
         return
     if local.revision > recorded.revision:
-        becomes_bytes = recorded.has_foreign_tokens and local.tokenizer_fingerprint == "bytes"
-        if (
-            becomes_bytes
-            or len({local.tokenizer_fingerprint, recorded.tokenizer_fingerprint} - {""}) > 1
-        ):
-            raise DataError(
-                "the new data has another tokenizer than the run's. Tokenize it with "
-                "`stagewise prepare-data --tokenizer`, or start a new run."
-            )
+        check_tokenizer(recorded, local)
         check_held_out_part(recorded, local)
         return
     if local.revision < recorded.revision:
@@ -38,6 +30,17 @@ def check_data_version(recorded: DataVersion | None, local: DataVersion | None) 
         "and training.seed, and the default corpus depends on the Python release. Restore the "
         f"data, or set data.revision = {recorded.revision + 1} to continue with the new data."
     )
+
+
+def check_tokenizer(recorded: DataVersion, local: DataVersion) -> None:
+    """Raises `DataError` if the token IDs of `local` are known to have other meanings."""
+    becomes_bytes = recorded.has_foreign_tokens and local.tokenizer_fingerprint == "bytes"
+    fingerprints = {local.tokenizer_fingerprint, recorded.tokenizer_fingerprint} - {""}
+    if becomes_bytes or len(fingerprints) > 1:
+        raise DataError(
+            "the new data has another tokenizer than the run's. Tokenize it with "
+            "`stagewise prepare-data --tokenizer`, or start a new run without these weights."
+        )
 
 
 def check_held_out_part(recorded: DataVersion, local: DataVersion) -> None:

@@ -40,6 +40,8 @@ class ArgumentHistory(msgspec.Struct, frozen=True):
     """The first settings, with the changes that arguments have made."""
     overrides: list[tuple[str, Any]] = []
     """The key and the value of every `--set` so far."""
+    added_verifiers: set[str] = set()
+    """The address of every `--add-verifier` so far."""
     format_version: Literal[1] = 1
 
 
@@ -49,6 +51,10 @@ class ResolvedArguments(NamedTuple):
     config: RunConfig
     messages: list[str]
     history: ArgumentHistory | None
+
+    def record_added_verifiers(self, addresses: Sequence[str]) -> None:
+        if self.history is not None:
+            self.history.added_verifiers.update(addresses)
 
     def store_history(self, run_directory: RunDirectory) -> None:
         if self.history is not None:
@@ -106,6 +112,17 @@ def has_argument_history(run_directory: RunDirectory) -> bool:
     return _read_stored_history(run_directory) is not None
 
 
+def withdraws_added_verifiers(
+    run_directory: RunDirectory, base: RunConfig, config: RunConfig
+) -> bool:
+    """Return whether `config` lacks only trailing verifiers of `base` that no edit has added."""
+    count = len(config.cluster.verifiers)
+    if config.cluster.verifiers != base.cluster.verifiers[:count]:
+        return False
+    history = _read_stored_history(run_directory)
+    return history is None or history.added_verifiers.issuperset(base.cluster.verifiers[count:])
+
+
 def _get_values(config: RunConfig) -> SettingValues:
     return {key: value for key, value in flatten_config(config).items() if key != HISTORY_KEY}
 
@@ -114,7 +131,9 @@ def _extend_history(
     history: ArgumentHistory, values: SettingValues, overrides: list[tuple[str, Any]]
 ) -> ArgumentHistory:
     added = [item for item in overrides if item not in history.overrides]
-    return ArgumentHistory(history.values | values, history.overrides + added)
+    return ArgumentHistory(
+        history.values | values, history.overrides + added, history.added_verifiers
+    )
 
 
 def _read_stored_history(run_directory: RunDirectory) -> ArgumentHistory | None:

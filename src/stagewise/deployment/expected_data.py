@@ -75,8 +75,13 @@ def check_expected_data(
         )
 
 
-def store_trained_data(run_directory: RunDirectory, data: list[TrainedData]) -> None:
-    write_json(run_directory.path / TRAINED_DATA_FILE_NAME, data)
+def store_trained_data(
+    run_directory: RunDirectory, config: RunConfig, data: list[TrainedData]
+) -> None:
+    """A coordinator's bundle can be the directory of `--from-run` too."""
+    bundles = map(run_directory.get_bundle, get_coordinator_addresses(config.cluster))
+    for directory in (run_directory, *bundles):
+        write_json(directory.path / TRAINED_DATA_FILE_NAME, data)
 
 
 def read_trained_data(run_directory: RunDirectory) -> list[TrainedData]:
