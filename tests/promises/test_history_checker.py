@@ -372,6 +372,19 @@ def test_only_injected_faults_exempt_an_attempt_from_the_deadline(
     assert count_attempts_to_evict(altered) == {attacker: expected_count}
 
 
+@pytest.mark.parametrize(("peer_count", "is_exempt"), [(1, True), (2, False)])
+def test_fault_exempts_no_attacked_attempt_with_two_honest_peers(history, peer_count, is_exempt):
+    (attacker,) = history.attacks
+    attempt = AttemptId(history.timeline.epoch, history.timeline.attempt_count, STEP)
+    peers = sorted({f"worker-1-{slot}" for slot in range(4)} - {attacker})[:peer_count]
+    events = [
+        ResultSent("forward", attempt, (0,), ("a",), node=name) for name in (attacker, *peers)
+    ]
+    events.append(WorkersImpaired(attempt.number, frozenset([attacker]), node=""))
+    altered = dataclasses.replace(remove_records(history, Eviction), events=events)
+    assert count_attempts_to_evict(altered) == {attacker: 1 - is_exempt}
+
+
 @pytest.mark.parametrize("is_score_reset", [False, True])
 def test_only_time_lowers_the_strike_score(history, is_score_reset):
     record, records = WorkerRecord(), [Enrolment(tuple(history.timeline.identities))]
@@ -421,6 +434,10 @@ def test_only_a_retest_and_its_audits_may_have_older_weights(history):
     assert list_reported_names(strike, replace(own, replica_hash="uncommitted")) == [suspect]
     foreign_hash = get_commit(history, STEP - 6).stages[0].replica_hash
     assert list_reported_names(strike, replace(own, replica_hash=foreign_hash)) == [suspect]
+    first_tasks = history.tasks[get_commit(history, 0).attempt]
+    for item in (item for item in first_tasks if item.replica_hash):
+        names = list_reported_names(strike, replace(own, replica_hash=item.replica_hash))
+        assert names == ([] if item.node.startswith("worker-1-") else [suspect])
     assert list_reported_names(strike, own, replace(audit, audit_inputs=("a", "b"))) == [peer]
     assert list_reported_names(strike, own, replace(retest, node=peer)) == [peer]
     assert list_reported_names(replace(strike, node=peer), replace(retest, node=peer)) == [peer]

@@ -147,8 +147,11 @@ def _is_retest(history: History, task: TaskReceived, attempt: AttemptId) -> bool
 
 def _has_initial_weights(history: History, task: TaskReceived) -> bool:
     """Only the tasks of the first attempts show the hashes of the initial weights."""
+    indices = history.timeline.list_stages(task.node)
     return any(
-        item.replica_hash == task.replica_hash and None in _find_base_commits(history, attempt)
+        item.replica_hash == task.replica_hash
+        and not set(indices).isdisjoint(history.timeline.list_stages(item.node))
+        and None in _find_base_commits(history, attempt)
         for attempt, items in history.tasks.items()
         for item in items
     )
@@ -358,8 +361,8 @@ def count_attempts_to_evict(history: History) -> dict[str, int]:
     """Count each gross attacker's attempts from its first corrupt result to its eviction.
 
     Without an eviction, count to the end of the ledger. An attempt is exempt only if an injected
-    fault had stopped the attacker, or the faults and attacks had left no honest quorum. One that
-    committed although the attacker sent a corrupt result is never exempt.
+    fault had stopped the attacker, or the faults and attacks had left no honest quorum. One with a
+    corrupt result of the attacker is never exempt if it committed, or if two honest peers answered.
     """
     timeline, impaired = history.timeline, _collect_impaired_names(history)
     last_numbers = {
@@ -367,8 +370,7 @@ def count_attempts_to_evict(history: History) -> dict[str, int]:
         for key, (count, evidence) in timeline.evictions.items()
     }
     results = sorted(history.corrupt_microbatches, key=lambda result: -result.attempt.number)
-    committed = {step.commit.attempt.number for step in timeline.all_steps}
-    attacked = {(item.node, item.attempt.number) for item in results}
+    attacked = _collect_attacked_attempts(history)
     counts = {}
     for name, first in {result.node: result.attempt for result in results}.items():
         names = {
@@ -379,10 +381,28 @@ def count_attempts_to_evict(history: History) -> dict[str, int]:
         honest_names, quorum = names - history.attacks.keys(), max(2, len(names) // 3 + 1)
         counts[name] = sum(
             (name not in impaired[number] and len(honest_names - impaired[number]) >= quorum)
-            or (number in committed and (name, number) in attacked)
+            or (name, number) in attacked
             for number in range(first.number, last_numbers.get(name, timeline.attempt_count) + 1)
         )
     return counts
+
+
+def _collect_attacked_attempts(history: History) -> set[tuple[str, int]]:
+    """Return the sender and attempt number of each corrupt result that no fault exempts."""
+    find_stage = history.timeline.find_stage
+    committed = {step.commit.attempt.number for step in history.timeline.all_steps}
+    senders = {(result.node, result.attempt) for result in history.select_events(ResultSent)}
+    honest_counts = Counter(
+        (find_stage(name, attempt), attempt)
+        for name, attempt in senders
+        if name not in history.attacks
+    )
+    return {
+        (result.node, result.attempt.number)
+        for result in history.corrupt_microbatches
+        if result.attempt.number in committed
+        or honest_counts[find_stage(result.node, result.attempt), result.attempt] > 1
+    }
 
 
 def _collect_impaired_names(history: History) -> defaultdict[int, set[str]]:
