@@ -1,0 +1,19 @@
+# Late evictions in 14 simulator seeds (open)
+
+Found by [10,000 simulator seeds](long-runs-of-0.5.0.md#the-simulator) at e247549. All 14 replay there. At d1fc3f8 only 5515 fails,
+which proves little, because traces shift. The causes are model-labelled, from traces of each attacker's shares and strikes.
+
+| Seeds | Cause | Known issue |
+|---|---|---|
+| 5515, 6999, 7139, 7519, 8376 | A restart gives a `constant` or `stale` attacker a correct share, which resets its consecutive strikes. | `restarts_give_correct_shares` |
+| 5175, 7658 | A rollback to before `start_step` pauses the attack, so a retest passes. | `intermittent_attackers_with_a_suspension` |
+| 8488, 8666 | The attacker stays on a dead connection for 8 to 10 s after its verifier's reboot. | Probably [fixed](workers-stayed-on-a-dead-connection.md) |
+| 5140, 6007, 7927, 9460 | After a fault has ended, the attacker is disconnected or lacks the weights for 6 to 17 attempts, and gets no retest. | No test |
+| 6966 | After a takeover, the next stage refuses every attempt. Shadow shares then have no backward pass, and cannot test an upload. | No test |
+
+Two gaps add to the first cause:
+
+- In 7139 and 8376, the attacker is selected but sends no wrong result for 8 and 3 attempts, apparently because it draws no microbatch.
+  A selected worker gets no shadow share. With such workers in the `required_ids` of `Router`, both seeds pass, and so does 5515 at a79e2bd.
+  That change has no test of its own, and is not merged.
+- In 7519, the attacker needs an admitted retest but is not selected, and its suspension ends the shadow shares.
