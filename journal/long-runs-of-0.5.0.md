@@ -5,6 +5,11 @@ All ran on one busy machine with 32 AMD EPYC cores. Each names its commit, becau
 | Run | Commit | Result |
 |---|---|---|
 | 480 honest processes with churn | a85cf4b | Stopped after 2,405 of 10,000 steps, because it needed about 10 core-seconds a step. No strike, eviction or starved worker. |
+| The same, seed 32 | d1fc3f8 | 10,000 steps in 10,019 attempts, with 212 replaced workers, 2,292 kills, 877 pauses and 5 verifier restarts. No strike, eviction or starved worker. |
+| Simulator seeds 20000 to 29999 | 046190f | 14 failures: [one error](replaced-leader-recorded-an-unknown-worker.md), an attacker that rejoined after a timeout of 12 s (22779), and 12 late evictions that were not examined: 22144, 22225, 23424, 24737, 25393, 25703, 25771, 26620, 27380, 27406, 27635 and 29421 |
+| `damage/upload/null_space_*` and `last_steps` | d1fc3f8 | No corrupt commit, and a payload probability of at most 0.008. The 8 steps of `last_steps` evict nobody. |
+| `survivor/clean`, `spread_0.001` and `spread_3e-05` | 046190f | Payload probabilities of 0.004, 0.005 and 0.014. The last attack is below the tolerance, and is committed. |
+| The demo from an installed package | 046190f | 5 of 5 attackers evicted within 9 attempts, and no honest worker |
 | 10,000 simulator seeds | e247549 | 21 failures |
 | The attack matrix, without `goodput/*`, `survivor/*` and three cases of `damage/*` | e247549 | See the [threat model](../docs/threat-model.md). |
 | 3,349 device faults | 738d5fd | No eviction. The highest strike score was 2.9. |
@@ -25,3 +30,4 @@ All ran on one busy machine with 32 AMD EPYC cores. Each names its commit, becau
 
 An independent model tester's script expects a commit within 130 s at 0.08 Mbit/s, and still fails. A trace shows no timeout and no disconnection:
 one audit request has 1.19 MB, which takes 119 s on that link, and it follows the measurement of the link and the step's hand-offs. This is a cost of sending the results to auditors.
+With a limit of 600 s, that step committed after 135 s, and after 98 s without the reconnection.

@@ -40,7 +40,8 @@ class StrikeRecorder:
                 records = {
                     worker_id: record
                     for worker_id, record in reply.records.items()
-                    if has_later_strike(record, stored.get(worker_id, b""))
+                    if worker_id in self._ledger.state.workers  # A successor may have enrolled it.
+                    and has_later_strike(record, stored.get(worker_id, b""))
                 }
                 if records:
                     await self._ledger.append(Strikes(records))
