@@ -39,7 +39,6 @@ None has a reproduction or a test, and a later fix may cover some.
 
 ## Blobs and failover
 
-- Settings that `init` applies skip the leader's capacity check: 5,000 checkpoints applied on a disk of 200 MB. The recovery was not tested.
 - After a frozen disk, `status` once blamed the workers' link to the verifier.
 - A replaced owner that wakes up may accept hand-offs, so that attempts hang.
 - Workers that return after a takeover may exceed the substitute's memory.
