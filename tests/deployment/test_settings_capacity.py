@@ -2,15 +2,12 @@
 
 import shutil
 
-import pytest
-
-from tests.cluster import invoke_command
+from tests.cluster import create_overrides, invoke_command, run_command
 from tests.deployment.machines import Machines
 
 COUNT_KEY = "storage.checkpoint_count"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only configure checks capacity")
 def test_leader_keeps_its_settings_if_those_of_init_exceed_a_disk(tmp_path):
     with Machines(
         tmp_path, 2, f"{COUNT_KEY}=2", "storage.checkpoint_interval_steps=10"
@@ -31,3 +28,15 @@ def test_leader_keeps_its_settings_if_those_of_init_exceed_a_disk(tmp_path):
         machines.wait_for_more_steps(1)
         status = restart_with_checkpoint_count(5000)
         assert status["settings"][COUNT_KEY] == 2
+        assert any("free disk space" in warning for warning in status["warnings"])
+        invoke_command("configure", machines.operator, f"--set={COUNT_KEY}=3")
+        assert "do not apply" not in str(machines.wait_for_more_steps(1)["warnings"])
+        assert restart_with_checkpoint_count(4)["settings"][COUNT_KEY] == 4
+
+
+def test_local_refuses_settings_that_exceed_the_disk(tmp_path):
+    command = "local", "--run-dir", tmp_path
+    run_command(*command, *(f"--set={item}" for item in create_overrides(1, stage_count=1)))
+    options = f"--steps={10**12}", f"--set={COUNT_KEY}={10**9}"
+    assert "free disk space" in run_command(*command, *options, expected_status=1).stderr
+    assert "2 steps committed" in run_command(*command, "--steps=2").stdout

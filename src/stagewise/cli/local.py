@@ -12,6 +12,7 @@ from stagewise.cli.formatting import KERNEL_NOTICE, create_console, format_goodp
 from stagewise.cli.options import EXISTING_FILE, override_option
 from stagewise.cli.progress import ProgressDisplay
 from stagewise.deployment.arguments import resolve_arguments
+from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.launch_settings import (
     list_quorum_overrides,
     restore_quorum,
@@ -21,6 +22,7 @@ from stagewise.deployment.run_file import load_config
 from stagewise.deployment.stored_status import read_stored_status
 from stagewise.files import write_json
 from stagewise.launcher.summary import Summary, create_summary
+from stagewise.protocol.status import REFUSED_SETTINGS_PREFIX
 
 if TYPE_CHECKING:
     from stagewise.launcher.cluster import LocalCluster
@@ -126,6 +128,11 @@ def _follow_progress(cluster: "LocalCluster") -> bool:
                     cause = _describe_exit(cluster, event.name, event.exit_code)
                     display.print_line(f"restarting {event.name}: {cause}", style="red")
                 if (current := cluster.get_status()) is not None:
+                    for warning in current.warnings:
+                        if warning.startswith(REFUSED_SETTINGS_PREFIX):
+                            raise DeploymentError(
+                                f"{warning}. Edit {cluster.run_directory.run_file}."
+                            )
                     url = cluster.get_dashboard_url(current.leader) if current.leader else None
                     if url and url != dashboard_url:
                         dashboard_url = url

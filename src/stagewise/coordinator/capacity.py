@@ -18,10 +18,7 @@ def find_settings_shortage(
     current: RunConfig, requested: RunConfig, ledger: LedgerState, cluster: ClusterView
 ) -> str | None:
     """Return what a verifier lacks for `requested`. A need that does not grow is never refused."""
-    old, new = (
-        estimate_current_footprints(config, ledger, count_final_checkpoints(config, ledger))
-        for config in (current, requested)
-    )
+    old, new = (_estimate_final_footprints(config, ledger) for config in (current, requested))
     owners = [placement.owner for placement in ledger.placements]
     for name, capacity in cluster.capacities.items():
         if capacity is None:
@@ -37,6 +34,19 @@ def find_settings_shortage(
         if shortage:
             return f"with these settings, {name} {shortage}"
     return None
+
+
+def has_larger_footprint(current: RunConfig, requested: RunConfig, ledger: LedgerState) -> bool:
+    """Return whether any stage needs more memory or disk space with `requested`."""
+    footprints = (_estimate_final_footprints(config, ledger) for config in (current, requested))
+    return any(
+        new.memory_bytes > old.memory_bytes or new.disk_bytes > old.disk_bytes
+        for old, new in zip(*footprints, strict=True)
+    )
+
+
+def _estimate_final_footprints(config: RunConfig, ledger: LedgerState) -> list[Footprint]:
+    return estimate_current_footprints(config, ledger, count_final_checkpoints(config, ledger))
 
 
 def _sum_footprints(footprints: Sequence[Footprint], indices: Sequence[int]) -> Footprint:

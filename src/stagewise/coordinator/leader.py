@@ -1,13 +1,14 @@
 """One term of a leading coordinator: enrol workers, place stages, and run attempts."""
 
 import asyncio
+import contextlib
 import dataclasses
 import logging
 from collections.abc import Collection
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.attempt import Attempt
-from stagewise.coordinator.capacity import find_settings_shortage
+from stagewise.coordinator.capacity import find_settings_shortage, has_larger_footprint
 from stagewise.coordinator.copies import list_missing_copies
 from stagewise.coordinator.deferred_records import DeferredRecords
 from stagewise.coordinator.disk_reserve import DiskReserves
@@ -39,7 +40,7 @@ from stagewise.protocol.records import (
     SnapshotRelease,
 )
 from stagewise.protocol.settings import SettingValues, apply_stored_settings, get_shared_settings
-from stagewise.protocol.status import DIVERGENCE_PREFIX, RunState, Stall
+from stagewise.protocol.status import DIVERGENCE_PREFIX, REFUSED_SETTINGS_PREFIX, RunState, Stall
 from stagewise.protocol.trusted import StageReport
 from stagewise.storage.errors import RecordError
 from stagewise.storage.footprint import estimate_current_footprints, estimate_footprint
@@ -60,6 +61,7 @@ MIN_SPACING_FRACTION = 0.8
 # An attempt that is overdue by this much is a stall, even if no rule knows the cause.
 UNEXPLAINED_STALL_SECONDS = 10.0
 MAX_FIRST_STEP_SECONDS = 120.0
+CAPACITY_TIMEOUT_SECONDS = 10.0
 
 
 class Leader:
@@ -71,6 +73,7 @@ class Leader:
         self._host = host
         self.start_unix_time = host.get_unix_time()
         self._config = select_latest_config(ledger.state.settings, config)
+        self._settings_warnings: list[str] = []
         self.deferred_records = DeferredRecords(ledger)
         self._ledger = ledger
         self._peers = peers
@@ -140,15 +143,14 @@ class Leader:
             f"the link between {first} and {second} has failed, and the coordinator relays it"
             for first, second in self._health.relayed_links
         ]
-        return [*faults, *relays, *list_missing_copies(self._ledger.state, reports.get)]
+        missing_copies = list_missing_copies(self._ledger.state, reports.get)
+        return [*self._settings_warnings, *faults, *relays, *missing_copies]
 
     def check_settings(self, values: SettingValues) -> None:
         """Raise `RecordError` if `values` are invalid, or exceed a verifier's memory or disk."""
-        state, cluster = self._ledger.state, self._health.get_view(self._machines)
-        cluster = dataclasses.replace(cluster, capacities=self._health.last_capacities)
+        state = self._ledger.state
         validate_settings(state.model, state.settings, values)
-        requested = apply_stored_settings(self._config, values)
-        if shortage := find_settings_shortage(self._config, requested, state, cluster):
+        if shortage := self._find_settings_shortage(apply_stored_settings(self._config, values)):
             raise RecordError(shortage)
 
     def get_stage_report(self, stage_index: int) -> StageReport | None:
@@ -158,7 +160,28 @@ class Leader:
         report = self._health.get_report(placements[stage_index].owner)
         return report.stages.get(stage_index) if report else None
 
+    def _find_settings_shortage(self, requested: RunConfig) -> str | None:
+        state, cluster = self._ledger.state, self._health.get_view(self._machines)
+        cluster = dataclasses.replace(cluster, capacities=self._health.last_capacities)
+        return find_settings_shortage(state.resolve_config(self._config), requested, state, cluster)
+
+    async def _check_file_capacity(self) -> None:
+        """Keep the ledger's settings if those of the run file exceed a verifier's capacity."""
+        state, health = self._ledger.state, self._health
+        current = state.resolve_config(self._config)
+        if not (state.settings and has_larger_footprint(current, self._config, state)):
+            return
+        with contextlib.suppress(TimeoutError):  # As for `configure`, an unknown capacity passes.
+            async with asyncio.timeout(CAPACITY_TIMEOUT_SECONDS):
+                await health.wait_until(
+                    lambda: health.last_capacities.keys() >= set(health.get_healthy())
+                )
+        if shortage := self._find_settings_shortage(self._config):
+            self._config, self._settings_warnings = current, [REFUSED_SETTINGS_PREFIX + shortage]
+            logger.warning("%s%s", REFUSED_SETTINGS_PREFIX, shortage)
+
     async def _run_attempts(self, group: asyncio.TaskGroup) -> None:
+        await self._check_file_capacity()
         if (values := get_shared_settings(self._config)) != self._ledger.state.settings:
             await self._ledger.append(Settings(values, applies_retention=True))
             self._required_ledger_length = self._ledger.state.length
@@ -191,7 +214,8 @@ class Leader:
             await self._health.wait_until(self._can_proceed)
             if self.deferred_records:
                 await self.deferred_records.append_records()
-                self._config = self._ledger.state.resolve_config(self._config)
+                if (config := self._ledger.state.resolve_config(self._config)) != self._config:
+                    self._config, self._settings_warnings = config, []
                 self._required_ledger_length = self._ledger.state.length
                 continue
             if record := self._create_initialization() or self._create_snapshot_record():
