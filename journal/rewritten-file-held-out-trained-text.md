@@ -37,3 +37,6 @@ one more token, which is now rightly refused. It has other tokens.
 Below 128 tokens a sample, a passage is half of one, and at least 24 tokens.
 The same tester hid a small source with a high weight behind a large one, so the limit applies to each source. And if no node runs, `init` cannot
 refuse a revision, so it accepts the return to the ledger's one. `np.unique` made a start with 2,000 small files slow; a sort replaced it.
+
+**A larger sample failed** for the open case. With 200 moved tokens among 2 million, 65,536 hashes (590 kB of ledger state) had three moved passages for 4 of 5 seeds, and 262,144 (2.4 MB) for all.
+Among 20 million tokens, they had them for none and for 3.

@@ -22,3 +22,6 @@ into the held-out part: for 9 of 114 lengths at a fraction of 0.1 (`test_appende
 An index of its own for the partial last window removed all 9, but left only 33 of 300 end tokens in training at a fraction of 0.5.
 
 **Tests.** `test_text_directory_is_split_into_disjoint_windows_of_consecutive_tokens` and `test_added_text_files_move_no_trained_token_into_the_held_out_part`.
+
+**A second attempt at the open case failed.** With a fixed grid, a held-out partial window joined the short documents, and each training run kept the alignment with the most end tokens.
+The tests of appended text passed, but samples were no longer consecutive text, which failed 7 tests of the split.
