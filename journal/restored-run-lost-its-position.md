@@ -9,3 +9,5 @@ Found by an independent model tester of an unreleased fix.
 **Fix.** The ledger's state records whether a commit has followed the last restore. It has no cost.
 
 **Test.** `test_rollback_of_a_restored_run_that_has_trained_has_a_position`.
+
+**A rollback before the first commit** still had no receipt, as another independent model tester showed. It now counts like a commit (`test_rollback_of_a_restored_run_that_has_not_trained_has_a_position`).

@@ -84,11 +84,9 @@ def test_rollback_of_a_restored_run_that_has_trained_has_a_position():
     assert get_operator_position(state).length == state.length
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a commit marks it as used")
-def test_rollback_of_a_paused_restore_has_a_position():
-    state = create_state(create_first_records(checkpoint_interval_steps=1, checkpoint_count=9))
-    for _ in range(2):
-        state.apply(create_commit(state))
-    for record in (Restore(0.0), Epoch(1000, "coordinator-0"), Pause(True), Rollback(0, 0.0)):
+def test_rollback_of_a_restored_run_that_has_not_trained_has_a_position():
+    state = create_state(create_first_records())
+    state.apply(create_commit(state))
+    for record in (Restore(0.0), Pause(True), Epoch(1000, "coordinator-0"), Rollback(0, 0.0)):
         state.apply(record)
     assert get_operator_position(state).length == state.length

@@ -117,7 +117,7 @@ class LedgerState(msgspec.Struct):
     is_paused: bool = False
     is_restored: bool = False
     is_restore_unused: bool = False
-    """No `Commit` has followed the last `Restore`."""
+    """No `Commit` or `Rollback` has followed the last `Restore`."""
     needs_unused_epoch: bool = False
     """No `Epoch` has followed the last `Restore`, so a lost history may have used the next ones."""
     history_id: int = 0
@@ -315,7 +315,7 @@ class LedgerState(msgspec.Struct):
                 self.history_id = max(self.history_id, record.last_history_id)
                 if record.verifiers:
                     self.verifiers, self.topology = record.verifiers, Topology()
-        if isinstance(record, Restore | Commit):
+        if isinstance(record, Restore | Commit | Rollback):
             self.is_restore_unused = isinstance(record, Restore)
         if isinstance(record, Rollback | Restore) or record == Pause(False):
             self.resumed_step = self.committed_step_count
