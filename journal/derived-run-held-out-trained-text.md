@@ -20,3 +20,4 @@ The next tester moved those files, and derived a third run from the second. `ini
 **Two more gaps**, found by an independent model tester. If the files of a 0.4.0 run had changed, `init` skipped the check, and 95% of the held-out part was trained text.
 It refuses to hold out such files, even if their new end is harmless (`test_changed_data_of_a_released_run_is_not_held_out`). Files that have both moved and changed cannot be recognized, because that ledger has only one hash.
 A coordinator's bundle lacked `trained-data.json`, and has it now (`test_coordinator_bundle_has_the_data_of_earlier_runs`).
+A backup has it too (`test_backup_and_restore_keep_the_data_of_earlier_runs`).

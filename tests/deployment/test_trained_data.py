@@ -313,3 +313,12 @@ def test_coordinator_bundle_has_the_data_of_earlier_runs(text_run, tmp_path):
     invoke_command("init", tmp_path, "--from-run", text_run.path)
     (trained_data,) = read_trained_data(RunDirectory(tmp_path).get_bundle("coordinator-0"))
     assert trained_data.version == Sampler(text_run.read_config()).version
+
+
+def test_backup_and_restore_keep_the_data_of_earlier_runs(root):
+    invoke_command("init", root / "derived", "--from-run", root / "run")
+    shutil.copy(root / "derived/trained-data.json", root / "run")
+    invoke_command("backup", root / "run", "-o", root / "backup")
+    invoke_command("restore", root / "backup", root / "restored")
+    (expected,) = read_trained_data(RunDirectory(root / "run"))
+    assert read_trained_data(RunDirectory(root / "restored")) == [expected]

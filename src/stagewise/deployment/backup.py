@@ -7,6 +7,7 @@ ledger.sqlite          every record up to the step: data cursor, enrolments and 
 blobs/                 the weights, optimizer state and detector state of every stage
 invitations/           the IDs of the invitations
 checkpoint-metadata/   the configuration and the tokenizer of `model.checkpoint`
+trained-data.json      the data of the runs from which `init --from-run` took the weights
 launcher/              `local` only: the record of who attacks
 """
 
@@ -29,6 +30,7 @@ from stagewise.deployment.blob_transfer import transfer_blobs
 from stagewise.deployment.checkpoint_metadata import METADATA_DIRECTORY_NAME
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.exclusions import list_missing_evictions, split_invitation_ids
+from stagewise.deployment.expected_data import TRAINED_DATA_FILE_NAME
 from stagewise.deployment.provisioning import update_run_files
 from stagewise.deployment.quorum_read import OUTDATED_ALTERNATIVE, open_ledger
 from stagewise.deployment.rendering import update_run_file
@@ -274,6 +276,8 @@ def _copy_run_files(
     credentials = source.load_any_credentials()
     for name in (OPERATOR_NAME, *node_names):
         credentials.issue_credentials(name).save(output.get_credentials_directory(name))
+    if (path := source.path / TRAINED_DATA_FILE_NAME).exists():
+        replace_file(output.path / path.name, path.read_bytes())
     metadata_directory = source.path / METADATA_DIRECTORY_NAME
     directories = (source.invitations_directory, source.launcher_directory, metadata_directory)
     for directory in directories:
