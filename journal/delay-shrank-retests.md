@@ -14,3 +14,7 @@ Six attackers in three runs on real processes took 12 to 18 attempts.
 **Open.** A slow link or a declared `max_share_size` still shrinks the share, because an honest worker may be unable to do more.
 
 **Test.** `test_p4_late_worker_that_zeroes_half_of_a_share_passes_no_retest`. Its case `declared_share_limit` is expected to fail.
+
+**Why that case has no fix.** With a limit of one microbatch in an attempt, the attacker never reaches the second, which it would zero. In seeds 0 to 3, it altered
+results only in two consecutive attempts, and none was committed. An honest worker with one transient fault and then a shortage of memory
+sends the same messages, and P9 forbids its eviction. It may decline a larger share too. This is [the attacker that pauses](suspension-protected-attackers.md#what-no-policy-can-evict-in-20-attempts).

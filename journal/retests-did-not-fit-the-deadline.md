@@ -61,3 +61,20 @@ and no step committed for 7.5 s. The retest of an honest worker on such a link d
 
 `test_probation.py` and `test_slow_attackers.py` in `tests/testing/`, `tests/coordinator/test_retest_wait.py`, and
 `test_pool.py` and `test_shadow_share_wait.py` in `tests/verifier/`.
+
+## Failed fixes for `extremely_slow_link`
+
+At 0.25 Mbit/s, the first shadow share and its audit take 8.2 s, so the first strike comes in the 20th attempt. The second comes in the same attempt, and
+the eviction counts for the next. The cause is therefore that of `late_first_strike`, and small shifts of the trace decide the test. On the harness, in one run each:
+
+| | Unchanged | `PREFIX_FRACTION = 1 / 16` | Attempts wait for any shadow share after 11 attempts |
+|---|--:|--:|--:|
+| Attempts to evict without a suspension, at 0.3 Mbit/s | 18 | 17 | 13 |
+| At 0.25 Mbit/s | 21 | 18 | 14 |
+| At 0.2 Mbit/s | 24 | 23 | 14 |
+| With a suspension, at 0.25 Mbit/s | 27 | 25 | 29 |
+| Seconds for 100 steps with an honest worker at 0.25 Mbit/s | 43 | 43 | 74 |
+| Their longest interval between commits | 2.7 | 2.7 | 10.5 |
+
+The smaller prefix only moves the critical rate, and halves the audited part of a slow upload. The wait spends the suspects' budget on honest workers.
+Neither evicts the attacker with a suspension in time.

@@ -25,3 +25,17 @@ They follow its own estimates in these attempts. Another tester then stopped all
 because the limit on the transfers omitted the hand-offs and the challenge. It counts them. `tests/verifier/test_periodic_selection.py` shows all four.
 
 **Cost.** Up to 4 of every 256 attempts run at the speed of slow links.
+
+## Open: `slowest_uplink`
+
+A step waits for each admitted upload. Any limit on that wait therefore starves some link (P5), and without one, a worker chooses the length of a stall (P9).
+These attempts to move the limit were not kept:
+
+- **A limit of 128 times the median in every 16th period.** On real processes, an uplink of 0.08 Mbit/s among three of 8 Mbit/s had its first microbatch
+  committed in that period, but no step committed for 32 s. On the harness, with that limit in every period, an uplink of 1/100 was selected in neither of two periods.
+  It was in a shadow share of over 20 attempts, lacked the newest weights, and had not passed a share since its last failure.
+- **In addition, no periodic shadow share just before the selection, and no routine audit during the challenge of a prefix.** That uplink then contributed in one
+  of two periods. So did one of 1/25, which had contributed in both. Both still got failures.
+
+So a slow honest worker gets failures even without admitted work, and can miss a period within the limit too. On real processes, the verifier logged 24 late
+`GRADIENT` requests of one worker in 3,900 steps. The cause is not established. The next attempt should begin there.

@@ -113,12 +113,14 @@ class PartialZeros(SingleTarget):
 
 
 class OneCorrectRetest(SingleTarget):
-    """Sends zeros, except in its third shadow share, which is late and correct."""
+    """Sends zeros, except in shadow share number `share_count`, which is late and correct."""
 
-    retest_number = None
+    def __init__(self, share_count):
+        super().__init__()
+        self.share_count, self.retest_number = share_count, None
 
     def transform_tensor(self, tensor, context):
-        if self.retest_number is None and len(shadow_attempt_numbers) == 3:
+        if self.retest_number is None and len(shadow_attempt_numbers) == self.share_count:
             self.retest_number = context.attempt_number
             context.sleep(2.0)
         return tensor if context.attempt_number == self.retest_number else tensor.zero_()
@@ -197,9 +199,10 @@ def test_p4_late_worker_that_zeroes_half_of_a_share_passes_no_retest(monkeypatch
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the passed share ends its series")
-def test_p4_worker_that_passes_one_late_retest_is_evicted_in_time(monkeypatch):
-    result = run_shadow_aware_attack(monkeypatch, "OneCorrectRetest", attempt_limit=24)
+@pytest.mark.parametrize("share_count", [3, 4])
+def test_p4_worker_that_passes_one_late_retest_is_evicted_in_time(monkeypatch, share_count):
+    attack = f"OneCorrectRetest,{share_count=}"
+    result = run_shadow_aware_attack(monkeypatch, attack, attempt_limit=24)
     assert_evicted_without_damage(result)
 
 

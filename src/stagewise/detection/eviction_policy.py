@@ -283,7 +283,13 @@ def find_retest_deadline(record: WorkerRecord, attempt_number: int) -> int | Non
         return None
     strike_count = max(record.consecutive_strike_count, len(record.admitted_strike_attempts))
     reserved_count = MIN_COVERED_ATTEMPT_COUNT * (MAX_CONSECUTIVE_STRIKE_COUNT - strike_count)
-    return record.series_end - 1 - reserved_count
+    deadline = record.series_end - 1 - reserved_count
+    if not record.consecutive_strike_count:
+        return deadline
+    # If the retest passes, the next strike must continue the series, or a whole new one must fit.
+    # That holds up to the deadline after a first strike, with the two attempts for the recording.
+    restart_count = MIN_COVERED_ATTEMPT_COUNT * (MAX_CONSECUTIVE_STRIKE_COUNT - 1)
+    return min(deadline, max(record.retest_end, record.series_end - restart_count) - 1)
 
 
 def is_suspect(record: WorkerRecord, attempt_number: int) -> bool:
