@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from stagewise.detection.eviction_policy import needs_admitted_share
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.status import DIVERGENCE_PREFIX
 from stagewise.verifier.attempt.tasks import StageTasks
@@ -30,7 +31,9 @@ class Shares:
         """The value of `ReduceReport.scheduled_held_out`."""
         self._share_sizes = Counter[WorkerLink]()
         capacities = self.pool.capacity.compute_capacities(active.links)
-        self._router = Router(capacities, tasks.host.random, active.starved_ids)
+        # A selected worker gets no shadow share, so an empty share would omit its retest.
+        retested_ids = set(filter(self._needs_retest, active.links))
+        self._router = Router(capacities, tasks.host.random, retested_ids | active.starved_ids)
 
     def has_room(self, microbatch_count: int = 1) -> bool:
         """Return False if workers are active, but the limit of each excludes this many more."""
@@ -73,6 +76,11 @@ class Shares:
         for work in work_items:
             work.link = link
         self.tasks.request_takeover(work_items)
+
+    def _needs_retest(self, worker_id: int) -> bool:
+        """An attempt that the last strike covers cannot give another, so it is no retest."""
+        record, number = self.pool.detector.get_record(worker_id), self.tasks.attempt.number
+        return needs_admitted_share(record, number) and number > record.last_strike_attempt
 
     def _can_accept(self, link: WorkerLink, microbatch_count: int) -> bool:
         return self._share_sizes[link] + microbatch_count <= link.max_share_size
