@@ -19,12 +19,12 @@ All ran on one busy machine with 32 AMD EPYC cores. Each names its commit, becau
 ## The simulator
 
 - **19 seeds missed P4**, with 21 to 32 attempts. Three had a dead connection after a reboot, which is fixed. In one or two, crashes refused most attempts.
-  The other 14 were not examined: 5140, 5175, 5515, 6007, 6966, 6999, 7139, 7519, 7658, 7927, 8376, 8488, 8666 and 9460.
+  The other 14 have [five causes](late-evictions-in-the-simulator.md).
 - **Seed 7950 reported a lost strike.** A cut-off owner gave a fourth strike for attempt 10, and its successor a fourth one for attempt 11. The second record
   replaced the first. One owner would have counted them once too, since a strike covers two attempts. The checker is unchanged.
 - **Seed 9799 lost a stage.** By its log, the holders' copies of step 0 passed the check for a rollback. In the four seconds before the record, the backup's disk was
   damaged, and the owner lost power. Then the owner's disk was erased. The simulator allowed that, because its test of a repair omits retained steps. So two disks were
-  lost before the repair, which P2 excludes. But a rollback that checked its target just before its record would have been refused, and kept the eight later steps.
+  lost before the repair, which P2 excludes. But a rollback that checked its target just before its record would have been refused, and kept the eight later steps. It now does so.
 
 ## A slow downlink after a reconnection
 
