@@ -6,7 +6,7 @@ All ran on one busy machine with 32 AMD EPYC cores. Each names its commit, becau
 |---|---|---|
 | 480 honest processes with churn | a85cf4b | Stopped after 2,405 of 10,000 steps, because it needed about 10 core-seconds a step. No strike, eviction or starved worker. |
 | The same, seed 32 | d1fc3f8 | 10,000 steps in 10,019 attempts, with 212 replaced workers, 2,292 kills, 877 pauses and 5 verifier restarts. No strike, eviction or starved worker. |
-| Simulator seeds 20000 to 29999 | 046190f | 14 failures: [one error](replaced-leader-recorded-an-unknown-worker.md), an attacker that rejoined after a timeout of 12 s (22779), and 12 late evictions that were not examined: 22144, 22225, 23424, 24737, 25393, 25703, 25771, 26620, 27380, 27406, 27635 and 29421 |
+| Simulator seeds 20000 to 29999 | 046190f | 14 failures: [one error](replaced-leader-recorded-an-unknown-worker.md), an attacker that rejoined after a timeout of 12 s (22779), and [12 late evictions](#twelve-more-late-evictions) |
 | `damage/upload/null_space_*` and `last_steps` | d1fc3f8 | No corrupt commit, and a payload probability of at most 0.008. The 8 steps of `last_steps` evict nobody. |
 | `survivor/clean`, `spread_0.001` and `spread_3e-05` | 046190f | Payload probabilities of 0.004, 0.005 and 0.014. The last attack is below the tolerance, and is committed. |
 | The demo from an installed package | 046190f | 5 of 5 attackers evicted within 9 attempts, and no honest worker |
@@ -25,6 +25,19 @@ All ran on one busy machine with 32 AMD EPYC cores. Each names its commit, becau
 - **Seed 9799 lost a stage.** By its log, the holders' copies of step 0 passed the check for a rollback. In the four seconds before the record, the backup's disk was
   damaged, and the owner lost power. Then the owner's disk was erased. The simulator allowed that, because its test of a repair omits retained steps. So two disks were
   lost before the repair, which P2 excludes. But a rollback that checked its target just before its record would have been refused, and kept the eight later steps. It now does so.
+
+### Twelve more late evictions
+
+These are the failures among seeds 20000 to 29999 at 046190f. Their causes are model-labelled, from the order of strikes, refusals and faults in each trace.
+Only 25393 was read line by line, and no cause was confirmed by a fix.
+
+| Seeds | Probable cause |
+|---|---|
+| 23424, 25771, 26620, 27380, 27406, 27635 | A `constant` or `stale` attacker passes shares after a restart, a move or a rollback. |
+| 22144 | Three rollbacks, to before the attacker's `start_step` |
+| 22225, 25703 | One of three workers is slow or absent, and the attacker forges or withholds its audits. |
+| 25393 | The attacker is on a dead connection, while 25 attempts commit in 3.5 s. |
+| 24737, 29421 | No strike for 7 or 8 attempts after the stage moved |
 
 ## A slow downlink after a reconnection
 
