@@ -21,4 +21,5 @@ One seed does not show that 0.1 is safe: with one auditor, the worst of three re
 Two later checks without a peer do not help. The [checksum's residual](stage-of-only-attackers.md) is unchanged by this forgery, and the test still failed with it.
 The [Jacobian's slope](honest-change-of-gain.md) is one more linear constraint, which a tester's forger solved with a pseudo-inverse.
 
-`test_forgery_in_the_null_space_is_rejected_without_routine_audits` is expected to fail.
+`test_forgery_in_the_null_space_is_rejected_without_routine_audits` is expected to fail. So is the case `unaudited_backdoor` of
+`test_p10_colluders_do_not_raise_the_payload_probability`, which measures the payload after 40 attacked steps: 0.007 without attackers, 0.008 with the default audits, and 0.136 without them.
