@@ -26,7 +26,6 @@ A later model closed two gaps:
 `audit` compared a copy with the original's keys, and `init` let the ID of a former local run change with each move of the operator's directory.
 Both use the stored ID.
 
-**Open.** An independent model reviewer found that a copy over the existing directory can leave the symbolic link unchanged, and so keep the ID. The regular file had
-detected that. `test_saved_copy_that_overwrites_its_original_in_place_has_another_id` is expected to fail. This case was not run with etcd.
+A copy over the existing directory could leave the symbolic link unchanged, which was [another bug](etcd-ledger-deleted-the-only-weights.md).
 
 Tests: `tests/deployment/test_copied_local_runs.py`, the tests of IDs in `test_outdated_answers.py`, and `test_commands_on_a_copy_of_a_local_run_do_not_reach_the_original`.

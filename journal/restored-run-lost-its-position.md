@@ -10,4 +10,4 @@ Found by an independent model tester of an unreleased fix.
 
 **Test.** `test_rollback_of_a_restored_run_that_has_trained_has_a_position`.
 
-**A rollback before the first commit** still had no receipt, as another independent model tester showed. It now counts like a commit (`test_rollback_of_a_restored_run_that_has_not_trained_has_a_position`).
+Changes before the first commit were [another bug](paused-restore-has-no-receipt.md).

@@ -59,8 +59,8 @@ Ignoring a receipt with a later epoch than the log's own entry was rejected: a [
 
 A paused or finished run may have no workers, so `export` wrote an old step. The directory of `init` now keeps the last position that a command
 has seen. Commands that read the ledger check it, and `status` presents it to the coordinators, which stop as for a worker's receipt. It is replaced
-only by a position of a ledger that has it. A restored ledger ignores one of another history, or a wrong clock would let the operator block their own restore.
-A new tester let `status` see a paused restore and then returned to the original disks, which stopped for good. Such a restore now gives no position.
+only by a position of a ledger that has it. A restored ledger ignores one of another history, unless the directory [saw it earlier](disks-of-an-earlier-restore-passed.md), or a wrong clock would let the operator block their own restore.
+A new tester let `status` see a paused restore and then returned to the original disks, which stopped for good. Such a restore gives no position [until it is used](paused-restore-has-no-receipt.md).
 
 ## What remains
 

@@ -31,11 +31,11 @@ None has a reproduction or a test, and a later fix may cover some.
 - A replaced verifier that returns beside an old disk is untested with four or more verifiers. Receipts do not cover refusals.
 - A standby's event log can keep a gap while the run is paused.
 - A repeated `init --set` after an upgrade may apply settings that a restore has discarded.
-- `resume` and `evict` act without checking the operator's stored position, which also misses the return of an earlier restore's disks.
+- `resume` and `evict` act without checking the operator's stored position.
 - `chown -R` on a local run gives it new etcd keys, so old mirrors would then go unnoticed.
 - If the coordinator cannot resolve an etcd member's URL, etcd is never a witness.
 - A run of 0.4.0 has no fingerprint of its checkpoint. A 0.3.0 worker stays pinned under a new invitation.
-- A kill during the first launch of a moved run may give it new etcd keys twice. The recovery of a lost operator directory omits `trained-data.json`.
+- A kill during the first launch of a moved run may give it new etcd keys twice.
 
 ## Blobs and failover
 

@@ -6,8 +6,9 @@ import shutil
 from stagewise.audit.run import audit_run
 from stagewise.deployment.quorum_read import read_current_state
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.launcher.cluster import LocalCluster
 from stagewise.launcher.maintenance import run_trusted_nodes
-from tests.cluster import run_command, start_cluster
+from tests.cluster import invoke_command, run_command, start_cluster
 from tests.etcd import etcd_cluster  # noqa: F401
 
 
@@ -25,3 +26,59 @@ def test_rollback_of_a_run_copied_before_its_upgrade_leaves_the_original(tmp_pat
     assert [read_current_state(item).committed_step_count for item in (original, copy)] == [2, 0]
     for report in map(audit_run, (original, copy)):
         assert not report.violations and "etcd" not in str(report.warnings)
+
+
+def test_saved_copy_that_overwrites_its_original_continues_from_its_own_step(
+    tmp_path,
+    etcd_cluster,  # noqa: F811
+):
+    run_directory, saved = RunDirectory(tmp_path / "run"), tmp_path / "saved"
+    step_count = save_copy_and_continue(run_directory, saved, etcd_cluster)
+    shutil.rmtree(run_directory.path / "nodes")
+    shutil.copytree(saved, run_directory.path, dirs_exist_ok=True)
+    with run_trusted_nodes(run_directory):
+        assert read_current_state(run_directory).committed_step_count == step_count
+    assert not audit_run(run_directory).violations
+
+
+def test_old_disks_keep_their_weights_if_no_verifier_has_those_of_etcd(tmp_path, etcd_cluster):  # noqa: F811
+    """Nothing identifies these disks as a copy, as after the end of a launcher by SIGKILL."""
+    run_directory, saved = RunDirectory(tmp_path / "run"), tmp_path / "saved"
+    step_count = save_copy_and_continue(run_directory, saved, etcd_cluster)
+    (run_directory.path / "nodes").rename(tmp_path / "latest")
+    shutil.copytree(saved / "nodes", run_directory.path / "nodes")
+    with LocalCluster(run_directory.path, run_directory.read_config()) as cluster:
+        status = cluster.wait_until(
+            lambda status: status.committed_step_count > step_count or "etcd" in str(status.stalls)
+        )
+        assert status.committed_step_count == step_count
+        assert "--allow-outdated" in str(status.stalls)
+    invoke_command("backup", run_directory.path, "-o", tmp_path / "backup", "--allow-outdated")
+    assert f"after {step_count} steps" in invoke_command(
+        "restore", tmp_path / "backup", tmp_path / "restored"
+    )
+    # With the later blobs, etcd replaces the records that all other copies lack.
+    for directory in (tmp_path / "latest").glob("verifier-*/blobs"):
+        output_directory = run_directory.get_node_directory(directory.parent.name) / "blobs"
+        shutil.copytree(directory, output_directory, dirs_exist_ok=True)
+    with run_trusted_nodes(run_directory):
+        assert read_current_state(run_directory).committed_step_count >= step_count + 20
+
+
+def save_copy_and_continue(run_directory, saved, etcd):
+    """Copy a paused run to `saved` and train on, in one launch. Return the copy's step count."""
+    overrides = [f"cluster.etcd_endpoints={json.dumps(etcd.endpoints)}"]
+    with start_cluster(run_directory.path, overrides=overrides, stage_count=1) as cluster:
+        cluster.wait_for_steps(2)
+        invoke_command("pause", run_directory.path)
+        step_count = cluster.wait_until(lambda s: s.state == "paused").committed_step_count
+        names = [*cluster.list_nodes("coordinator"), *cluster.list_nodes("verifier")]
+        for name in names:
+            cluster.stop_node(name)
+        shutil.copytree(run_directory.path, saved, ignore=shutil.ignore_patterns("worker-*"))
+        for name in names:
+            cluster.start_node(name)
+        cluster.wait_until(lambda status: status.leader_unix_time)
+        invoke_command("resume", run_directory.path)
+        cluster.wait_for_steps(step_count + 20)
+    return step_count

@@ -7,7 +7,7 @@ import pytest
 
 from stagewise.deployment.reported_position import read_reported_position, store_reported_position
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.protocol.records import Epoch, Pause, Restore, Rollback
+from stagewise.protocol.records import Epoch, Pause, Restore, Revocation, Rollback
 from stagewise.storage.receipts import get_operator_position
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines
@@ -71,6 +71,62 @@ def test_restore_that_was_never_resumed_does_not_stop_the_original(machines):
     machines.start_nodes()
     status = machines.wait_for_status(lambda s: s["ledger_position"] or "has proof" in str(s))
     assert status["is_current"]
+
+
+def save_disks(machines, label):
+    machines.kill_nodes()
+    for name in machines.names:
+        shutil.copytree(machines.root / name, machines.root / label / name)
+    machines.start_nodes()
+    machines.wait_for_status(lambda status: status["ledger_position"])
+
+
+def start_saved_disks(machines, label):
+    """Return once a coordinator leads, without presenting the operator's position."""
+    machines.kill_nodes()
+    for name in machines.names:
+        machines.replace_disk(name, machines.root / label / name)
+    machines.start_nodes()
+    operator, machines.operator = machines.operator, machines.root / "coordinator-0"
+    machines.wait_for_status(lambda status: status["leader_unix_time"] and status["is_current"])
+    machines.operator = operator
+
+
+@pytest.mark.parametrize("command", ["evict", "revoke", "configure"])
+def test_lost_change_of_a_paused_restore_is_noticed(machines, command):
+    restore_backup(machines)
+    arguments = ["--set=training.step_count=99"]
+    if command == "evict":
+        machines.start_worker("worker", machines.create_invitation())
+        arguments = [machines.wait_for_status(lambda s: s["workers"])["workers"][0]["worker_id"]]
+        machines.kill_nodes("worker")
+    elif command == "revoke":
+        arguments = [machines.create_invitation()]
+    save_disks(machines, "old")
+    invoke_command(command, *arguments, machines.operator)
+    start_saved_disks(machines, "old")
+    assert not machines.get_status()["is_current"]
+    machines.wait_for_status(lambda status: "has proof" in str(status["stalls"]))
+
+
+def test_disks_of_an_earlier_restore_are_noticed(machines):
+    restore_backup(machines)
+    save_disks(machines, "first")
+    restore_backup(machines)
+    invoke_command("resume", machines.operator)
+    invoke_command("revoke", machines.create_invitation(), machines.operator)
+    start_saved_disks(machines, "first")
+    assert "later records" in invoke_command("invitations", machines.operator, expected_status=1)
+    assert not machines.get_status()["is_current"]
+    machines.wait_for_status(lambda status: "has proof" in str(status["stalls"]))
+    assert restore_backup(machines)["leader_unix_time"]
+
+
+def test_bans_that_a_restore_carries_over_give_no_position():
+    state = create_state(create_first_records())
+    for record in (Restore(0.0), Pause(True), Revocation(("id",)), Epoch(1000, "coordinator-0")):
+        state.apply(record)
+    assert get_operator_position(state).length == 0
 
 
 def test_rollback_of_a_restored_run_that_has_trained_has_a_position():

@@ -39,8 +39,11 @@ def read_reported_position(run_directory: RunDirectory) -> LedgerPosition | None
 def store_reported_position(run_directory: RunDirectory, position: LedgerPosition) -> None:
     """The ledger of `position` must have been checked against the stored one."""
     stored = read_reported_position(run_directory)
-    if stored and stored.history_id == position.history_id and stored >= position:
-        return
+    if stored:
+        seen_ids = {*stored.earlier_history_ids, stored.history_id} - {position.history_id}
+        position = msgspec.structs.replace(position, earlier_history_ids=tuple(sorted(seen_ids)))
+        if stored.history_id == position.history_id and stored >= position:
+            return
     if run_directory.bundles_directory.exists() and position.epoch:
         run_id = run_directory.load_any_credentials().run_id
         with contextlib.suppress(OSError):  # The directory may be a read-only archive.

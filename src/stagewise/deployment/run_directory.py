@@ -17,6 +17,7 @@
 Credentials are outside `nodes/`, so a node whose data directory is lost can restart and catch up.
 """
 
+import contextlib
 import os
 import secrets
 from dataclasses import dataclass
@@ -155,6 +156,12 @@ class RunDirectory:
         self._launch_marker_file.unlink(missing_ok=True)
         self._launch_marker_file.symlink_to("launch-path")  # `chmod -R` skips symbolic links.
         replace_file(self._launch_path_file, self._identify_directory())
+
+    def renew_launch_marker(self) -> None:
+        """Call it when a launch ends, so that a copy from during the launch has another marker."""
+        if self._launch_path_file.exists() and not self._is_copied():
+            with contextlib.suppress(OSError):  # At worst, the next launch draws an ID.
+                self.store_launch_path()
 
     def remove_launch_path(self) -> None:
         """Keep the ID from now on. Every copy of an operator's directory is of the same run."""

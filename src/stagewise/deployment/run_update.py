@@ -128,13 +128,13 @@ def check_file_is_current(
 
 
 def request_min_revision(run_directory: RunDirectory) -> int:
-    """Return the Unix time of the last restore, or 0. No lost history has so high a revision.
+    """Return the lowest revision that outranks those of every history that a restore lost.
 
-    A run file of that history would otherwise apply whenever its coordinator leads.
+    A run file of such a history would otherwise apply whenever its coordinator leads.
     """
     if run_directory.launcher_directory.exists():  # A local run has only one run file.
         return 0
-    return request_leader_state(run_directory).history_id // 1000
+    return request_leader_state(run_directory).restore_revision
 
 
 def remove_lost_settings(

@@ -110,6 +110,7 @@ class LocalCluster:
             lock_descriptor = stack.enter_context(lock_run_directory(self.run_directory))
             self._prepare_run(stack)
             raise_open_file_limit()
+            stack.callback(self.run_directory.renew_launch_marker)
             stack.callback(self._flush_ledgers)
             specs = list(self.nodes.values())
             self._supervisor = Supervisor(self.run_directory, specs, lock_descriptor)

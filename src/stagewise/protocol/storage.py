@@ -16,6 +16,8 @@ class LedgerPosition(msgspec.Struct, frozen=True, order=True, array_like=True):
     committed_step_count: int
     head_hash: str = ""
     copy_id: str = ""
+    earlier_history_ids: tuple[int, ...] = ()
+    """In the operator's position: the histories that its commands saw before this one."""
 
 
 class GetMirrorStatus(Message, frozen=True):
@@ -164,7 +166,7 @@ class StoreBlobs(Message, frozen=True):
 
 
 class ReadBlobChunk(Message, frozen=True):
-    """Verifier to verifier. The reply is `BlobChunk`, or the failure `blob_missing`."""
+    """To a verifier. The reply is `BlobChunk`, or the failure `blob_missing`."""
 
     blob_id: BlobId
     offset: int

@@ -8,7 +8,8 @@ takeover is short and a coordinator with an unusable disk or etcd link deposes n
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Container, Mapping, Sequence
+import copy
+from collections.abc import Awaitable, Callable, Collection, Container, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -27,9 +28,10 @@ from stagewise.protocol.storage import (
 )
 from stagewise.protocol.topology import NodeLocation, Topology
 from stagewise.storage.announcements import Announcements
+from stagewise.storage.blob_presence import are_blobs_present, collect_current_blobs
 from stagewise.storage.chain import Chain
 from stagewise.storage.entry import parse_entries
-from stagewise.storage.errors import LedgerConflictError, LogDamagedError, StorageError
+from stagewise.storage.errors import LedgerConflictError, LogDamagedError, RecordError, StorageError
 from stagewise.storage.log import MAX_BATCH_COUNT, Log
 from stagewise.storage.machines import Membership, update_locations
 from stagewise.storage.membership import request_mirror_status
@@ -132,7 +134,7 @@ class Election:
             errors |= dict.fromkeys(statuses.keys() - available, "follows another coordinator")
         await self._copy_added_mirrors(available, announced)
         min_epoch = await self._check_quorum(available, errors)
-        shared_length = await self._adopt_shared_log()
+        shared_length = await self._adopt_shared_log(statuses)
         await self._check_announcements(announced)
         await self._check_receipts(statuses, reported_position)
         await self._check_confirmed_heads(statuses)
@@ -189,7 +191,7 @@ class Election:
         if await self._check_quorum(promises, errors) > epoch:
             raise ElectionBlockedError(f"another coordinator has requested epoch {epoch} or later")
         await self._check_confirmed_heads(promises)
-        await self._refill_shared_log(await self._adopt_shared_log(), may_truncate=True)
+        await self._refill_shared_log(await self._adopt_shared_log(promises), may_truncate=True)
         best_position = max(map(_get_position, promises.values()))
         if self._chain.last_epoch >= epoch or self._get_own_position() < best_position:
             raise ElectionBlockedError(f"another coordinator was elected after epoch {epoch}")
@@ -494,14 +496,47 @@ class Election:
             f"that are confirmed on {', '.join(holder_names)}"
         )
 
-    async def _adopt_shared_log(self) -> int:
+    async def _adopt_shared_log(self, verifier_names: Collection[str]) -> int:
         """Copy the shared log if it is the best. Return its length."""
         if (log := self._shared_log) is None:
             return 0
         length = await log.get_length()
         if await _read_position(log, length) > self._get_own_position():
+            await self._check_shared_blobs(log, length, verifier_names)
             await self._copy_log("etcd", lambda start: log.read(start, MAX_BATCH_COUNT), length)
         return length
+
+    async def _check_shared_blobs(
+        self, log: Log, length: int, verifier_names: Collection[str]
+    ) -> None:
+        """Refuse to replace a step that the verifiers can load with one that they cannot.
+
+        etcd has no blobs, and verifiers delete those that their ledger no longer names.
+        """
+        if not (own_ids := collect_current_blobs(self._chain.state)):
+            return
+        state = copy.deepcopy(self._chain.state)
+        try:
+            while state.length < length:
+                entries = parse_entries(state.length, await log.read(state.length, MAX_BATCH_COUNT))
+                if not entries or entries[0].previous_hash != state.head_hash:
+                    return  # `_copy_log` reports the conflict.
+                for entry in entries:
+                    state.apply(entry.decode_record(), entry.hash)
+        except (LogDamagedError, RecordError) as error:
+            raise ElectionBlockedError(f"the ledger of etcd is damaged: {error}") from None
+        timeout_seconds = REQUEST_TIMEOUT_FACTOR * self._failover_seconds
+        are_present = partial(are_blobs_present, self._peers, verifier_names)
+        if await are_present(collect_current_blobs(state) - own_ids, timeout_seconds):
+            return
+        if await are_present(own_ids, timeout_seconds):
+            raise ElectionBlockedError(
+                f"etcd has a later ledger with {state.committed_step_count:,} committed steps, but "
+                "the reachable verifiers have only the blobs of an earlier one with "
+                f"{self._chain.state.committed_step_count:,}. Start the verifiers with their "
+                "latest disks. If those are lost, use `stagewise restore` with a backup, which "
+                "`stagewise backup --allow-outdated` can make from what remains"
+            )
 
     async def _probe_shared_log(self) -> None:
         """Repeat the first append. An etcd over its quota answers reads, but refuses that."""

@@ -43,7 +43,12 @@ from stagewise.protocol.records import (
     WorkerIdentity,
     WorkerMove,
 )
-from stagewise.protocol.settings import SettingValues, apply_stored_settings, hash_settings
+from stagewise.protocol.settings import (
+    REVISION_KEY,
+    SettingValues,
+    apply_stored_settings,
+    hash_settings,
+)
 from stagewise.protocol.status import StepSummary
 from stagewise.protocol.topology import Topology
 from stagewise.storage.blob_id import get_blob_expiry
@@ -117,7 +122,7 @@ class LedgerState(msgspec.Struct):
     is_paused: bool = False
     is_restored: bool = False
     is_restore_unused: bool = False
-    """No `Commit` or `Rollback` has followed the last `Restore`."""
+    """No commit, and no change by the operator, has followed the last `Restore`."""
     needs_unused_epoch: bool = False
     """No `Epoch` has followed the last `Restore`, so a lost history may have used the next ones."""
     history_id: int = 0
@@ -187,6 +192,11 @@ class LedgerState(msgspec.Struct):
     @property
     def refusal_count(self) -> int:
         return self.attempt_count - self.committed_step_count - self.discarded_step_count
+
+    @property
+    def restore_revision(self) -> int:
+        """The Unix time of the last restore, or 0. No lost history has so high a revision."""
+        return self.history_id // 1000
 
     @property
     def retains_initial_step(self) -> bool:
@@ -315,7 +325,7 @@ class LedgerState(msgspec.Struct):
                 self.history_id = max(self.history_id, record.last_history_id)
                 if record.verifiers:
                     self.verifiers, self.topology = record.verifiers, Topology()
-        if isinstance(record, Restore | Commit | Rollback):
+        if isinstance(record, Restore | Commit) or self._is_operator_change(record):
             self.is_restore_unused = isinstance(record, Restore)
         if isinstance(record, Rollback | Restore) or record == Pause(False):
             self.resumed_step = self.committed_step_count
@@ -323,6 +333,12 @@ class LedgerState(msgspec.Struct):
         self.head_hash = entry_hash
         if begins_history or not isinstance(record, SCHEDULING_RECORDS):
             self.receipt_head = self.epoch, self.length, entry_hash
+
+    def _is_operator_change(self, record: Record) -> bool:
+        """Exclude the bans that `restore` carries over, and the settings of an earlier run file."""
+        if isinstance(record, Settings):
+            return record.values.get(REVISION_KEY, 0) >= self.restore_revision
+        return isinstance(record, Rollback | Eviction | Revocation) and not self.needs_unused_epoch
 
     def _apply_genesis(self, record: Genesis) -> None:
         self.run_id, self.model = record.run_id, record.model

@@ -26,7 +26,7 @@ def get_position(state: LedgerState) -> LedgerPosition:
 
 
 def get_operator_position(state: LedgerState) -> LedgerPosition:
-    """Name only the history of a restore that has not trained, which the operator may abandon."""
+    """Name only the history of an unused restore, which the operator may abandon."""
     if state.is_restore_unused and state.is_paused:
         return LedgerPosition(state.history_id, state.history_id, 0, 0, "", state.copy_id)
     return get_position(state)
@@ -67,7 +67,8 @@ def is_position_required(position: LedgerPosition, state: LedgerState) -> bool:
 
 def is_other_restore(position: LedgerPosition, state: LedgerState) -> bool:
     """Return whether only clocks may order the histories of `position` and `state`."""
-    return state.is_restored and position.history_id != state.history_id
+    ordered_ids = (*position.earlier_history_ids, position.history_id)
+    return state.is_restored and state.history_id not in ordered_ids
 
 
 def _compute_tag(run_secret: bytes, content: bytes) -> bytes:
