@@ -12,3 +12,5 @@ The ledger rejects any later reference to them, so an outdated report costs at m
 because a pending commit may name the file.
 
 **Tests.** `test_abandoned_snapshots_are_deleted_without_a_commit`, and `tests/simulator/test_operations_scenarios.py`.
+
+**Cost.** One more kind of ledger record, which release 0.4.0 cannot read, and at most another write of a snapshot after an outdated report. It was not measured.

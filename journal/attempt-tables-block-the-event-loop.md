@@ -9,3 +9,5 @@ Above a million parameters, a thread makes these copies while the first tasks ru
 still frozen when the attempt opens. The unfetched part of a shadow upload was also zeroed on the event loop. Nothing reads it, so it stays as it is.
 
 `test_large_stage_copies_its_tables_once_and_off_the_event_loop` shows it.
+
+**Cost.** One task on a thread for each attempt of a large stage. It was not measured.

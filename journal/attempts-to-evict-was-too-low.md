@@ -10,3 +10,5 @@ open ones. It also began at the attempt that was attacked first, although an old
 attempt to that one, or to the eviction if that is later. Earlier figures in this journal are too low by up to the depth.
 
 **Test.** `test_p4_gross_attackers_are_evicted_with_or_without_a_suspension` in `tests/testing/test_probation.py`.
+
+**Cost.** One more field in the evidence. The reported counts are higher. It was not measured.

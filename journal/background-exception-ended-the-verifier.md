@@ -16,3 +16,7 @@ A leader's tasks share their state, so an exception ends the term, and the node 
 Restarting only the task was rejected: a leader whose health monitor keeps failing would block a healthy standby.
 
 **Test.** `test_exception_in_a_periodic_task_does_not_end_its_node`.
+
+## Cost
+
+A periodic task pauses for 5 s after an exception, and a leader's exception causes an election. It was not measured.

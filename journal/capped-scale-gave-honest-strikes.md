@@ -11,3 +11,5 @@ but large, and so they are drawn. The test accepts the cap where the uncapped sc
 
 My own test had used only the last stage, and a few seeds. After the fix, 2,446 random honest uploads of 12 widths, all codecs and 7
 distributions passed with *every* block checked.
+
+**Cost.** The test of a block accepts one more scale, the cap. It was not measured.

@@ -13,3 +13,5 @@ An empty verifier in a bare majority is covered by the [witnesses](run-file-made
 
 Tests: `test_two_verifiers_join_while_one_of_three_is_down`, `test_corrected_address_replaces_that_of_a_longer_list` and
 `test_node_accepts_a_run_file_without_a_verifier_that_never_joined`.
+
+**Cost.** To withdraw a verifier during a pending start, `init` must reach the remaining ones. It was not measured.

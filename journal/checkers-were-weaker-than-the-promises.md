@@ -19,3 +19,5 @@ The first check of baselines had a false alarm: an accepted result can be flagge
 
 **Tests.** `tests/promises/test_history_checker.py`, and the planted bugs `skip_shadow_shares`,
 `announce_pending_strikes` and `learn_from_violations`.
+
+**Cost.** None for a run, because the checkers are test code. Their own time was not measured.

@@ -12,3 +12,5 @@ be enough, because `AutoConfig` imports `transformers.models.llama` on first use
 would also cost every restart several seconds.
 
 **Test.** `test_stages_load_while_another_thread_imports_transformers`.
+
+**Cost.** The stages of one verifier read the checkpoint's configuration one at a time. It was not measured.

@@ -13,3 +13,5 @@ Almost any change to the nodes shifts the seed's random choices, so a pass prove
 applied to release 0.4.0, from the simulated time of the last reboot only. The seed then had the same faults, and passed.
 
 Tests: `test_new_connection_reveals_that_the_others_died_in_a_reboot` and `test_seed_11089`.
+
+**Cost.** One keepalive on each other channel for each new connection to a node. It was not measured.

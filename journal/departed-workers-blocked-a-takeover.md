@@ -8,3 +8,5 @@ Suspected by an independent model tester of blobs, and reproduced in the simulat
 can exceed the substitute's memory, as newcomers can on any verifier.
 
 **Test.** `test_workers_that_leave_in_a_stall_do_not_block_a_takeover`.
+
+**Cost.** Such a takeover still waits 90 s, and returning workers can exceed the substitute's memory. It was not measured.

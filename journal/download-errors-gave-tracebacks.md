@@ -8,3 +8,5 @@ neither, and an error without a message raised `IndexError` in the handler.
 **Fix.** Every error of the download becomes a `CheckpointError` that names the file and the error's type.
 
 **Test.** `test_failed_download_names_the_file_and_the_cause`.
+
+**Cost.** A programming error in the hub's client also shows without a traceback. A successful download is unchanged, and nothing was measured.

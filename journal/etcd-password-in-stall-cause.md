@@ -10,3 +10,5 @@ error page can both contain the address, so neither is passed on. The coordinato
 credentials.
 
 Test: `test_error_has_no_address_and_no_password`.
+
+**Cost.** `status` no longer has the library's error text, so the operator must read the coordinator's log. No time was measured.

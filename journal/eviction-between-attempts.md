@@ -10,3 +10,5 @@ leader that crashed between the two records. Evicting with every last strike was
 and its commit, it would refuse the step.
 
 **Test.** `test_last_strike_during_a_pause_is_recorded_as_an_eviction` in `tests/testing/test_eviction_records.py`.
+
+**Cost.** The leader reads the stored strikes while no attempt is open. It was not measured.

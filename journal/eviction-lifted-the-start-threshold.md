@@ -7,3 +7,5 @@ An independent model tester of the run's history found it. The run started with 
 **Fix.** An evicted worker counts as one joined worker of its own stage.
 
 **Test.** `test_eviction_before_the_first_step_counts_as_one_worker_of_its_own_stage` in `tests/verifier/test_worker_sessions.py`.
+
+**Cost.** After an early eviction, the first step still waits for the other workers. It was not measured.

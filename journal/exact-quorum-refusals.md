@@ -9,3 +9,5 @@ share, it refused the attempt.
 **Fix.** It then offers a group of every accepted share, and refuses only if nobody can audit any.
 
 **Test.** `test_exactly_a_quorum_of_live_workers_refuses_no_attempt` in `tests/testing/test_hostile_minority.py`.
+
+**Cost.** More draws, only in an attempt that would otherwise be refused. It was not measured.

@@ -9,3 +9,5 @@ The record cannot be withdrawn, because a quorum may have stored it. So `call_le
 unknown, also after Ctrl-C.
 
 Test: `test_record_that_waits_for_etcd_is_not_read_as_confirmed`.
+
+**Cost.** The operator must check with `status` whether the change applied. Only the message changed, and nothing was measured.

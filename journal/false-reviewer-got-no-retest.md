@@ -6,3 +6,5 @@
 no whole share. Five attempts without a case ended the series of strikes.
 
 **Fix.** The audits of those paths serve as cases then. The eight leave after 15 attempts. These cases test no review of a weight gradient.
+
+**Cost.** A suspect reviews a case in attempts that had none for it. It was not measured.

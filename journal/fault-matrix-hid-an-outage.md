@@ -10,3 +10,5 @@ The checker exempts only recorded outages, and this one was not recorded. In the
 **Fix.** The scenario records the outage. Its limits, timing and workload are unchanged, and so is the product.
 
 **Test.** The matrix itself. The tests in `tests/promises/test_faults.py` are too short to show it.
+
+**Cost.** None for a run, because only the benchmark changed.

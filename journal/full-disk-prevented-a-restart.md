@@ -8,3 +8,5 @@ Found by an independent model tester of the ledger's history, with `/tmp` and th
 a file in memory, and the deletion precedes the opening of the ledger.
 
 **Test.** `test_key_loads_without_a_usable_temporary_directory`.
+
+**Cost.** On Linux, a node loads its key through `/proc/self/fd`, which must be mounted. No time was measured.

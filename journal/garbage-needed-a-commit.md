@@ -21,3 +21,5 @@ that the only verifier of a second machine stores every stage, and that a backup
 Later fixes cover [abandoned snapshots](abandoned-snapshots-filled-disks.md) and [a lowered interval](snapshots-were-not-adopted.md).
 
 **Tests.** `tests/simulator/test_verifier_faults.py`.
+
+**Cost.** More fields in the ledger's state and in requests to store blobs, and higher disk estimates. A substitute that takes a stage again must copy its checkpoints again. It was not measured.

@@ -46,3 +46,7 @@ SmolLM2-135M it was 0.14 without one, and 1.07 with one. The first baseline take
 
 `test_stage_cannot_hide_a_scaled_activation_behind_one_changed_token` and `test_first_baseline_of_a_checkpoint_fits_the_next_step`. Expected to fail:
 `test_honest_run_recovers_from_a_change_that_looks_like_an_attack`.
+
+## Cost
+
+The honest stall remains. The fix of step 1 measures the first cohort twice. It was not measured.

@@ -18,3 +18,5 @@ which a new placement did not interrupt.
 
 **Tests.** `test_source_that_hangs_during_a_download_is_replaced`, `test_hung_backup_times_out_and_a_slow_one_does_not` and
 `tests/deployment/test_second_copies.py`.
+
+**Cost.** Each verifier lists its disk every second, and a long transfer is polled. A source that is silent for 30 s is abandoned, even if it would have answered. It was not measured.

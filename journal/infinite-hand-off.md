@@ -9,3 +9,5 @@ My first fix removed only the radii of those values. An `int8` payload with infi
 the smallest outlier limits the other radii. Such a microbatch has no radii at all.
 
 `test_huge_or_non_finite_constant_exceeds_the_tolerance` and `test_infinite_outliers_do_not_widen_the_other_cells` show it.
+
+**Cost.** An audit also tests each hand-off for non-finite values. It was not measured.

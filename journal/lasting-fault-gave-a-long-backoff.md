@@ -11,3 +11,5 @@ An attacker gains nothing, because it could have passed those shadow shares.
 Each delays a step, and an attacker can imitate the fault. P9 allows about one such delay in 500 attempts.
 
 **Test.** `test_lasting_fault_lengthens_the_backoff_only_by_its_admitted_shares`.
+
+**Cost.** A worker with a lasting fault gets admitted work sooner. The effect on goodput was not measured.

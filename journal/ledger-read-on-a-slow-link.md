@@ -9,3 +9,5 @@ A command asks each verifier only for its head and its unconfirmed entries, and 
 ledger. Its timeouts limit the time without progress.
 
 Test: `tests/deployment/test_slow_ledger_reads.py`.
+
+**Cost.** One more round trip, for the heads, before the download. It was not measured.

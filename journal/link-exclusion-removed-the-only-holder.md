@@ -16,3 +16,5 @@ Two leads of the same tester stalled the simulator for good:
   Periodic dials were rejected, because an outage of DNS would then move the stages of a run that works.
 
 **Tests.** `test_failed_link_to_a_standby_does_not_exclude_the_only_holder`, and the two that follow it.
+
+**Cost.** Reports list the stages that a disk can load, and each holder looks for missing blobs every 5 s. It was not measured.

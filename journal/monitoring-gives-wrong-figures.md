@@ -19,3 +19,5 @@ queries. The alert was checked with `promtool test rules` for progress, a stall,
 **What remains.** Weights & Biases keeps rolled-back rows. After a rollback of over 200 steps, the two time charts are empty until steps commit.
 
 **Tests.** The last tests of each file in `tests/dashboard/`, and `tests/coordinator/test_status.py`.
+
+**Cost.** The ledger's state and checkpoints hold more counts, and `rate()` queries must use `stagewise_commits_total`. The added size was not measured.

@@ -7,3 +7,5 @@ Suspected by an independent model tester of storage.
 **Fix.** A receiver with a later ledger refuses to download a blob that is garbage by that ledger.
 
 **Test.** `test_backup_downloads_no_garbage_for_an_owner_with_an_outdated_ledger`.
+
+**Cost.** The receiver compares each requested blob with its ledger. It was not measured.

@@ -11,3 +11,5 @@ gets a failure only if a quorum contradicts it. Otherwise it must pass a shadow 
 
 **Tests.** `test_undecided_dispute_is_a_failure_only_if_a_quorum_contradicts` and
 `test_false_review_of_a_committed_case_costs_the_claimant_nothing` in `tests/verifier/test_auditors.py`.
+
+**Cost.** A wrong claimant that no quorum contradicts gets a shadow share in place of a backoff. It was not measured.

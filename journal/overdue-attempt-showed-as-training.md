@@ -8,3 +8,5 @@ Several independent model testers saw minutes without a commit, and no stall in 
 whose ledger lags while no attempt is open. A shortage without suspects advises to restart or add workers, or to lower the quorum.
 
 **Test.** `test_overdue_attempt_is_a_stall_without_a_known_cause` in `tests/verifier/test_worker_sessions.py`.
+
+**Cost.** An attempt that is only slow, by over 10 s, also shows as a stall. How often was not measured.

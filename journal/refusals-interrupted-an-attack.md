@@ -10,3 +10,5 @@ results, and was evicted ten attempts after it resumed. [No policy can evict](su
 
 **Test.** `test_attack_continues_if_refusals_lower_the_expected_step` in `tests/testing/test_attack.py`.
 `test_unanswered_challenge_is_answered_before_start_step` covers the opposite fault, in which that attacker withheld its claims from step 0.
+
+**Cost.** None for a run, because only the simulated adversaries changed.

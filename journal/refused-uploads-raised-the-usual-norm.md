@@ -9,3 +9,5 @@ accepted, and a refusal ends the attempt before that upload is replaced.
 **Fix.** An upload counts only if all its microbatches do.
 
 **Test.** `test_upload_on_refuted_operands_does_not_raise_the_usual_gradient_norm`.
+
+**Cost.** The usual norm learns from fewer uploads in attempts with dropped microbatches. It was not measured.

@@ -7,3 +7,5 @@ An independent model tester of the operator's commands found it. After a change 
 **Fix.** The feed of the reloaded stage takes over the deltas, if its replica and codec are the same.
 
 **Test.** `test_stage_that_is_loaded_again_causes_no_download` in `tests/verifier/test_worker_sessions.py`.
+
+**Cost.** The retained deltas stay in memory across the reload. It was not measured.

@@ -8,3 +8,5 @@ Suspected by an independent model tester of blobs.
 A delay of the first collection was rejected, because a verifier with a full disk needs it at once.
 
 **Test.** `test_lease_outlasts_a_restart_and_its_end_does_too`.
+
+**Cost.** One small file, written whenever the leases have changed. Leased blobs also outlast a restart. It was not measured.

@@ -10,3 +10,5 @@ to the retained history. But that is only the version of its first range, and la
 **Fix.** The record has the count of discarded steps at which its stage was loaded, and the ledger rejects any other.
 
 **Test.** `test_rollback_adopts_no_snapshot_with_ranges_of_removed_steps`.
+
+**Cost.** One more field in the record. A snapshot that is rejected must be written again. It was not measured.

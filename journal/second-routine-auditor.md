@@ -2,7 +2,7 @@
 
 ## Problem
 
-A forgery was committed if its one auditor colluded: 15 times in the [80 short runs](commit-quorum.md) that first showed
+A forgery was committed if its one auditor colluded: 15 times in the [80 short harness runs](commit-quorum.md) that found
 it. A second auditor had been rejected for its cost.
 
 ## Fix
@@ -27,3 +27,7 @@ includes the limit on an auditor's weight.
 ## What remains
 
 Two colluders could still be drawn, so there are [four auditors](colluding-auditors.md) since.
+
+## Test
+
+`test_forgery_is_not_committed_if_the_draw_selects_only_colluders`.

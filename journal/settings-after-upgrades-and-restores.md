@@ -20,3 +20,5 @@ Independent model testers of the tools and of earlier fixes showed the first six
 
 **Tests.** `tests/deployment/test_outdated_settings.py`, and the last tests of `test_initial_state.py`, `test_run_file.py`, `test_settings_and_checkpoints.py`
 and `test_periods.py`; `test_migration_makes_no_strike_of_a_small_score`.
+
+**Cost.** The refusals and the skipped samples in the table, and revisions as large as a Unix time after a restore. No time was measured.

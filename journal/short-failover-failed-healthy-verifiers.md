@@ -7,3 +7,5 @@ Seen once by an independent model tester of the ledger, at 0.15.
 **Fix.** A verifier's timeout is at least five ticks. A run file with less than 0.4 is also refused.
 
 **Test.** `test_failover_seconds_below_the_poll_interval_fail_no_healthy_verifier`.
+
+**Cost.** A verifier's failover takes at least 1 s, whatever the setting. It was not measured.

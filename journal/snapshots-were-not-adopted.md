@@ -13,3 +13,5 @@ The leader appends it only in a stall or beyond the interval, so that the files 
 **Limit.** A disk needs space for the new snapshot before the old one is deleted. Without that, lower `checkpoint_count`.
 
 **Tests.** `test_lowered_snapshot_interval_frees_updates_without_a_commit`, and the two `test_snapshot_...` of `tests/simulator/test_stall_recovery.py`.
+
+**Cost.** One more kind of ledger record, which release 0.4.0 cannot read, and a query of both holders every 5 s while a snapshot is unadopted. It was not measured.

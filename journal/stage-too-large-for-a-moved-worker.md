@@ -22,3 +22,7 @@ and claimed too little memory for the end stages.
 
 Any rule that serves an honest worker's claim serves an attacker's too, and gathers attackers in the smaller stages. That trades one volunteer's
 second invitation for committed corruption, so `test_worker_that_cannot_hold_its_new_stage_is_moved_again` is expected to fail.
+
+## Cost
+
+The volunteer needs a second invitation. Only the message changed, and nothing was measured.

@@ -8,3 +8,5 @@ without weights, whose shares cannot start.
 **Fix.** The wait ignores those workers, and is evaluated again when a worker disconnects.
 
 **Test.** `tests/verifier/test_shadow_share_wait.py`.
+
+**Cost.** A worker without weights gets its shadow share in a later step. It was not measured.

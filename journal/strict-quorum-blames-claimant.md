@@ -8,3 +8,5 @@ An independent model tester of verification found it, with one `false_reviewer`.
 
 **Test.** `test_false_review_removes_no_microbatch_if_a_step_needs_more_than_a_quorum` in
 `tests/testing/test_hostile_minority.py`.
+
+**Cost.** More reviews in a dispute, only if `min_live_workers` exceeds the quorum. It was not measured.

@@ -10,3 +10,5 @@ strike than the ledger's, and a move carries the later of the two records. If bo
 has seen the other's record, the two count as one.
 
 **Test.** `test_strike_of_a_worker_that_has_just_moved_reaches_its_new_stage` in `tests/testing/test_eviction_records.py`.
+
+**Cost.** A stage's reports also have the strikes of workers that have left it. It was not measured.

@@ -10,3 +10,5 @@ every running backoff look like that one.
 has admitted work in 0 of 210 steps.
 
 **Test.** `test_strike_does_not_postpone_the_backoff_of_an_earlier_strike`.
+
+**Cost.** One more field in a worker's record. It was not measured.

@@ -9,3 +9,5 @@ backward passes, so each of its tasks went to another peer. One worker with a te
 **Fix.** A rejection removes only the microbatches that a refuted worker has touched. The peer uploads the rest again.
 
 **Test.** `test_refuted_worker_costs_only_its_own_microbatches` in `tests/testing/test_framing.py`.
+
+**Cost.** The peer sends a second upload. It was not measured.

@@ -9,3 +9,5 @@ exited after `start`, and the path could not be corrected.
 it has safetensors, without a download. A verifier reports the error as the stage's stall and retries.
 
 **Tests.** `test_init_refuses_unreadable_weights` and `test_missing_and_different_checkpoints_stall_until_they_are_corrected`.
+
+**Cost.** `init` and `local` open every weight file of a directory, or query the hub. It was not measured.

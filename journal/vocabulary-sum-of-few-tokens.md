@@ -25,3 +25,7 @@ The agreement of a GPU with a CPU is not measured here.
 ## Test
 
 `test_large_term_does_not_absorb_those_of_a_whole_vocabulary`.
+
+## Cost
+
+Such a product takes one call for each 1,024 terms. It was not measured.

@@ -10,3 +10,5 @@ Suspected by an independent model tester of blobs, and reproduced in the simulat
 False statements gain nothing from the first fix, because a worker could also disconnect before it makes them.
 
 **Tests.** `test_stage_leaves_a_link_that_drops_large_frames` and `test_verifier_is_not_blamed_for_workers_that_are_slow_to_get_ready`.
+
+**Cost.** The verifier's report also lists its admitted workers. It was not measured.

@@ -11,3 +11,5 @@ Independent model testers of the volunteer's client and of the tools found these
 | Two copies of a state directory disconnected each other in a loop, in silence | Both reconnected at once | From the third time in a row, a warning and a delay of 30 s |
 
 **Tests.** `tests/deployment/test_volunteer.py` and `tests/verifier/test_worker_sessions.py`.
+
+**Cost.** A draining worker can leave before its last attempt has ended, and one that is replaced three times in a row waits 30 s. It was not measured.

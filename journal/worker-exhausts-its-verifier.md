@@ -23,3 +23,5 @@ disconnection. A limit on joins by public key, before the signature is checked, 
 TLS handshakes precede authentication, and have [their own limit](handshakes-had-no-rate-limit.md).
 
 **Tests.** `tests/transport/test_connection.py`, and `test_reconnection_resets_no_limit` in `tests/verifier/test_worker_sessions.py`.
+
+**Cost.** An honest worker that exceeds a limit is disconnected too, and a refused join takes half a second. It was not measured.

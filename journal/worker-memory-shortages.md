@@ -14,3 +14,5 @@ An independent model reviewer showed the first three on real processes, and foun
 A short fixed interval was rejected: under a permanent limit, each increase ends in a task error and a backoff.
 
 **Tests.** `test_health.py`, `test_device.py` and `test_node.py` in `tests/worker/`.
+
+**Cost.** A measurement of the memory every 5 s, and a higher requirement for GPU workers. Under a permanent limit, each try at a larger share causes a task error. It was not measured.

@@ -14,3 +14,5 @@ whose downloads are all slow would drain every donor.
 
 **Tests.** `test_faked_stalls_cannot_repeat_the_draw_without_limit` and
 `test_endless_downloads_of_a_larger_stage_neither_block_nor_drain_the_donors`.
+
+**Cost.** Once a leader has used up its budget, a real stall waits up to an hour for each move. It was not measured.

@@ -9,3 +9,5 @@ Suspected by an independent model tester of blobs, and reproduced in the simulat
 **Fix.** It is a local error, and three of them move the stage.
 
 **Test.** `test_stage_leaves_a_verifier_that_rebuilds_wrong_weights`.
+
+**Cost.** The stage moves only after three loads, which then costs a failover. It was not measured.
