@@ -97,7 +97,9 @@ async def test_lagging_standby_leaves_the_lead_to_the_only_complete_log():
     await cluster.check_convergence()
 
 
-@pytest.mark.xfail(strict=True, reason="without any evidence, two lost disks look like one")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="without any evidence, two lost disks look like one"
+)
 @use_virtual_time
 async def test_old_and_empty_disk_are_noticed_without_a_worker():
     cluster, _, _ = await lose_both_holders()
@@ -217,7 +219,9 @@ async def test_only_a_shorter_log_lacks_the_position_of_a_ledger():
     assert [await lacks_position(chain, position) for chain in chains] == [True, True, False]
 
 
-@pytest.mark.xfail(strict=True, reason="only the clock orders two restores of one backup")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the clock orders two restores of one backup"
+)
 def test_late_receipt_does_not_block_a_second_restore_with_an_earlier_clock():
     epochs = (draw_unused_epoch(2, time, random.Random(0)) for time in (1.8e9, 1.7e9))
     first, second = (create_state(Epoch(1, ""), Restore(0.0), Epoch(item, "")) for item in epochs)
