@@ -18,6 +18,6 @@ The check also compared passages of different lengths, and had nothing to compar
 The next tester moved those files, and derived a third run from the second. `init` also looks at the new paths, and keeps the data of all earlier runs.
 
 **Two more gaps**, found by an independent model tester. If the files of a 0.4.0 run had changed, `init` skipped the check, and 95% of the held-out part was trained text.
-It refuses to hold out such files, even if their new end is harmless (`test_changed_data_of_a_released_run_is_not_held_out`). Files that have both moved and changed cannot be recognized, because that ledger has only one hash.
+It refuses to hold out such files, even if their new end is harmless (`test_changed_data_of_a_released_run_is_not_held_out`). Files that have both moved and changed [cannot be recognized](upgrade-held-out-trained-text.md).
 A coordinator's bundle lacked `trained-data.json`, and has it now (`test_coordinator_bundle_has_the_data_of_earlier_runs`).
 A backup has it too (`test_backup_and_restore_keep_the_data_of_earlier_runs`).

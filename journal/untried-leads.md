@@ -48,9 +48,7 @@ None has a reproduction or a test, and a later fix may cover some.
 
 ## Data
 
-- `validation_fraction` can rise at the first start after an upgrade. A revision that replaces all sources may change their encoding.
 - After a lower `validation_fraction`, the second split of a large text source may block the leader for seconds.
-- `reader_version = 1` refuses an empty `.gz`, and may read a doubled byte-order mark, or a pattern below `dir[1]/`, otherwise than 0.4.0.
 - A killed `export` or `backup` may leave its staging directory behind.
 - False reviewers took up to 24 attempts to evict.
 - `find_wrong_workers` may wait 10 s for a deactivated worker that is busy with a shadow share.

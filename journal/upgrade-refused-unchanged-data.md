@@ -12,6 +12,8 @@ its target's index. A run that misread 32-bit tokens as 16-bit ones therefore re
 New runs also read a file once if a link gives it a second name. `init --from-run` inherited version 1, and so lost the new checks. It keeps it only if the data may be the same.
 Comparing the paths failed on a moved corpus, so it compares the beginnings of the sources.
 
+Version 1 also keeps three rarer rules of 0.4.0: an empty `.gz` is valid, a second byte-order mark stays, and brackets in a pattern's directories are pattern syntax.
+
 **Cost.** None.
 
 **Tests.** `test_stored_run_keeps_*` and `test_second_name_of_a_token_file_does_not_repeat_it` in `tests/data/test_ordinary_files.py`.

@@ -487,3 +487,18 @@ def test_appended_text_moves_no_trained_token_into_the_held_out_part(tmp_path, o
         (tmp_path / name).write_text(text[:length])
     configs = (create_config(tmp_path / name, sequence_length=16) for name in ("a.txt", "b.txt"))
     assert not count_trained_held_out_samples(*configs)
+
+
+def test_stored_run_keeps_an_empty_gzip_file_and_a_second_byte_order_mark(tmp_path):
+    (tmp_path / "a.txt.gz").touch()
+    (tmp_path / "b.txt").write_bytes(2 * "\ufeff".encode() + LINE * 50)
+    [shard] = read_stored_source(tmp_path)
+    assert shard.tokens.tobytes() == "\ufeff".encode() + LINE * 50 + b"\0"
+
+
+def test_stored_run_keeps_brackets_as_a_pattern(tmp_path):
+    for name, content in (("part1", LINE), ("part[1]", DOCUMENT[:-1])):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "a.txt").write_bytes(content * 50)
+    [shard] = read_stored_source(tmp_path / "part[1]/*.txt")
+    assert shard.tokens.tobytes() == LINE * 50 + b"\0"

@@ -14,7 +14,7 @@ from tokenizers import Tokenizer, normalizers, pre_tokenizers, processors
 from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.expected_data import read_trained_data
-from stagewise.deployment.provisioning import provision_run
+from stagewise.deployment.provisioning import provision_bundles, provision_run
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_file import load_config
 from tests.cluster import create_overrides, invoke_command, run_command, start_cluster
@@ -322,3 +322,54 @@ def test_backup_and_restore_keep_the_data_of_earlier_runs(root):
     invoke_command("restore", root / "backup", root / "restored")
     (expected,) = read_trained_data(RunDirectory(root / "run"))
     assert read_trained_data(RunDirectory(root / "restored")) == [expected]
+
+
+def test_data_revision_cannot_change_the_encoding_of_all_sources(root):
+    settings = json.loads((path := root / "tokenizer/tokenizer.json").read_text())
+    settings["model"]["merges"] = []
+    path.write_text(json.dumps(settings))
+    prepare_tokens(root, TEXT[::-1])
+    command = "local", "--run-dir", root / "run", "--set=data.revision=1"
+    assert "another tokenizer" in run_command(*command, expected_status=1).stderr
+
+
+def test_remaining_source_of_a_released_run_cannot_hold_out_more(tmp_path):
+    source = RunDirectory(shutil.copytree(RELEASES_DIRECTORY / "0.4.0", tmp_path / "source"))
+    text = source.run_file.read_text()
+    source.run_file.write_text(text.replace("sources = [", 'sources = [{path = "deleted.bin"},'))
+    # With another weight, no files have the ledger's fingerprint, as with a second source.
+    sources = f'[{{path = "{source.path}/data.bin", weight = 2.0}}]'
+    options = f"--set=data.sources={sources}", "--set=data.validation_fraction=0.7"
+    command = "init", tmp_path / "run", "--from-run", source.path, *options
+    assert "cannot rise" in invoke_command(*command, expected_status=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.4.0 stored only one hash")
+def test_moved_and_changed_data_of_a_released_run_is_not_held_out(tmp_path):
+    source = shutil.copytree(RELEASES_DIRECTORY / "0.4.0", tmp_path / "source")
+    tokens = np.array(Sampler(RunDirectory(source).read_config()).sources[0].shards[0].tokens)
+    for path in source.glob("data.*"):
+        path.unlink()
+    np.roll(tokens, len(tokens) // 2).astype("<u2").tofile(moved := tmp_path / "moved.bin")
+    command = "init", tmp_path / "run", "--from-run", source, f"--set=data.sources={moved}"
+    invoke_command(*command, expected_status=1)
+
+
+@pytest.mark.parametrize("is_edit", [False, True])
+def test_first_start_after_an_upgrade_cannot_hold_out_more(tmp_path, is_edit):
+    run = RunDirectory(shutil.copytree(RELEASES_DIRECTORY / "0.4.0", tmp_path / "run"))
+    options = ["--set=data.revision=1", "--set=data.validation_fraction=0.5"]
+    if is_edit:
+        settings, options = tomlkit.parse(run.run_file.read_text()), []
+        settings["data"].update(revision=1, validation_fraction=0.5)
+        run.run_file.write_text(tomlkit.dumps(settings))
+    result = run_command("local", "--run-dir", run.path, *options, expected_status=1)
+    assert "cannot rise" in result.stderr
+
+
+def test_init_after_an_upgrade_cannot_hold_out_more(tmp_path):
+    run = RunDirectory(shutil.copytree(RELEASES_DIRECTORY / "0.4.0", tmp_path / "run"))
+    provision_bundles(run, run.read_config())
+    shutil.copytree(run.path / "nodes", run.get_bundle("coordinator-0").path / "nodes")
+    options = "--set=data.revision=1", "--set=data.validation_fraction=0.5"
+    assert "cannot rise" in invoke_command("init", run.path, *options, expected_status=1)

@@ -33,6 +33,7 @@ from stagewise.deployment.checkpoint_metadata import (
     resolve_checkpoint,
     store_checkpoint_metadata,
 )
+from stagewise.deployment.earlier_data import compute_remaining_version
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import (
     TrainedData,
@@ -331,6 +332,8 @@ def _describe_trained_data(
             if recorded is None or version.is_same_data(recorded):
                 return TrainedData(version, source.model.sequence_length, source.data.split_length)
     _check_changed_data(source, config)
+    if source.data.sources and (remaining := compute_remaining_version(source)):
+        return TrainedData(remaining, source.model.sequence_length, source.data.split_length)
     return None
 
 

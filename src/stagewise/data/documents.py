@@ -116,7 +116,7 @@ def read_fragments(
 
 def _check_plain_text(path: Path, options: ReadOptions) -> None:
     """An unknown suffix means text, unless the file starts with a JSON object."""
-    with _open_text(path, options.encoding) as file:
+    with _open_text(path, options) as file:
         line = file.readline(MAX_LINE_LENGTH)
     with contextlib.suppress(ValueError, RecursionError):
         if not isinstance(json.loads(line), dict):
@@ -154,9 +154,9 @@ def _split_document(
         yield Fragment(text, is_first, True)
 
 
-def _open_text(path: Path, encoding: str) -> IO[str]:
-    suffix = path.suffix.lower()
-    if suffix in COMPRESSION_SUFFIXES and path.stat().st_size == 0:
+def _open_text(path: Path, options: ReadOptions) -> IO[str]:
+    suffix, encoding = path.suffix.lower(), options.encoding
+    if options.reader_version > 1 and suffix in COMPRESSION_SUFFIXES and path.stat().st_size == 0:
         raise EOFError("a compressed file cannot have 0 bytes")
     if suffix in (".zst", ".zstd"):
         stream = _import_pyarrow(path).input_stream(str(path), compression="zstd")
@@ -170,9 +170,9 @@ def _open_text(path: Path, encoding: str) -> IO[str]:
 
 
 def _read_text_blocks(path: Path, options: ReadOptions) -> Iterator[str]:
-    with _open_text(path, options.encoding) as file:
+    with _open_text(path, options) as file:
         # Only some encodings remove the byte-order mark.
-        start = file.read(1).removeprefix("\ufeff")
+        start = file.read(1).removeprefix("\ufeff") if options.reader_version > 1 else ""
         while block := start + file.read(16 * FRAGMENT_LENGTH):
             start = ""
             if "\0" in block:
@@ -181,7 +181,7 @@ def _read_text_blocks(path: Path, options: ReadOptions) -> Iterator[str]:
 
 
 def _read_json_lines(path: Path, options: ReadOptions) -> Iterator[str]:
-    with _open_text(path, options.encoding) as file:
+    with _open_text(path, options) as file:
         lines = iter(functools.partial(file.readline, MAX_LINE_LENGTH), "")
         for line_number, line in enumerate(lines, 1):
             if line.isspace():

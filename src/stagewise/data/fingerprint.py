@@ -52,6 +52,7 @@ def compute_data_version(config: RunConfig, sources: list[Source]) -> DataVersio
         and config.model.vocabulary_size > ByteTokenizer.vocabulary_size,
         tuple(key for source in sources for key in sample_prefix_hashes(source.shards)),
         tuple(key for key, item in zip(source_ids, sources, strict=True) if item.shards[0].is_text),
+        encoding_hash=next((item.encoding_hash for item in metadata if item.encoding_hash), ""),
     )
 
 

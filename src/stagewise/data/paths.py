@@ -27,6 +27,8 @@ def expand_path(path: str, reader_version: int = 2) -> list[Path]:
     """Returns a file, the matches of a glob pattern, or the non-hidden files below a directory."""
     location = Path(os.path.expanduser(path))
     matches = [location] if location.is_file() else match_pattern(location)
+    if reader_version == 1 and not location.exists():  # Every part of the path is a pattern.
+        matches = [Path(name) for name in sorted(glob.glob(str(location), recursive=True))]
     files = list(filter(Path.is_file, matches))
     if reader_version > 1:
         for file in matches:

@@ -36,7 +36,8 @@ def check_tokenizer(recorded: DataVersion, local: DataVersion) -> None:
     """Raises `DataError` if the token IDs of `local` are known to have other meanings."""
     becomes_bytes = recorded.has_foreign_tokens and local.tokenizer_fingerprint == "bytes"
     fingerprints = {local.tokenizer_fingerprint, recorded.tokenizer_fingerprint} - {""}
-    if becomes_bytes or len(fingerprints) > 1:
+    encoding_hashes = {local.encoding_hash, recorded.encoding_hash} - {""}
+    if becomes_bytes or len(fingerprints) > 1 or len(encoding_hashes) > 1:
         raise DataError(
             "the new data has another tokenizer than the run's. Tokenize it with "
             "`stagewise prepare-data --tokenizer`, or start a new run without these weights."

@@ -23,6 +23,7 @@ from stagewise.deployment.control import (
     request_change,
     request_leader_state,
 )
+from stagewise.deployment.earlier_data import check_data_revision
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import read_data_version
 from stagewise.deployment.provisioning import write_shared_settings
@@ -218,7 +219,7 @@ def _check_data_change(
     if config.data.revision != previous.data.revision:
         with open_ledger(bundle) as ledger:
             if ledger.state.data:
-                return check_data_version(ledger.state.data, Sampler(config).version)
+                return check_data_revision(ledger.state.data, previous, Sampler(config).version)
     if config.data.revision < previous.data.revision:
         raise DataError(
             f"data.revision = {config.data.revision}, but the run may have changed to the data of "

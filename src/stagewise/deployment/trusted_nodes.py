@@ -157,6 +157,19 @@ def run_until_signal(node: Coroutine[Any, Any, None]) -> None:
     run_event_loop(run_node())
 
 
+def read_first_data_config(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
+    """Return `config` with the `[data]` of the first coordinator's first start, if it is known."""
+    path = run_directory.get_node_directory(FIRST_COORDINATOR_NAME) / ORIGIN_FILE_NAME
+    try:
+        origin = msgspec.json.decode(path.read_bytes(), type=_Origin)
+        data = apply_stored_settings(config, flatten_sections(origin.config)).data
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        return config
+    replace = msgspec.structs.replace
+    sources = (replace(item, path=str(run_directory.path / item.path)) for item in data.sources)
+    return replace(config, data=replace(data, sources=tuple(sources)))
+
+
 def _load_node(run_directory: RunDirectory, name: str) -> tuple[RunConfig, Credentials]:
     config, credentials = run_directory.read_config(), run_directory.load_credentials(name)
     check_relations(config)

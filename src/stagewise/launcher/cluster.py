@@ -25,7 +25,6 @@ from stagewise.config import RunConfig
 from stagewise.dashboard.monitor import URL_FILE_NAME
 from stagewise.data.checks import check_data
 from stagewise.data.sampler import Sampler
-from stagewise.data.version import check_data_version
 from stagewise.deployment.checkpoint_metadata import (
     find_checkpoint_metadata,
     replace_checkpoint,
@@ -33,6 +32,7 @@ from stagewise.deployment.checkpoint_metadata import (
 )
 from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import NoLeaderError, call_leader
+from stagewise.deployment.earlier_data import check_data_revision
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.launch_settings import (
     list_recorded_settings,
@@ -49,6 +49,7 @@ from stagewise.deployment.run_update import (
     replace_history,
 )
 from stagewise.deployment.stored_status import read_longest_ledger
+from stagewise.deployment.trusted_nodes import read_first_data_config
 from stagewise.file_limit import raise_open_file_limit
 from stagewise.launcher.attackers import extend_attack_plan, read_attack_plan, write_attack_plan
 from stagewise.launcher.messages import NodeExited, NodeSpec, Role
@@ -225,7 +226,10 @@ class LocalCluster:
             _, state = read_longest_ledger(run_directory)
             if state.data is None or config.data.revision > state.data.revision:
                 check_data(data_config)
-            check_data_version(state.data, Sampler(data_config).version)
+            trained = replace_checkpoint(existing, metadata_location)
+            if state.data and existing.data.revision > state.data.revision:  # The file has edits.
+                trained = read_first_data_config(run_directory, trained)
+            check_data_revision(state.data, trained, Sampler(data_config).version)
             if len(cluster.verifiers) > len(existing.cluster.verifiers):
                 check_verifier_addition(state, len(existing.cluster.verifiers))
             predecessors = (get_shared_settings(run_directory.read_config()), state.settings)

@@ -155,13 +155,17 @@ class DataVersion(msgspec.Struct, frozen=True):
     """The lowest hashes of the training part's passages. In a ledger's state, of all revisions."""
     held_out_passages: tuple[tuple[int, ...], ...] = ()
     """By source, the hashes in the same range of the passages that only the held-out part has."""
+    encoding_hash: str = ""
+    """Distinguishes tokenizers with one `tokenizer_fingerprint`. Empty if no source has one."""
 
     def remove_passages(self) -> "DataVersion":
         return msgspec.structs.replace(self, trained_passages=(), held_out_passages=())
 
     def is_same_data(self, recorded: "DataVersion") -> bool:
         released = DataVersion(self.revision, self.fingerprint, self.token_count)
-        return recorded.remove_passages() in (self.remove_passages(), released)
+        recorded = msgspec.structs.replace(recorded.remove_passages(), encoding_hash="")
+        own = msgspec.structs.replace(self.remove_passages(), encoding_hash="")
+        return recorded in (own, released)
 
 
 class DataPeriod(msgspec.Struct, frozen=True):

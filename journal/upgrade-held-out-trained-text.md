@@ -1,0 +1,19 @@
+# The first start after an upgrade could hold out trained text
+
+Suspected by an independent model tester, and reproduced on the stored run of 0.4.0.
+
+**Symptom.** `local` and `init` accepted a data revision that raised `validation_fraction` from 0.02 to 0.5 over the same files.
+`init --from-run` accepted that too if one of the earlier run's sources had been deleted.
+
+**Cause.** The ledger of 0.4.0 has one hash of the data, so the checks of a revision had nothing to compare.
+
+**Fix.** They compare with the sources of the previous settings that are still readable. If a local run's file was edited, `origin.json` has those settings.
+
+**Cost.** Such a command reads the earlier files once more. A file that was replaced in place counts as kept, so its fraction cannot rise.
+
+**Limits.** A run file that is edited on the coordinator's machine, without `init`, is not checked in this one start.
+
+**Open.** Files that have both moved and changed look like new data, because the one hash matches neither. Refusing all new data after the old files are gone would refuse correct runs.
+`test_moved_and_changed_data_of_a_released_run_is_not_held_out` is expected to fail.
+
+**Tests.** `test_first_start_after_an_upgrade_cannot_hold_out_more`, `test_init_after_an_upgrade_cannot_hold_out_more` and `test_remaining_source_of_a_released_run_cannot_hold_out_more`.
