@@ -15,5 +15,5 @@ Two gaps add to the first cause:
 
 - In 7139 and 8376, the attacker is selected but sends no wrong result for 8 and 3 attempts, apparently because it draws no microbatch.
   A selected worker gets no shadow share. With such workers in the `required_ids` of `Router`, both seeds pass, and so does 5515 at a79e2bd.
-  That change has no test of its own, and is not merged.
+  That change is merged.
 - In 7519, the attacker needs an admitted retest but is not selected, and its suspension ends the shadow shares.
