@@ -21,3 +21,6 @@ The next tester moved those files, and derived a third run from the second. `ini
 It refuses to hold out such files, even if their new end is harmless (`test_changed_data_of_a_released_run_is_not_held_out`). Files that have both moved and changed [cannot be recognized](upgrade-held-out-trained-text.md).
 A coordinator's bundle lacked `trained-data.json`, and has it now (`test_coordinator_bundle_has_the_data_of_earlier_runs`).
 A backup has it too (`test_backup_and_restore_keep_the_data_of_earlier_runs`).
+
+**Three routes around that file**, found by an independent model tester of the tools, each held out 95% trained text. A verifier's bundle lacked it (`test_verifier_bundle_has_the_data_of_earlier_runs`).
+`local` did not read it in a restored copy (`test_local_revision_is_checked_against_the_data_of_earlier_runs`). The documented replacement of a lost run directory did not copy it.

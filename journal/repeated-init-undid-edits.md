@@ -18,3 +18,5 @@ addresses instead of the kept ones.
 A run of 0.4.0 has no history, so a bundle's file supplies the earlier values of these keys.
 The fix also kept `--verifier` from withdrawing an addition. Counting `--add-verifier` as an argument cured that, but let the first run file undo it. An explicit, shorter `--verifier` applies.
 It also removed a verifier that an edit had added, so it withdraws only the addresses of `--add-verifier` (`test_verifier_that_an_edit_added_survives_the_first_command`).
+After an edit of an added verifier's address, the repeated `--add-verifier` appended the old address as another verifier. It skips an earlier addition that an edit has replaced
+(`test_repeated_addition_keeps_the_edited_address_of_its_verifier`).

@@ -30,7 +30,6 @@ None has a reproduction or a test, and a later fix may cover some.
 
 - A replaced verifier that returns beside an old disk is untested with four or more verifiers. Receipts do not cover refusals.
 - A standby's event log can keep a gap while the run is paused.
-- A repeated `init --set` after an upgrade may apply settings that a restore has discarded.
 - `resume` and `evict` act without checking the operator's stored position.
 - `chown -R` on a local run gives it new etcd keys, so old mirrors would then go unnoticed.
 - If the coordinator cannot resolve an etcd member's URL, etcd is never a witness.

@@ -9,7 +9,10 @@ Suspected by an independent model tester, and reproduced on the stored run of 0.
 
 **Fix.** They compare with the sources of the previous settings that are still readable. If a local run's file was edited, `origin.json` has those settings.
 
-**Cost.** Such a command reads the earlier files once more. A file that was replaced in place counts as kept, so its fraction cannot rise.
+An independent model tester of the tools then moved the corpus and added a source. The earlier sources are therefore also searched among the new paths, by their token counts and the ledger's hash
+(`test_moved_data_of_a_released_run_is_found_beside_a_new_source`). The search is bounded, and can miss a reordering of many sources.
+
+**Cost.** Such a command reads the earlier files, and the new ones, up to three more times. A file that was replaced in place counts as kept, so its fraction cannot rise.
 
 **Limits.** A run file that is edited on the coordinator's machine, without `init`, is not checked in this one start.
 

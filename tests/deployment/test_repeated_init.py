@@ -69,3 +69,11 @@ def test_verifier_that_an_edit_added_survives_the_first_command(tmp_path):
     directory.run_file.write_text(directory.run_file.read_text().replace('"b:1"', '"b:1", "c:1"'))
     invoke_command(*command)
     assert directory.read_config().cluster.verifiers == ("a:1", "b:1", "c:1")
+
+
+def test_repeated_addition_keeps_the_edited_address_of_its_verifier(tmp_path):
+    invoke_command(*(command := ("init", tmp_path, "--verifier=a:1,b:1", "--add-verifier=c:1")))
+    directory = RunDirectory(tmp_path)
+    directory.run_file.write_text(directory.run_file.read_text().replace('"c:1"', '"d:1"'))
+    invoke_command(*command)
+    assert directory.read_config().cluster.verifiers == ("a:1", "b:1", "d:1")

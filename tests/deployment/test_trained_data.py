@@ -373,3 +373,32 @@ def test_init_after_an_upgrade_cannot_hold_out_more(tmp_path):
     shutil.copytree(run.path / "nodes", run.get_bundle("coordinator-0").path / "nodes")
     options = "--set=data.revision=1", "--set=data.validation_fraction=0.5"
     assert "cannot rise" in invoke_command("init", run.path, *options, expected_status=1)
+
+
+def test_verifier_bundle_has_the_data_of_earlier_runs(text_run, tmp_path):
+    invoke_command("init", tmp_path, "--from-run", text_run.path)
+    assert read_trained_data(RunDirectory(tmp_path).get_bundle("verifier-1"))
+
+
+def test_local_revision_is_checked_against_the_data_of_earlier_runs(text_run, tmp_path):
+    invoke_command("init", tmp_path / "derived", "--from-run", text_run.path)
+    second = shutil.copytree(RELEASES_DIRECTORY / "0.4.0", tmp_path / "second")
+    shutil.copy(tmp_path / "derived/trained-data.json", second)
+    path = text_run.path.with_name("a.txt")
+    settings = f"data.sources={path}", "data.validation_fraction=0.7", "data.revision=1"
+    command = "local", "--run-dir", second, *(f"--set={item}" for item in settings)
+    assert "cannot rise" in run_command(*command, expected_status=1).stderr
+
+
+@pytest.mark.parametrize("is_derived", [False, True])
+def test_moved_data_of_a_released_run_is_found_beside_a_new_source(tmp_path, is_derived):
+    source = shutil.copytree(RELEASES_DIRECTORY / "0.4.0", tmp_path / "source")
+    for path in source.glob("data.*"):
+        shutil.move(path, tmp_path)
+    (tmp_path / "new.txt").write_text(TEXT)
+    sources = f'[{{path = "{tmp_path}/new.txt"}}, {{path = "{tmp_path}/data.bin", weight = 3.0}}]'
+    options = f"--set=data.sources={sources}", "--set=data.validation_fraction=0.7"
+    command = "local", "--run-dir", source, "--set=data.revision=1"
+    if is_derived:
+        command = "init", tmp_path / "run", "--from-run", source
+    assert "cannot rise" in run_command(*command, *options, expected_status=1).stderr

@@ -1,7 +1,6 @@
 """`stagewise init`."""
 
 import collections
-import contextlib
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
@@ -20,7 +19,6 @@ from stagewise.cli.options import (
 )
 from stagewise.config import DataConfig, RunConfig
 from stagewise.data.errors import DataError
-from stagewise.data.version import check_held_out_part, check_tokenizer
 from stagewise.deployment.arguments import (
     has_argument_history,
     resolve_arguments,
@@ -33,10 +31,11 @@ from stagewise.deployment.checkpoint_metadata import (
     resolve_checkpoint,
     store_checkpoint_metadata,
 )
-from stagewise.deployment.earlier_data import compute_remaining_version
+from stagewise.deployment.earlier_data import compute_remaining_version, find_recorded_version
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import (
     TrainedData,
+    check_trained_data,
     read_trained_data,
     store_data_version,
     store_expected_data,
@@ -174,7 +173,7 @@ def command(
         added = _complete_addresses(names, FIRST_PORTS["verifiers"])
         if hosts["verifiers"]:  # The command is repeatable, and the file may have other addresses.
             given = _complete_addresses(hosts["verifiers"], FIRST_PORTS["verifiers"])
-            added = [*dict.fromkeys((*config.cluster.verifiers, *added[len(given) :]))]
+            added = resolved.repeat_addition(len(given), added[len(given) :])
         resolved.record_added_verifiers(added[len(config.cluster.verifiers) :])
         override = _format_addresses("verifiers", added)
         config = load_config(overrides=[override], base=config, is_started=is_started)
@@ -192,9 +191,7 @@ def command(
     if config.model.checkpoint and not is_started:
         check_checkpoint_weights(config.model)
     sampler = check_data(replace_checkpoint(config, metadata_location))
-    for item in trained_data:
-        check_tokenizer(item.version, sampler.version)
-        check_held_out_part(item.version, sampler.compute_version(item.sequence_length))
+    check_trained_data(trained_data, sampler)
     run_id = provision_bundles(run_directory, config).run_id
     if trained_data:
         store_trained_data(run_directory, config, trained_data)
@@ -322,19 +319,15 @@ def _describe_trained_data(
     recorded: DataVersion | None, source: RunConfig, config: RunConfig
 ) -> TrainedData | None:
     """The files, at either run's paths, supply what the ledger of an earlier release lacks."""
-    from stagewise.data.sampler import Sampler
-
-    if recorded and recorded.sources:
-        return TrainedData(recorded, source.model.sequence_length, source.data.split_length)
-    for sources in (source.data.sources, config.data.sources):
-        with contextlib.suppress(CheckpointError, DataError):
-            version = Sampler(replace(source, data=replace(source.data, sources=sources))).version
-            if recorded is None or version.is_same_data(recorded):
-                return TrainedData(version, source.model.sequence_length, source.data.split_length)
-    _check_changed_data(source, config)
-    if source.data.sources and (remaining := compute_remaining_version(source)):
-        return TrainedData(remaining, source.model.sequence_length, source.data.split_length)
-    return None
+    version = recorded
+    if not (recorded and recorded.sources):
+        version = find_recorded_version(recorded, source, config.data.sources)
+    if version is None:
+        _check_changed_data(source, config)
+        version = compute_remaining_version(source)
+    if version is None:
+        return None
+    return TrainedData(version, source.model.sequence_length, source.data.split_length)
 
 
 def _check_changed_data(source: RunConfig, config: RunConfig) -> None:

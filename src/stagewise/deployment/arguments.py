@@ -52,6 +52,16 @@ class ResolvedArguments(NamedTuple):
     messages: list[str]
     history: ArgumentHistory | None
 
+    def repeat_addition(self, first_index: int, addresses: Sequence[str]) -> list[str]:
+        """Return the verifiers with `addresses`, except earlier ones that an edit has replaced.
+
+        `first_index` is the number of addresses of `--verifier`.
+        """
+        verifiers = self.config.cluster.verifiers
+        if self.history and not self.history.added_verifiers.issuperset(verifiers[first_index:]):
+            addresses = [item for item in addresses if item not in self.history.added_verifiers]
+        return [*dict.fromkeys((*verifiers, *addresses))]
+
     def record_added_verifiers(self, addresses: Sequence[str]) -> None:
         if self.history is not None:
             self.history.added_verifiers.update(addresses)

@@ -1,6 +1,8 @@
 """The files of a run supply what the ledger of a release before 0.5.0 lacks about its data."""
 
 import contextlib
+from collections.abc import Sequence
+from itertools import chain, combinations, islice, permutations
 
 from msgspec.structs import replace
 
@@ -10,26 +12,62 @@ from stagewise.data.version import check_data_version
 from stagewise.model.errors import CheckpointError
 from stagewise.protocol.records import DataVersion
 
+MAX_ASSIGNMENT_COUNT = 1_000_000
+MAX_FINGERPRINT_COUNT = 120
+"""Both limit the search for moved sources: the sums of token counts, and the comparisons."""
+
+
+def find_recorded_version(
+    recorded: DataVersion | None, previous: RunConfig, candidates: Sequence[DataSource]
+) -> DataVersion | None:
+    """Return the complete form of `recorded`, whose sources may have moved to `candidates`.
+
+    `previous` is the configuration with which the run has trained.
+    """
+    version = _compute_version(previous, previous.data.sources)
+    if recorded is None or (version and version.is_same_data(recorded)):
+        return version
+    sources = previous.data.sources
+    token_counts = {
+        path: version.token_count
+        for path in dict.fromkeys(item.path for item in (*candidates, *sources))
+        if (version := _compute_version(previous, [DataSource(path=path)]))
+    }
+    count = len(sources)
+    assignments = chain(combinations(token_counts, count), permutations(token_counts, count))
+    matches = (
+        paths
+        for paths in islice(assignments, MAX_ASSIGNMENT_COUNT)
+        if sum(token_counts[path] for path in paths) == recorded.token_count
+    )
+    for paths in islice(matches, MAX_FINGERPRINT_COUNT):
+        moved = [replace(item, path=path) for item, path in zip(sources, paths, strict=True)]
+        if (version := _compute_version(previous, moved)) and version.is_same_data(recorded):
+            return version
+    return None
+
 
 def compute_remaining_version(config: RunConfig) -> DataVersion | None:
     """Return the version of the sources of `config` that are still readable, if there are any."""
-    from stagewise.data.sampler import Sampler
-
-    def compute_version(sources: tuple[DataSource, ...]) -> DataVersion | None:
-        with contextlib.suppress(CheckpointError, DataError):
-            return Sampler(replace(config, data=replace(config.data, sources=sources))).version
-        return None
-
-    if version := compute_version(config.data.sources):
-        return version
-    remaining = tuple(source for source in config.data.sources if compute_version((source,)))
-    return compute_version(remaining) if remaining else None
+    remaining = [source for source in config.data.sources if _compute_version(config, [source])]
+    return _compute_version(config, remaining) if remaining else None
 
 
 def check_data_revision(
-    recorded: DataVersion | None, previous: RunConfig, local: DataVersion
+    recorded: DataVersion | None, previous: RunConfig, config: RunConfig
 ) -> None:
-    """Like `check_data_version`. `previous` is a configuration with which the run has trained."""
-    check_data_version(recorded, local)
+    """Like `check_data_version` for the data of `config`. The run has trained with `previous`."""
+    from stagewise.data.sampler import Sampler
+
+    check_data_version(recorded, local := Sampler(config).version)
     if recorded and not recorded.sources and previous.data.revision < local.revision:
-        check_data_version(compute_remaining_version(previous), local)
+        version = find_recorded_version(recorded, previous, config.data.sources)
+        check_data_version(version or compute_remaining_version(previous), local)
+
+
+def _compute_version(config: RunConfig, sources: Sequence[DataSource]) -> DataVersion | None:
+    from stagewise.data.sampler import Sampler
+
+    with contextlib.suppress(CheckpointError, DataError):
+        return Sampler(replace(config, data=replace(config.data, sources=tuple(sources)))).version
+    return None

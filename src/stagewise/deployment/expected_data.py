@@ -2,18 +2,22 @@
 
 import contextlib
 import os
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
+from stagewise.data.version import check_held_out_part, check_tokenizer
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.files import write_json
 from stagewise.protocol.records import DataVersion
 from stagewise.storage.errors import LogDamagedError
 from stagewise.storage.files import read_state
-from stagewise.transport.peers import get_coordinator_addresses
+from stagewise.transport.peers import get_coordinator_addresses, get_node_addresses
+
+if TYPE_CHECKING:
+    from stagewise.data.sampler import Sampler
 
 FILE_NAME = "expected-data.json"
 TRAINED_DATA_FILE_NAME = "trained-data.json"
@@ -78,8 +82,8 @@ def check_expected_data(
 def store_trained_data(
     run_directory: RunDirectory, config: RunConfig, data: list[TrainedData]
 ) -> None:
-    """A coordinator's bundle can be the directory of `--from-run` too."""
-    bundles = map(run_directory.get_bundle, get_coordinator_addresses(config.cluster))
+    """Every bundle can be the directory of `--from-run` and of `backup` too."""
+    bundles = map(run_directory.get_bundle, get_node_addresses(config.cluster))
     for directory in (run_directory, *bundles):
         write_json(directory.path / TRAINED_DATA_FILE_NAME, data)
 
@@ -87,6 +91,13 @@ def store_trained_data(
 def read_trained_data(run_directory: RunDirectory) -> list[TrainedData]:
     path = run_directory.path / TRAINED_DATA_FILE_NAME
     return msgspec.json.decode(path.read_bytes(), type=list[TrainedData]) if path.exists() else []
+
+
+def check_trained_data(trained_data: list[TrainedData], sampler: "Sampler") -> None:
+    """Raise `DataError` if `sampler` has another tokenizer, or holds out `trained_data`."""
+    for item in trained_data:
+        check_tokenizer(item.version, sampler.version)
+        check_held_out_part(item.version, sampler.compute_version(item.sequence_length))
 
 
 def store_data_version(run_directory: RunDirectory, version: DataVersion) -> None:

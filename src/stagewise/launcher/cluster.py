@@ -24,7 +24,6 @@ from msgspec.structs import replace
 from stagewise.config import RunConfig
 from stagewise.dashboard.monitor import URL_FILE_NAME
 from stagewise.data.checks import check_data
-from stagewise.data.sampler import Sampler
 from stagewise.deployment.checkpoint_metadata import (
     find_checkpoint_metadata,
     replace_checkpoint,
@@ -34,6 +33,7 @@ from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import NoLeaderError, call_leader
 from stagewise.deployment.earlier_data import check_data_revision
 from stagewise.deployment.errors import DeploymentError
+from stagewise.deployment.expected_data import check_trained_data, read_trained_data
 from stagewise.deployment.launch_settings import (
     list_recorded_settings,
     lower_quorum,
@@ -225,11 +225,11 @@ class LocalCluster:
             check_continuation(existing, self.config)
             _, state = read_longest_ledger(run_directory)
             if state.data is None or config.data.revision > state.data.revision:
-                check_data(data_config)
+                check_trained_data(read_trained_data(run_directory), check_data(data_config))
             trained = replace_checkpoint(existing, metadata_location)
             if state.data and existing.data.revision > state.data.revision:  # The file has edits.
                 trained = read_first_data_config(run_directory, trained)
-            check_data_revision(state.data, trained, Sampler(data_config).version)
+            check_data_revision(state.data, trained, data_config)
             if len(cluster.verifiers) > len(existing.cluster.verifiers):
                 check_verifier_addition(state, len(existing.cluster.verifiers))
             predecessors = (get_shared_settings(run_directory.read_config()), state.settings)
