@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import pytest
 
+from stagewise.detection.detector import StageDetector
 from stagewise.detection.eviction_policy import (
     BACKOFF_ATTEMPTS,
     WorkerRecord,
@@ -14,7 +15,7 @@ from stagewise.detection.eviction_policy import (
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.status import DIVERGENCE_PREFIX
-from stagewise.protocol.worker import ChallengeUpload, Upload
+from stagewise.protocol.worker import Backward, ChallengeUpload, Forward, Upload
 from stagewise.testing.harness.options import create_settings
 from stagewise.testing.harness.run import Harness
 from stagewise.testing.harness.scenario import Scenario
@@ -22,7 +23,7 @@ from stagewise.testing.simulator.loop import get_current_process
 from stagewise.transport.link import LinkProfile
 from stagewise.verifier.attempt.reduction import REDO_WORKER_COUNT
 from stagewise.verifier.attempt.shadow_shares import ShadowShares
-from stagewise.verifier.scheduling.pool import WorkerPool
+from stagewise.verifier.scheduling.pool import FAIRNESS_PERIOD_ATTEMPTS, WorkerPool
 from stagewise.verifier.stage import Stage
 from stagewise.worker.engine import Engine
 from tests.verifier.test_pool import OpenPool
@@ -194,3 +195,54 @@ def test_share_of_an_earlier_attempt_does_not_clear_a_violation():
     for number, expected in ((4, {0: 5}), (6, {})):
         detector.confirm_share(0, AttemptId(1, number, number))
         assert detector.violation_attempts == expected
+
+
+def delay_replies(harness, worker, request_types, seconds):
+    def delay_reply(request):
+        if isinstance(request, request_types):
+            harness.cluster._network.delay_uplink(worker.record.name, seconds)
+
+    worker.link.on_request = delay_reply
+
+
+def test_p9_late_challenges_of_shadow_shares_give_no_failure(monkeypatch):
+    """The slow downlink excludes the worker from admitted work and audits, so no step waits."""
+    failed_ids, shadow_ids = [], []
+    add_failure, run_share = StageDetector.add_failure, ShadowShares.run_share
+
+    def record_failure(detector, worker_id):
+        failed_ids.append(worker_id)
+        add_failure(detector, worker_id)
+
+    def record_share(shares, link):
+        shadow_ids.append(link.worker_id)
+        return run_share(shares, link)
+
+    monkeypatch.setattr(StageDetector, "add_failure", record_failure)
+    monkeypatch.setattr(ShadowShares, "run_share", record_share)
+    with create_harness(4) as harness:
+        worker = harness.cluster.list_workers(0)[0]
+        worker.link.profile = LinkProfile(1e6, 2e6, 0.02)
+        delay_replies(harness, worker, ChallengeUpload, 1.0)
+        harness.run_steps(100)
+        worker_id = harness.totals.state.get_invitation_workers()[worker.record.name]
+        assert shadow_ids.count(worker_id) >= 5
+        assert not harness.totals.state.committed_step_counts[worker_id]
+        assert not failed_ids
+
+
+SLOWEST_DEVICE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its deadlines follow from its peers' speed"
+)
+
+
+@pytest.mark.parametrize(
+    "seconds", [0.1, pytest.param(0.5, marks=SLOWEST_DEVICE, id="slowest_device")]
+)
+def test_p5_worker_with_a_slow_device_contributes_in_a_period(seconds):
+    with create_harness(4) as harness:
+        worker = harness.cluster.list_workers(0)[0]
+        delay_replies(harness, worker, Forward | Backward | Upload | ChallengeUpload, seconds)
+        harness.run_steps(FAIRNESS_PERIOD_ATTEMPTS + 4)
+        worker_id = harness.totals.state.get_invitation_workers()[worker.record.name]
+        assert harness.totals.state.committed_step_counts[worker_id]

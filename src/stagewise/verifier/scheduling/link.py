@@ -196,6 +196,11 @@ class WorkerLink:
         )
 
     @property
+    def has_only_shadow_work(self) -> bool:
+        """No step waits for any of its pending requests."""
+        return self._ignores_delays and not self.can_delay_step
+
+    @property
     def is_silent(self) -> bool:
         """A request is pending, and not even a keepalive has arrived in its maximum interval."""
         return self.waited_seconds > 2 * TICK_SECONDS and not self.reply_byte_count
