@@ -36,7 +36,9 @@ def test_reproduced_outlier_enters_the_baselines_but_no_violation(monkeypatch, i
     assert microbatches == set(range(int(is_violation), 6))
 
 
-def run_until_baseline_is_outdated(harness, monkeypatch, stage_index, is_forward, lowered=()):
+def run_until_baseline_is_outdated(
+    harness, monkeypatch, stage_index, is_forward, lowered=(), step_count=4
+):
     """Commit a step whose baseline makes every slope of one kind of hand-off a violation."""
     update_baseline = Inspector.update_baseline
 
@@ -49,10 +51,10 @@ def run_until_baseline_is_outdated(harness, monkeypatch, stage_index, is_forward
         centers[list(lowered)] -= 2
         return msgspec.structs.replace(baseline, statistics=Statistics(centers, 0 * centers))
 
-    harness.run_steps(4)
+    harness.run_steps(step_count)
     with monkeypatch.context() as patch:
         patch.setattr(Inspector, "update_baseline", shift_slope)
-        harness.run_steps(5)
+        harness.run_steps(step_count + 1)
 
 
 @HAND_OFF_CASES
