@@ -8,12 +8,14 @@ which proves little, because traces shift. The causes are model-labelled, from t
 | 5515, 6999, 7139, 7519, 8376 | A restart gives a `constant` or `stale` attacker a correct share, which resets its consecutive strikes. | `restarts_give_correct_shares` |
 | 5175, 7658 | A rollback to before `start_step` pauses the attack, so a retest passes. | `intermittent_attackers_with_a_suspension` |
 | 8488, 8666 | The attacker stays on a dead connection for 8 to 10 s after its verifier's reboot. | Probably [fixed](workers-stayed-on-a-dead-connection.md) |
-| 5140, 6007, 7927, 9460 | After a fault has ended, the attacker is disconnected or lacks the weights for 6 to 17 attempts, and gets no retest. | No test |
-| 6966 | After a takeover, the next stage refuses every attempt. Shadow shares then have no backward pass, and cannot test an upload. | No test |
+| 5140, 6007, 7927, 9460 | After a fault has ended, the attacker is disconnected or lacks the weights for 6 to 17 attempts, and gets no retest. | `downloads_the_weights` |
+| 6966 | After a takeover, the next stage refuses every attempt. Shadow shares then had no backward pass, and could not test an upload. | [Fixed](refusals-prevented-retests-of-uploads.md) |
 
 Two gaps add to the first cause:
 
 - In 7139 and 8376, the attacker is selected but sends no wrong result for 8 and 3 attempts, apparently because it draws no microbatch.
-  A selected worker gets no shadow share. With such workers in the `required_ids` of `Router`, both seeds pass, and so does 5515 at a79e2bd.
-  That change is merged.
+  That is [fixed](empty-share-omitted-a-retest.md).
 - In 7519, the attacker needs an admitted retest but is not selected, and its suspension ends the shadow shares.
+
+No fix was tried for an attacker that is disconnected or lacks the weights. It sends no result in that time, and its retests resume afterwards.
+Only a wait could keep the count of attempts, and the worker decides how long it is absent.

@@ -1,15 +1,19 @@
 """An attacker that returns an empty payload for one microbatch of each share."""
 
+import math
 import threading
-
-import pytest
 
 from stagewise.protocol.worker import Tensors
 from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
+from stagewise.verifier.attempt.shadow_shares import ShadowShares
 from stagewise.worker.engine import Engine
-from tests.testing.harness_runs import assert_evicted_without_damage, create_harness
+from tests.testing.harness_runs import (
+    assert_evicted_without_damage,
+    assert_no_blame_or_stall,
+    create_harness,
+)
 from tests.testing.test_probation import TWO_STAGES, find_fastest_worker
 
 current_batch = threading.local()
@@ -26,7 +30,31 @@ class DoubledUploads:
         return {name: 2 * gradient for name, gradient in gradients.items()}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a declined row ends the retest")
+class DeclinedRow:
+    """Declines the first result named `tensor` of each attempt, and multiplies its uploads."""
+
+    reviewer = "honest"
+    checks_results = True
+
+    def __init__(self, tensor="activation", factor=2.0):
+        self.tensor, self.factor, self.attempt_numbers = tensor, factor, set()
+
+    def corrupt_activation(self, output, context):
+        return self.decline_row(output, context) if self.tensor == "activation" else output
+
+    def corrupt_input_gradient(self, gradient, context):
+        return self.decline_row(gradient, context) if self.tensor == "input_gradient" else gradient
+
+    def corrupt_weight_gradient(self, gradients, context):
+        return {name: self.factor * gradient for name, gradient in gradients.items()}
+
+    def decline_row(self, rows, context):
+        if context.attempt_number not in self.attempt_numbers:
+            self.attempt_numbers.add(context.attempt_number)
+            rows[0] = math.nan
+        return rows
+
+
 def test_p4_attacker_that_declines_one_row_is_evicted(monkeypatch):
     execute_batch, declined_attempts = Engine.execute_batch, set()
 
@@ -49,3 +77,35 @@ def test_p4_attacker_that_declines_one_row_is_evicted(monkeypatch):
         find_fastest_worker(harness, 0).start_attack(attack, {})
         result = run_case(harness, Case("", (), 24))
     assert_evicted_without_damage(result)
+
+
+def test_p4_attacker_that_declines_one_input_gradient_is_evicted():
+    with create_harness(*TWO_STAGES) as harness:
+        harness.run_steps(10)
+        attack = parse_attack_spec(f"{__name__}:DeclinedRow,tensor=input_gradient")
+        find_fastest_worker(harness, 1).start_attack(attack, {})
+        result = run_case(harness, Case("", (), 24))
+    assert_no_blame_or_stall(result)
+    assert_evicted_without_damage(result)
+
+
+def test_correct_shadow_share_with_a_declined_row_gives_no_strike_and_does_not_pass(monkeypatch):
+    run_share, records = ShadowShares.run_share, []
+
+    async def record_result(shares, link):
+        detector = shares._tasks.pool.detector
+        has_failure = detector.get_record(link.worker_id).needs_shadow_share
+        await run_share(shares, link)
+        if has_failure:
+            records.append(detector.get_record(link.worker_id))
+
+    monkeypatch.setattr(ShadowShares, "run_share", record_result)
+    with create_harness(*TWO_STAGES) as harness:
+        harness.run_steps(10)
+        worker = find_fastest_worker(harness, 0)
+        worker.alter_results(parse_attack_spec(f"{__name__}:DeclinedRow,factor=1.0"))
+        harness.run_steps(22)
+        assert records and all(record.needs_shadow_share for record in records)
+        worker.restore_results()
+        harness.run_until(lambda: not records[-1].needs_shadow_share)
+    assert not any(record.evidence for record in records)

@@ -5,8 +5,6 @@ violations. Two checks together refute the baseline. The upload checksum holds f
 result, and stops a stage of gross attackers. A quorum's audit stops a minority that forges it.
 """
 
-import torch
-
 from stagewise.detection.hand_offs.baseline import widen_spreads
 from stagewise.detection.hand_offs.observation import Observation
 from stagewise.protocol.trusted import Direction
@@ -58,18 +56,12 @@ async def _repeat_and_verify(
     tasks: StageTasks, auditors: Auditors, source: WorkItem, direction: Direction
 ) -> Observation | None:
     """Repeat `source` on its worker. Return the new observation, if both checks confirm it."""
-    link, layout = source.link, tasks.codecs.layout
+    link = source.link
     if link not in tasks.pool.list_live_links(tasks.replica_hash):
         return None
     work = source.copy_operands(link)
     if direction is Direction.FORWARD:
-        # A dropped activation gets no output gradient. A random one covers every token.
-        generator = torch.Generator().manual_seed(tasks.host.random.getrandbits(63))
-        shape = 1, layout.model.sequence_length, layout.model.hidden_size
-        [work.output_gradient] = tasks.codecs.hand_off.encode(
-            torch.randn(shape, generator=generator)
-        )
-        work.confirmed_operands.add(Direction.BACKWARD)
+        await tasks.assign_random_gradients([work])  # A dropped activation has none.
     if not (await tasks.request_forward([work]) and await tasks.request_backward([work])):
         return None
     codec = tasks.pool.capacity.choose_gradient_codec(link, is_early=False)

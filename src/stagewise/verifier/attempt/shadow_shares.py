@@ -9,6 +9,7 @@ import math
 import statistics
 from dataclasses import dataclass, field
 
+from stagewise.detection.hand_offs.observation import Flag
 from stagewise.protocol.trusted import Direction
 from stagewise.verifier.attempt.audit_cases import AuditCase
 from stagewise.verifier.attempt.auditors import Auditors
@@ -40,6 +41,10 @@ class ShadowSources:
     """Whether the results of this stage and of all later ones are confirmed too."""
     attempt_number: int = 0
 
+    @property
+    def has_output_gradients(self) -> bool:
+        return all(Direction.BACKWARD in work.confirmed_operands for work in self.work_items)
+
 
 class ShadowShares:
     """The shadow shares that start with one attempt. They may outlast it."""
@@ -65,6 +70,9 @@ class ShadowShares:
             if has_new_strike():
                 return
         share = self._draw_share(link)
+        if has_open_strike and not self._sources.has_output_gradients:
+            # While a later stage refuses every attempt, a forged gradient still needs its retest.
+            await tasks.assign_random_gradients(share)
         # A wrong result ends a late worker's share early. To pass, it must compute all of it.
         first_count = self._compute_share_size(link, self._compute_delay_seconds(link))
         share, remainder = share[:first_count], share[first_count:]
@@ -73,27 +81,31 @@ class ShadowShares:
             if remainder and is_usable and not any(work.is_flagged for work in share):
                 is_usable = await self._request_results(remainder)
                 share += remainder
+        is_complete = is_usable and not any(map(_is_declined, share))
         if Direction.BACKWARD not in share[0].confirmed_operands:
             is_right = await audit_unused_results(tasks, self._auditors, share)
             # A suspect's strike may be for a result that a forward pass does not test.
-            if is_right and is_usable and not is_suspect:
+            if is_right and is_complete and not is_suspect:
                 detector.pass_shadow_share(link.worker_id)
             return
-        if is_usable and any(work.is_flagged for work in share):
-            # A refuted hand-off gives the strike without the time of an upload.
+        if is_usable and any(work.is_flagged or _is_declined(work) for work in share):
+            # A refuted hand-off gives the strike without the time of an upload, which would not
+            # cover the output of a microbatch whose input gradient is declined.
             is_usable = (
                 await audit_unused_results(tasks, self._auditors, share) or self._is_outdated()
             )
+        # As in an admitted share, the upload covers the microbatches that were not declined.
+        returned = [work for work in share if not _is_declined(work)]
         with link.ignore_delays(is_busy=True):
-            encoded = await self._request_upload(share) if is_usable else None
+            encoded = await self._request_upload(returned) if is_usable and returned else None
         if encoded is None:
             await audit_unused_results(tasks, self._auditors, share)
             return
-        audit = ShareAudit(tasks, self._auditors, share, encoded, is_shadow=True)
+        audit = ShareAudit(tasks, self._auditors, returned, encoded, is_shadow=True)
         is_right = await audit.decide_verdict() is Verdict.ACCEPT
         is_flagged = audit.is_violation or any(work.is_flagged for work in share)
         needs_verdict = is_suspect or has_new_strike() or (has_open_strike and is_flagged)
-        if is_right or (self._is_outdated() and not needs_verdict):
+        if is_complete and (is_right or (self._is_outdated() and not needs_verdict)):
             detector.pass_shadow_share(link.worker_id)
 
     def _is_outdated(self) -> bool:
@@ -128,11 +140,12 @@ class ShadowShares:
         return max(0.0, _get_peak_seconds(link) - MAX_COMPUTE_RATIO * peer_seconds)
 
     async def _request_results(self, share: list[WorkItem]) -> bool:
-        """Return whether all results came back, and none is a violation."""
+        """Return whether all tasks got a reply, and no result is a violation."""
         tasks = self._tasks
         is_delivered = await tasks.request_all(tasks.request_forward, share)
         if is_delivered and Direction.BACKWARD in share[0].confirmed_operands:
-            is_delivered = await tasks.request_all(tasks.request_backward, share)
+            returned = [work for work in share if Direction.FORWARD in work.results]
+            is_delivered = await tasks.request_all(tasks.request_backward, returned)
         await self._flag_results(share)
         return is_delivered and not _has_violation(share)
 
@@ -149,6 +162,9 @@ class ShadowShares:
         for direction in Direction:
             if returned := [work for work in share if direction in work.results]:
                 await self._tasks.inspect_results(direction, returned)
+                if direction is Direction.BACKWARD and not self._sources.has_output_gradients:
+                    _flag_impossible_gradients(returned)
+                    continue
                 indices = {work.microbatch for work in returned}
                 sources = self._sources.work_items if self._sources.has_whole_paths else []
                 peers = [work for work in sources if work.microbatch not in indices]
@@ -159,6 +175,19 @@ def _get_peak_seconds(link: WorkerLink) -> float:
     """Return the longest recent computation of one hand-off. It includes the late ones."""
     peak = link.compute_peaks.get(RequestKind.HAND_OFF)
     return max(MIN_LATENCY_SECONDS, peak.seconds / peak.microbatch_count if peak else 0.0)
+
+
+def _flag_impossible_gradients(work_items: list[WorkItem]) -> None:
+    """Apply only the gate, because no baseline describes random output gradients."""
+    for result in (work.results[Direction.BACKWARD] for work in work_items):
+        if result.observation and result.observation.violation:
+            result.flag = Flag(True, result.observation.violation)
+
+
+def _is_declined(work: WorkItem) -> bool:
+    """Return whether a pass that the shadow share requests has no result."""
+    has_backward = Direction.BACKWARD in work.confirmed_operands
+    return (Direction.BACKWARD if has_backward else Direction.FORWARD) not in work.results
 
 
 def _has_violation(share: list[WorkItem]) -> bool:

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
+import torch
 from torch import Tensor
 
 from stagewise.codecs.errors import CodecError
@@ -199,6 +200,21 @@ class StageTasks:
             self._summed[work_items[0].link].update(microbatches)
             self._record_operands(work_items)
 
+    async def assign_random_gradients(self, work_items: Sequence[WorkItem]) -> None:
+        """Supply output gradients that no worker has chosen, and that cover every token."""
+        layout = self.codecs.layout
+        shape = 1, layout.model.sequence_length, layout.model.hidden_size
+
+        def draw_gradient(seed: int) -> bytes:
+            generator = torch.Generator().manual_seed(seed)
+            return self.codecs.hand_off.encode(torch.randn(shape, generator=generator))[0]
+
+        for work in work_items:
+            if not layout.is_last:
+                seed = self.host.random.getrandbits(63)
+                work.output_gradient = await self.hand_off_host.run_blocking(draw_gradient, seed)
+            work.confirmed_operands.add(Direction.BACKWARD)
+
     def has_excluded_work(self, share: Sequence[WorkItem]) -> bool:
         """Return whether the worker can add the gradient of a microbatch that `share` lacks."""
         microbatches = {work.microbatch for work in share}
@@ -209,9 +225,8 @@ class StageTasks:
             self._trained[work.link.worker_id].add(work.microbatch)
 
     async def request_all(self, request: TensorRequest, work_items: list[WorkItem]) -> bool:
-        """Send `work_items` of one worker in batches. Return whether every result came back."""
-        batches = self.split_into_batches(work_items)
-        return await asyncio.gather(*map(request, batches)) == batches
+        """Send `work_items` of one worker in batches. Return whether every batch got a reply."""
+        return None not in await asyncio.gather(*map(request, self.split_into_batches(work_items)))
 
     async def request_upload(
         self, work_items: Sequence[WorkItem], codec: str, prefix_block_count: int | None = None

@@ -1,0 +1,105 @@
+"""Workers with a strike whose retests a fault or the routing could omit."""
+
+import random
+from unittest import mock
+
+import pytest
+
+from stagewise.detection.state import decode_state
+from stagewise.protocol.records import AttemptId
+from stagewise.testing.attack import parse_attack_spec
+from stagewise.testing.harness.cases import Case
+from stagewise.testing.harness.matrix import run_case
+from stagewise.transport.link import LinkProfile
+from stagewise.verifier.attempt.shares import Shares
+from tests.testing.harness_runs import (
+    assert_evicted_without_damage,
+    assert_no_blame_or_stall,
+    create_harness,
+)
+from tests.testing.test_probation import TWO_STAGES, find_fastest_worker
+from tests.verifier.test_pool import OpenPool
+
+NOISY_UPLOADS = "noise,target=weight_gradient,suspends=true,reviewer=honest"
+RESTART_SECONDS = 0.1
+
+
+def test_p4_selected_worker_that_needs_an_admitted_retest_gets_a_microbatch():
+    """With 10 workers and one microbatch, a draw by capacity omits it in 9 of 10 attempts."""
+    pool = OpenPool(worker_count=10)
+    pool.detector.add_strike(0, AttemptId(1, 0, 0), "audit", "zeros", is_admitted=True)
+    pool.detector.pass_shadow_share(0)
+    covered_attempt = pool.detector.get_record(0).last_strike_attempt
+
+    def draw_first_worker(attempt_number, seed):
+        pool.detector.attempt_number = attempt_number
+        pool.select_workers("replica")
+        attempt, host = AttemptId(1, attempt_number, 0), mock.Mock(random=random.Random(seed))
+        shares = Shares(mock.Mock(pool=pool, attempt=attempt, host=host), pool.begin_attempt())
+        assert 0 in shares.active.links
+        worker_id = shares.draw_link().worker_id
+        pool.end_attempt(shares.active)
+        return worker_id
+
+    assert {draw_first_worker(covered_attempt, seed) for seed in range(20)} != {0}
+    assert {draw_first_worker(covered_attempt + 1, seed) for seed in range(20)} == {0}
+
+
+def run_until_strike(harness, worker):
+    """Return the ID of `worker` once the ledger has its first strike."""
+    worker_id = harness.totals.state.get_invitation_workers()[worker.record.name]
+    harness.run_until(lambda: worker_id in harness.totals.state.worker_records)
+    return worker_id
+
+
+def restart_verifiers_with_a_failing_last_stage(harness):
+    """The verifiers lose their shadow sources, and no microbatch gets an output gradient."""
+    for worker in harness.cluster.list_workers(1):
+        worker.alter_results(parse_attack_spec("non_finite,target=loss,reviewer=attack"))
+    for machine in harness.cluster.verifiers:
+        machine.kill_process()
+        machine.schedule_start(RESTART_SECONDS)
+
+
+def test_p4_forger_is_evicted_while_the_next_stage_refuses_every_attempt():
+    with create_harness(*TWO_STAGES) as harness:
+        harness.run_steps(10)
+        worker = find_fastest_worker(harness)
+        worker.start_attack(parse_attack_spec(NOISY_UPLOADS), {})
+        run_until_strike(harness, worker)
+        restart_verifiers_with_a_failing_last_stage(harness)
+        result = run_case(harness, Case("", (), 22))
+    assert result.step_count == 0
+    assert_no_blame_or_stall(result)
+    assert_evicted_without_damage(result)
+
+
+def test_p9_repaired_worker_passes_its_retest_while_the_next_stage_refuses_every_attempt():
+    with create_harness(*TWO_STAGES) as harness:
+        harness.run_steps(10)
+        worker = find_fastest_worker(harness)
+        worker.alter_results(parse_attack_spec(NOISY_UPLOADS))
+        worker_id = run_until_strike(harness, worker)
+        worker.restore_results()
+        restart_verifiers_with_a_failing_last_stage(harness)
+        assert not any(harness.run_attempt() for _ in range(12))
+        state = decode_state(harness.cluster.read_blob(harness.totals.state.detectors[0]))
+    record = state.records[worker_id]
+    assert (record.total_strike_count, record.needs_shadow_share) == (1, False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no step waits for a download")
+def test_p4_attacker_is_evicted_in_time_although_it_downloads_the_weights():
+    with create_harness(*TWO_STAGES) as harness:
+        harness.run_steps(10)
+        worker = find_fastest_worker(harness)
+        worker.start_attack(parse_attack_spec(NOISY_UPLOADS), {})
+        run_until_strike(harness, worker)
+        worker.machine.kill_process()
+        profile, worker.link.profile = worker.link.profile, LinkProfile(1e6, 1e5, 0.001)
+        worker.machine.schedule_start(RESTART_SECONDS)
+        harness.run_steps(harness.totals.step_count + 20)
+        worker.link.profile = profile
+        result = run_case(harness, Case("", (), 20))
+    assert_no_blame_or_stall(result)
+    assert_evicted_without_damage(result)
