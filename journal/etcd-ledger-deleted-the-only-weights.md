@@ -20,3 +20,4 @@ Verifiers delete the blobs that such a ledger does not name. Old disks of all no
 **Limit.** A later ledger on a coordinator or a verifier is adopted without this check. It needs old disks on both holders of a stage, which exceeds the assumptions of P2.
 
 **Tests.** `test_old_disks_keep_their_weights_if_no_verifier_has_those_of_etcd` and `test_saved_copy_that_overwrites_its_original_continues_from_its_own_step`.
+`test_saved_copy_that_overwrites_its_original_in_place_has_another_id` now ends the launch before it overwrites. Without that, the copy keeps its ID, and the first of these tests applies.

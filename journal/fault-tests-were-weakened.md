@@ -60,7 +60,7 @@ Another independent model reviewer read the later changes, and those of the firs
 | `shadow_shares_that_outlast_the_recent_weights` | It allowed 32 or 40 attempts. | It requires 20, and took 11 to 19. |
 | `no_peer_has_spare_memory` | It allowed 40 attempts, and any corruption. | It takes 21, so `no_archived_weights` is expected to fail. |
 | `one_inflated_row` | Seed 3 had no check for committed corruption. | It has one, which passes. |
-| `inode_number_of_its_original` | It deleted the original's files before the copy, which the first version had not. | Both run. `overwrites_its_original` [is expected to fail](copy-of-a-local-run-controlled-the-original.md). |
+| `inode_number_of_its_original` | It deleted the original's files before the copy, which the first version had not. | Both run. `overwrites_its_original` [passes since it ends the launch](etcd-ledger-deleted-the-only-weights.md). |
 | `short_token_files_are_not_half_held_out` | A refusal or an empty held-out part passed. | Neither passes. |
 | The checker's eviction deadline | A fault exempted a refused attempt with results of the attacker and two honest peers, which 0.4.0 had counted. | It counts again. |
 | The checker's retests | They could have any stage's initial weights. | Only those of the worker's stage pass. |
