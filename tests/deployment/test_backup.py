@@ -6,10 +6,12 @@ import shutil
 
 import pytest
 
+from stagewise.deployment.blob_transfer import transfer_blobs
 from stagewise.deployment.quorum_read import read_current_state
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.storage.blobs import BlobStore
-from stagewise.storage.files import read_state
+from stagewise.storage.files import read_blob, read_state
+from stagewise.verifier.node import DISK_CHECK_SECONDS
 from tests.cluster import invoke_command, run_command, start_cluster
 from tests.deployment.machines import Machines, wait_until
 
@@ -32,6 +34,25 @@ def delay_first_download(machines, monkeypatch):
     completed = []
     monkeypatch.setattr(BlobStore, "replicate_blobs", replicate_late)
     return completed
+
+
+def test_backup_succeeds_if_garbage_collection_precedes_every_lease(tmp_path, monkeypatch):
+    async def transfer_after_collection(*arguments):
+        await asyncio.to_thread(machines.wait_for_more_steps, 4)
+        await asyncio.sleep(2 * DISK_CHECK_SECONDS)
+        await transfer_blobs(*arguments)
+
+    with Machines(tmp_path, 2, "storage.snapshot_interval_steps=2") as machines:
+        machines.start_run()
+        machines.start_worker("worker", machines.create_invitation())
+        reported_count = machines.wait_for_more_steps(3)["committed_step_count"]
+        monkeypatch.setattr("stagewise.deployment.backup.transfer_blobs", transfer_after_collection)
+        invoke_command("backup", machines.operator, "-o", tmp_path / "backup")
+        state = read_state(tmp_path / "backup")
+        assert state.committed_step_count >= reported_count
+        assert all(read_blob(tmp_path / "backup", key) for key in state.get_current_blobs(0))
+        detector_pattern = f"verifier-*/nodes/*/blobs/{state.detectors[0]}"
+        wait_until(lambda: not any(tmp_path.glob(detector_pattern)))
 
 
 def test_deployment_continues_from_a_slow_backup_of_a_live_run(tmp_path, monkeypatch):

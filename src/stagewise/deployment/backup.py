@@ -26,6 +26,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from stagewise.config import ClusterConfig
+from stagewise.deployment.blob_lease import suspend_collection
 from stagewise.deployment.blob_transfer import transfer_blobs
 from stagewise.deployment.checkpoint_metadata import METADATA_DIRECTORY_NAME
 from stagewise.deployment.errors import DeploymentError
@@ -61,7 +62,8 @@ from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.log import MAX_BATCH_COUNT
 from stagewise.storage.settings import identify_settings, select_latest_config
 from stagewise.storage.sqlite_log import LEDGER_FILE_NAME, LedgerFile
-from stagewise.transport.peers import extend_cluster, get_node_addresses, parse_address
+from stagewise.transport.peers import Peers, extend_cluster, get_node_addresses, parse_address
+from stagewise.transport.system import create_host
 
 COPY_ATTEMPT_COUNT = 5
 COPY_RETRY_SECONDS = 2.0
@@ -99,14 +101,16 @@ def create_backup(
         raise DeploymentError(f"{output_directory} is not empty. Use a new directory.")
     # The backup holds the run's secret.
     with stage_directory(output_directory, MANIFEST_FILE_NAME, is_private=True) as staging:
-        # A fast run can delete a step's blobs between the reading of the ledger and their lease.
+        lease_id = None
         for remaining_count in reversed(range(COPY_ATTEMPT_COUNT)):
             try:
-                manifest = _copy_last_step(run_directory, staging, allows_outdated)
+                manifest = _copy_last_step(run_directory, staging, allows_outdated, lease_id)
                 break
             except BlobUnavailableError:
                 if remaining_count == 0:
                     raise
+            # A fast run deletes a step's blobs between the reading of the ledger and their lease.
+            lease_id = _suspend_verifier_collection(run_directory)
         _copy_run_files(
             run_directory,
             RunDirectory(staging),
@@ -236,14 +240,29 @@ def _collect_exclusions(
     return exclusions
 
 
-def _copy_last_step(run_directory: RunDirectory, staging: Path, allows_outdated: bool) -> Manifest:
+def _suspend_verifier_collection(run_directory: RunDirectory) -> str:
+    """Return the ID of a lease on the blobs of every ledger state that is read from now on."""
+    with open_ledger(run_directory) as ledger:
+        host = create_host(run_directory.path, run_directory.load_any_credentials())
+
+    async def send_lease() -> str:
+        with closing(Peers(host, run_directory.read_config().cluster)) as peers:
+            peers.add_verifiers(ledger.state.verifiers)
+            return await suspend_collection(peers, ledger.running_names)
+
+    return asyncio.run(send_lease())
+
+
+def _copy_last_step(
+    run_directory: RunDirectory, staging: Path, allows_outdated: bool, lease_id: str | None
+) -> Manifest:
     unix_time = time.time()
     with open_ledger(run_directory) as ledger:
         state = ledger.get_current_state(OUTDATED_ALTERNATIVE, allows_outdated)
     blob_ids = [blob for i in range(len(state.stages)) for blob in state.get_current_blobs(i)]
     sources = run_directory.list_node_directories("verifier")
     verifiers = (ledger.running_names, state.verifiers)
-    asyncio.run(transfer_blobs(run_directory, blob_ids, sources, staging, *verifiers))
+    asyncio.run(transfer_blobs(run_directory, blob_ids, sources, staging, *verifiers, lease_id))
     _copy_ledger(run_directory, state, staging)
     position = state.committed_step_count, state.length, state.head_hash
     source = str(run_directory.path.resolve())

@@ -24,6 +24,7 @@ async def transfer_blobs(
     output_directory: Path,
     running_names: Sequence[str] = (),
     verifier_addresses: Sequence[str] = (),
+    replaced_lease_id: str | None = None,
 ) -> None:
     """Make `blob_ids` durable and intact in `output_directory`, or raise `BlobUnavailableError`.
 
@@ -45,7 +46,7 @@ async def transfer_blobs(
         return await store.replicate_blobs({}, [blob_id], None)
 
     try:
-        async with lease_blobs(peers, running_names, blob_ids):
+        async with lease_blobs(peers, running_names, blob_ids, replaced_lease_id):
             for blob_id in blob_ids:
                 await transfer_blob(blob_id)
     finally:

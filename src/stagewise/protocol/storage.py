@@ -200,6 +200,8 @@ class LeaseBlobs(Message, frozen=True):
     seconds: float
     lease_id: str = ""
     """A later request with the same ID replaces this one."""
+    suspends_collection: bool = False
+    """Delete no garbage at all, because the operator has yet to read which blobs it needs."""
 
 
 MIRROR_REQUESTS = (GetMirrorStatus, RequestPromise, AppendEntries, ReadEntries, GetLedgerState)

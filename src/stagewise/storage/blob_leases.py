@@ -29,6 +29,9 @@ class BlobLeases:
     def get_leased_blobs(self) -> set[BlobId]:
         return {blob_id for request in self._list_requests() for blob_id in request.blob_ids}
 
+    def is_collection_suspended(self) -> bool:
+        return any(request.suspends_collection for request in self._list_requests())
+
     async def load_leases(self) -> None:
         """Only the first call reads the file."""
         if self._stored is None:

@@ -229,7 +229,8 @@ class BlobStore:
         self._unreadable.intersection_update(live)
         for blob_id in self._progress.keys() - {*stored, *live, *self._repairs}:
             del self._progress[blob_id]
-        await self._delete_blobs(garbage)
+        if not self._leases.is_collection_suspended():
+            await self._delete_blobs(garbage)
         await self._leases.store_leases()
 
     def select_intact_blobs(self, blob_ids: Iterable[BlobId]) -> list[BlobId]:
