@@ -6,9 +6,17 @@ Found by an independent model tester.
 
 **Cause.** A new leader recorded its file's settings before any verifier had reported its capacity.
 
-**Fix.** If a stage's footprint grows, the leader first waits for those reports, and applies the check of `configure`. After a shortage it keeps the ledger's settings,
-`status` gives the cause, and `local` exits with it. A check in `init` was rejected, because the nodes may be stopped.
+**Fix.** If a stage's footprint grows, the leader keeps the ledger's settings until every holder of a stage has reported a capacity that passes the check of `configure`.
+During a shortage, `status` gives the cause, and `local` exits with it. A check in `init` was rejected, because the nodes may be stopped.
 
-**Cost.** Such a leader waits for up to 10 s. As with `configure`, a verifier that has not reported to this leader is not checked.
+**The first fix failed.** It decided once, at the start of a term, and called the settings refused. An independent model tester of the operator's tools found three faults:
+
+- `status` still showed the file's step count and learning rate. It now shows those in force.
+- The next leader applied the refused settings while the small verifier was down. A durable refusal was rejected: it needs a revision that the operator's
+  directory does not know, so a corrected `init` would be ignored. The settings are now a standing request, which applies once that verifier's stages have moved, and the warning says so.
+- The file's data revision applied although the warning said that its changes do not. It still does, because it is part of the `Epoch` record, which precedes all reports.
+  The warning and the manual now say so. The tester's scripts for this fault and the previous one expect a refusal, and still exit with 1.
+
+**Cost.** One step can use the earlier settings, if a backup reports its capacity late.
 
 **Tests.** `tests/deployment/test_settings_capacity.py`.

@@ -1,7 +1,6 @@
 """One term of a leading coordinator: enrol workers, place stages, and run attempts."""
 
 import asyncio
-import contextlib
 import dataclasses
 import logging
 from collections.abc import Collection
@@ -61,7 +60,6 @@ MIN_SPACING_FRACTION = 0.8
 # An attempt that is overdue by this much is a stall, even if no rule knows the cause.
 UNEXPLAINED_STALL_SECONDS = 10.0
 MAX_FIRST_STEP_SECONDS = 120.0
-CAPACITY_TIMEOUT_SECONDS = 10.0
 
 
 class Leader:
@@ -73,7 +71,11 @@ class Leader:
         self._host = host
         self.start_unix_time = host.get_unix_time()
         self._config = select_latest_config(ledger.state.settings, config)
-        self._settings_warnings: list[str] = []
+        self._pending_config: RunConfig | None = None
+        """The run file's, while the stages' holders are not known to have room for it."""
+        current = ledger.state.resolve_config(self._config)
+        if ledger.state.settings and has_larger_footprint(current, self._config, ledger.state):
+            self._config, self._pending_config = current, self._config
         self.deferred_records = DeferredRecords(ledger)
         self._ledger = ledger
         self._peers = peers
@@ -105,7 +107,8 @@ class Leader:
 
     def get_run_state(self) -> RunState:
         state = self._ledger.state
-        if state.committed_step_count >= self._config.training.step_count:
+        config = self._config if self.find_file_shortage() else self._pending_config or self._config
+        if state.committed_step_count >= config.training.step_count:
             return "finished"
         if state.is_paused and not self._window:
             return "paused"
@@ -144,7 +147,14 @@ class Leader:
             for first, second in self._health.relayed_links
         ]
         missing_copies = list_missing_copies(self._ledger.state, reports.get)
-        return [*self._settings_warnings, *faults, *relays, *missing_copies]
+        shortage = self.find_file_shortage()
+        settings = [REFUSED_SETTINGS_PREFIX + shortage] if shortage else []
+        return [*settings, *faults, *relays, *missing_copies]
+
+    def find_file_shortage(self) -> str | None:
+        """Return why the run keeps the ledger's settings, although the run file's are newer."""
+        config = self._pending_config
+        return None if config is None else self._find_settings_shortage(config)
 
     def check_settings(self, values: SettingValues) -> None:
         """Raise `RecordError` if `values` are invalid, or exceed a verifier's memory or disk."""
@@ -165,26 +175,21 @@ class Leader:
         cluster = dataclasses.replace(cluster, capacities=self._health.last_capacities)
         return find_settings_shortage(state.resolve_config(self._config), requested, state, cluster)
 
-    async def _check_file_capacity(self) -> None:
-        """Keep the ledger's settings if those of the run file exceed a verifier's capacity."""
-        state, health = self._ledger.state, self._health
-        current = state.resolve_config(self._config)
-        if not (state.settings and has_larger_footprint(current, self._config, state)):
-            return
-        with contextlib.suppress(TimeoutError):  # As for `configure`, an unknown capacity passes.
-            async with asyncio.timeout(CAPACITY_TIMEOUT_SECONDS):
-                await health.wait_until(
-                    lambda: health.last_capacities.keys() >= set(health.get_healthy())
-                )
-        if shortage := self._find_settings_shortage(self._config):
-            self._config, self._settings_warnings = current, [REFUSED_SETTINGS_PREFIX + shortage]
-            logger.warning("%s%s", REFUSED_SETTINGS_PREFIX, shortage)
+    def _can_apply_pending_config(self) -> bool:
+        """A failed holder's stages move first, so its unknown capacity blocks nothing for long."""
+        if self._pending_config is None:
+            return False
+        holders = {name for item in self._ledger.state.placements for name in item.holders}
+        return holders <= self._health.last_capacities.keys() and not self.find_file_shortage()
 
-    async def _run_attempts(self, group: asyncio.TaskGroup) -> None:
-        await self._check_file_capacity()
+    async def _record_settings(self) -> None:
         if (values := get_shared_settings(self._config)) != self._ledger.state.settings:
             await self._ledger.append(Settings(values, applies_retention=True))
             self._required_ledger_length = self._ledger.state.length
+
+    async def _run_attempts(self, group: asyncio.TaskGroup) -> None:
+        if self._pending_config is None:
+            await self._record_settings()
         while True:
             await self._wait_until_ready()
             self._retest_wait.end_wait(asyncio.get_running_loop().time())
@@ -215,8 +220,12 @@ class Leader:
             if self.deferred_records:
                 await self.deferred_records.append_records()
                 if (config := self._ledger.state.resolve_config(self._config)) != self._config:
-                    self._config, self._settings_warnings = config, []
+                    self._config, self._pending_config = config, None
                 self._required_ledger_length = self._ledger.state.length
+                continue
+            if self._pending_config and not self._window and self._can_apply_pending_config():
+                self._config, self._pending_config = self._pending_config, None
+                await self._record_settings()
                 continue
             if record := self._create_initialization() or self._create_snapshot_record():
                 await self._ledger.append(record)
@@ -234,7 +243,7 @@ class Leader:
 
     def _can_proceed(self) -> bool:
         """A record that changes what attempts depend on waits until none is open."""
-        if self.deferred_records or self._find_new_placements():
+        if self.deferred_records or self._can_apply_pending_config() or self._find_new_placements():
             return not self._window
         if self._create_initialization() or self._create_snapshot_record():
             return True

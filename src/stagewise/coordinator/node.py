@@ -147,6 +147,8 @@ class Coordinator:
             stalls = [Stall(None, self._ledger.stall_cause)]
             status = create_run_status(state, config, "stalled", unix_time, stalls)
             return replace(status, is_current=False)
+        if leader.find_file_shortage():
+            config = state.resolve_config(config)
         run_state = leader.get_run_state()
         stalls = leader.find_stalls() if run_state in ("starting", "stalled", "diverged") else []
         reports = [leader.get_stage_report(index) for index in range(len(state.stages))]

@@ -13,7 +13,7 @@ WorkerState = Literal["active", "shadow", "downloading", "offline", "evicted"]
 RunState = Literal[
     "starting", "training", "stalled", "diverged", "paused", "finished", "stopped", "unknown"
 ]
-REFUSED_SETTINGS_PREFIX = "the changes of the run file do not apply: "
+REFUSED_SETTINGS_PREFIX = "the run file's changes outside [data] do not apply until they fit: "
 DIVERGENCE_PREFIX = "the model has diverged: "
 """Starts the cause of a stall for which no worker and no machine is to blame."""
 REPAIR_ADVICE = (
