@@ -30,6 +30,9 @@ None has a reproduction or a test, and a later fix may cover some.
 
 - A replaced verifier that returns beside an old disk is untested with four or more verifiers. Receipts do not cover refusals.
 - A standby's event log can keep a gap while the run is paused.
+- A verifier in a container that keeps restarting starts a new epoch each time, which could end every long step.
+- One verifier with a disk from before a restore may block the next election, although a majority is up.
+- Once, just after a restore, `status` warned that workers cannot reach a running verifier.
 - `resume` and `evict` act without checking the operator's stored position.
 - `chown -R` on a local run gives it new etcd keys, so old mirrors would then go unnoticed.
 - If the coordinator cannot resolve an etcd member's URL, etcd is never a witness.

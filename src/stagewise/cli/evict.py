@@ -4,6 +4,7 @@ import click
 
 from stagewise.cli.options import pass_run_directory
 from stagewise.deployment.control import call_leader, request_leader_state
+from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.exclusions import store_exclusions
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.base import Done
@@ -26,11 +27,13 @@ def command(run_directory: RunDirectory, worker_id: int, reason: str) -> None:
     """
     call_leader(run_directory, EvictWorker(worker_id, reason), Done)
     click.echo(f"Worker {worker_id} is evicted.")
-    state = request_leader_state(run_directory)
+    advice = f"Repeat the command to store the ban in {run_directory.path}, which `restore` reads."
+    try:
+        state = request_leader_state(run_directory)
+    except DeploymentError as error:
+        raise click.ClickException(f"{error}\n{advice}") from error
     if worker_id not in state.evictions:
-        raise click.ClickException(
-            "a replaced leader answered. Repeat the command to store the ban."
-        )
+        raise click.ClickException(f"a replaced leader answered. {advice}")
     store_exclusions(run_directory, state)
     worker = state.workers[worker_id]
     click.echo(f"Its name is {worker.name!r}, and its invitation {worker.invitation_id}.")
