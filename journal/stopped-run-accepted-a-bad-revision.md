@@ -12,3 +12,5 @@ Lowering the revision still needs a ledger, because the run may have adopted the
 **Cost.** About 90 kB in the operator's directory. The file has only the last revision, so the coordinator's check remains the complete one.
 
 **Test.** `test_init_checks_a_revision_while_all_nodes_are_stopped`.
+
+**The stored version had only the last revision**, as an independent model tester suspected. It accumulates the earlier ones like the ledger's state (`test_init_checks_all_earlier_revisions_while_all_nodes_are_stopped`).

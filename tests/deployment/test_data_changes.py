@@ -79,3 +79,16 @@ def test_init_checks_a_revision_while_all_nodes_are_stopped(tmp_path):
     assert "was training data" in invoke_command(*command, expected_status=1)
     write_corpus(corpus, seed=1)
     invoke_command(*command, option)
+
+
+def test_init_checks_all_earlier_revisions_while_all_nodes_are_stopped(tmp_path):
+    write_corpus(corpus := tmp_path / "corpus.bin", seed=0)
+    first_tokens = np.fromfile(corpus, "<u2")
+    with Machines(tmp_path, 2, f"data.sources={corpus}") as machines:
+        machines.start_run()
+        machines.wait_for_status(lambda status: status["is_current"])
+    write_corpus(corpus, seed=1)
+    invoke_command("init", machines.operator, "--set=data.revision=1")
+    np.roll(first_tokens, 5000).tofile(corpus)
+    command = "init", machines.operator, "--set=data.revision=2"
+    assert "was training data" in invoke_command(*command, expected_status=1)

@@ -5,6 +5,7 @@ each shard contributes its length, evenly spaced blocks of its tokens, and the h
 tokens if that is known from tokenization. The content hash covers every token of the token files.
 """
 
+import zlib
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
@@ -16,7 +17,7 @@ from stagewise.config import RunConfig
 from stagewise.data.held_out import sample_prefix_hashes
 from stagewise.data.sources import Shard, Source
 from stagewise.data.tokenizer import ByteTokenizer
-from stagewise.protocol.records import DataVersion
+from stagewise.protocol.records import MAX_ADDED_TOKEN_COUNT, DataVersion
 
 BLOCK_TOKEN_COUNT = 4096
 SOURCE_BLOCK_COUNT = 256
@@ -36,6 +37,7 @@ def compute_data_version(config: RunConfig, sources: list[Source]) -> DataVersio
     if config.data.split_length:
         description.append({"split_length": config.data.split_length})
     metadata = [shard.metadata for shard in shards if shard.metadata]
+    added_tokens = {pair for item in metadata for pair in item.added_tokens.items()}
     source_ids = list(_identify_sources(shard_descriptions))
     return DataVersion(
         config.data.revision,
@@ -53,6 +55,10 @@ def compute_data_version(config: RunConfig, sources: list[Source]) -> DataVersio
         tuple(key for source in sources for key in sample_prefix_hashes(source.shards)),
         tuple(key for key, item in zip(source_ids, sources, strict=True) if item.shards[0].is_text),
         encoding_hash=next((item.encoding_hash for item in metadata if item.encoding_hash), ""),
+        added_token_hashes=tuple(
+            (token_id, zlib.crc32(text.encode()))
+            for token_id, text in sorted(added_tokens)[:MAX_ADDED_TOKEN_COUNT]
+        ),
     )
 
 

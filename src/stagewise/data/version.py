@@ -35,9 +35,14 @@ def check_data_version(recorded: DataVersion | None, local: DataVersion | None) 
 def check_tokenizer(recorded: DataVersion, local: DataVersion) -> None:
     """Raises `DataError` if the token IDs of `local` are known to have other meanings."""
     becomes_bytes = recorded.has_foreign_tokens and local.tokenizer_fingerprint == "bytes"
-    fingerprints = {local.tokenizer_fingerprint, recorded.tokenizer_fingerprint} - {""}
+    fingerprints = {local.tokenizer_fingerprint, recorded.known_tokenizer_fingerprint} - {""}
     encoding_hashes = {local.encoding_hash, recorded.encoding_hash} - {""}
-    if becomes_bytes or len(fingerprints) > 1 or len(encoding_hashes) > 1:
+    meanings = dict(recorded.added_token_hashes)
+    has_changed_token = any(
+        meanings.get(token_id, text_hash) != text_hash
+        for token_id, text_hash in local.added_token_hashes
+    )
+    if becomes_bytes or len(fingerprints) > 1 or len(encoding_hashes) > 1 or has_changed_token:
         raise DataError(
             "the new data has another tokenizer than the run's. Tokenize it with "
             "`stagewise prepare-data --tokenizer`, or start a new run without these weights."

@@ -102,19 +102,27 @@ def check_trained_data(trained_data: list[TrainedData], sampler: "Sampler") -> N
 
 def store_data_version(run_directory: RunDirectory, version: DataVersion) -> None:
     """Keep the bundles' data for checks without a ledger. A started run's revision is immutable."""
-    stored = read_data_version(run_directory, version.revision)
-    if stored is None or run_directory.new_run_marker.exists():
-        write_json(run_directory.path / DATA_VERSION_FILE_NAME, _StoredDataVersion(version))
+    stored = _read_stored_version(run_directory)
+    if stored and not run_directory.new_run_marker.exists():
+        if stored.revision == version.revision:
+            return
+        if stored.revision < version.revision:
+            version = version.add_history(stored)
+    write_json(run_directory.path / DATA_VERSION_FILE_NAME, _StoredDataVersion(version))
 
 
 def read_data_version(run_directory: RunDirectory, revision: int) -> DataVersion | None:
     """Return None if the file is missing, damaged or of another `revision`."""
+    version = _read_stored_version(run_directory)
+    return version if version and version.revision == revision else None
+
+
+def _read_stored_version(run_directory: RunDirectory) -> DataVersion | None:
     try:
         content = (run_directory.path / DATA_VERSION_FILE_NAME).read_bytes()
-        version = msgspec.json.decode(content, type=_StoredDataVersion).version
+        return msgspec.json.decode(content, type=_StoredDataVersion).version
     except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
         return None
-    return version if version.revision == revision else None
 
 
 def _describe_data(config: RunConfig, version: DataVersion) -> _ExpectedData:

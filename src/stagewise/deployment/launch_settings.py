@@ -12,9 +12,7 @@ from stagewise.deployment.stored_status import read_longest_ledger
 from stagewise.detection.membership import compute_quorum
 from stagewise.files import write_json
 from stagewise.protocol.records import Settings
-from stagewise.protocol.settings import (
-    SettingValues,
-)
+from stagewise.protocol.settings import REVISION_KEY, SettingValues, get_shared_settings
 from stagewise.storage.files import read_records
 
 QUORUM_KEY = "verification.min_live_workers"
@@ -31,6 +29,9 @@ class LaunchSettings(msgspec.Struct, frozen=True):
     checkpoint: str | None = None
     """The `model.checkpoint` of the last launch."""
     format_version: Literal[1] = 1
+    recorded_lowered_quorum: tuple[int, int] | None = None
+    """The ledger's settings revision and `min_live_workers` at the last launch, if that value was
+    derived. They stay in force if the launch ends before it records its own."""
 
 
 def read_launch_settings(run_directory: RunDirectory) -> LaunchSettings:
@@ -73,9 +74,23 @@ def write_launch_settings(run_directory: RunDirectory, settings: LaunchSettings)
 def restore_quorum(run_directory: RunDirectory, config: RunConfig) -> RunConfig:
     """Return `config` with the `min_live_workers` that the operator chose."""
     settings = read_launch_settings(run_directory)
-    if config.verification.min_live_workers != settings.lowered_quorum:
+    if not _is_derived(settings, get_shared_settings(config)):
         return config
     return _replace_quorum(config, settings.requested_quorum)
+
+
+def note_recorded_quorum(settings: LaunchSettings, recorded: SettingValues) -> LaunchSettings:
+    """Call it before `lower_quorum` replaces the value that identifies `recorded` as derived."""
+    is_derived = recorded and _is_derived(settings, recorded)
+    pair = (recorded[REVISION_KEY], recorded[QUORUM_KEY]) if is_derived else None
+    return replace(settings, recorded_lowered_quorum=pair)
+
+
+def _is_derived(settings: LaunchSettings, values: SettingValues) -> bool:
+    return (
+        values[QUORUM_KEY] == settings.lowered_quorum
+        or (values[REVISION_KEY], values[QUORUM_KEY]) == settings.recorded_lowered_quorum
+    )
 
 
 def list_quorum_overrides(run_file: Path | None) -> list[str]:

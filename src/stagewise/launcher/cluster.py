@@ -37,6 +37,7 @@ from stagewise.deployment.expected_data import check_trained_data, read_trained_
 from stagewise.deployment.launch_settings import (
     list_recorded_settings,
     lower_quorum,
+    note_recorded_quorum,
     read_launch_settings,
     restore_quorum,
     write_launch_settings,
@@ -214,8 +215,9 @@ class LocalCluster:
         )
         worker_count = config.local.workers_per_stage
         scheduling = replace(config.scheduling, min_workers_per_stage=worker_count)
+        _, state = read_longest_ledger(run_directory)
         launch, self.config = lower_quorum(
-            read_launch_settings(run_directory),
+            note_recorded_quorum(read_launch_settings(run_directory), state.settings),
             replace(config, cluster=cluster, scheduling=scheduling),
         )
         self.config = replace_history(self.config, ())
@@ -223,7 +225,6 @@ class LocalCluster:
         data_config = replace_checkpoint(config, metadata_location)
         if existing:
             check_continuation(existing, self.config)
-            _, state = read_longest_ledger(run_directory)
             if state.data is None or config.data.revision > state.data.revision:
                 check_trained_data(read_trained_data(run_directory), check_data(data_config))
             trained = replace_checkpoint(existing, metadata_location)

@@ -128,6 +128,7 @@ class StageCommit(msgspec.Struct, frozen=True):
     """Of the settings with which the verifier ran the step."""
 
 
+MAX_ADDED_TOKEN_COUNT = 4096
 PASSAGE_SAMPLE_SIZE = 4096
 
 
@@ -157,15 +158,40 @@ class DataVersion(msgspec.Struct, frozen=True):
     """By source, the hashes in the same range of the passages that only the held-out part has."""
     encoding_hash: str = ""
     """Distinguishes tokenizers with one `tokenizer_fingerprint`. Empty if no source has one."""
+    added_token_hashes: tuple[tuple[int, int], ...] = ()
+    """The ID and the hash of the text of the added tokens with the lowest IDs."""
+    earlier_tokenizer_fingerprint: str = ""
+    """In a ledger's state, this and the two fields above also cover the earlier revisions."""
 
-    def remove_passages(self) -> "DataVersion":
-        return msgspec.structs.replace(self, trained_passages=(), held_out_passages=())
+    @property
+    def known_tokenizer_fingerprint(self) -> str:
+        return self.tokenizer_fingerprint or self.earlier_tokenizer_fingerprint
+
+    def add_history(self, previous: "DataVersion") -> "DataVersion":
+        """Return this version with what later revisions must also respect of `previous`."""
+        passages = sorted({*previous.trained_passages, *self.trained_passages})
+        added_tokens = sorted({*previous.added_token_hashes, *self.added_token_hashes})
+        return msgspec.structs.replace(
+            self,
+            trained_passages=tuple(passages[:PASSAGE_SAMPLE_SIZE]),
+            encoding_hash=self.encoding_hash or previous.encoding_hash,
+            added_token_hashes=tuple(added_tokens[:MAX_ADDED_TOKEN_COUNT]),
+            earlier_tokenizer_fingerprint=previous.known_tokenizer_fingerprint,
+        )
+
+    def _remove_history(self) -> "DataVersion":
+        return msgspec.structs.replace(
+            self,
+            trained_passages=(),
+            held_out_passages=(),
+            encoding_hash="",
+            added_token_hashes=(),
+            earlier_tokenizer_fingerprint="",
+        )
 
     def is_same_data(self, recorded: "DataVersion") -> bool:
         released = DataVersion(self.revision, self.fingerprint, self.token_count)
-        recorded = msgspec.structs.replace(recorded.remove_passages(), encoding_hash="")
-        own = msgspec.structs.replace(self.remove_passages(), encoding_hash="")
-        return recorded in (own, released)
+        return recorded._remove_history() in (self._remove_history(), released)
 
 
 class DataPeriod(msgspec.Struct, frozen=True):

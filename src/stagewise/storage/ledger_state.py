@@ -12,7 +12,6 @@ import msgspec
 
 from stagewise.config import ModelConfig, RunConfig, StorageConfig
 from stagewise.protocol.records import (
-    PASSAGE_SAMPLE_SIZE,
     Assignment,
     BlobId,
     Commit,
@@ -368,10 +367,7 @@ class LedgerState(msgspec.Struct):
         if not self.is_new_data(data):
             return
         previous = self.data or data
-        passages = sorted({*previous.trained_passages, *data.trained_passages})
-        self.data = msgspec.structs.replace(
-            data, trained_passages=tuple(passages[:PASSAGE_SAMPLE_SIZE])
-        )
+        self.data = data.add_history(self.data) if self.data else data
         if data.sources:
             first_id = self.next_sample_id if data.revision > previous.revision else 0
             self.data_periods.append(
