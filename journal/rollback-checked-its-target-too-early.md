@@ -7,8 +7,8 @@ steps, and the stage could not load. On real processes, the same happens if paus
 
 **Cause.** The leader checked the copies when the request arrived, and then waited for the open attempts, which can take minutes.
 
-**Fix.** It checks them again just before the record. The first check stays, because the leader moves no stage during the second, and a failed holder would
-otherwise refuse every rollback. A loss of both copies during or after the last check is a loss of two disks, which the guarantees exclude.
+**Fix.** It checks them again just before the record. The first check stays, and refuses a lost target while training continues.
+A failover [interrupts the second](queued-rollback-blocked-a-failover.md). A loss of both copies during or after the last check is a loss of two disks, which the guarantees exclude.
 
 **Cost.** Each holder hashes the target twice, and no attempt runs during the second check.
 

@@ -1,5 +1,6 @@
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -9,6 +10,32 @@ from stagewise.storage.errors import RecordError
 from stagewise.storage.ledger_state import LedgerState
 
 
+def create_queue(append_record, wait_for_recovery=None):
+    wait_for_recovery = wait_for_recovery or AsyncMock(return_value=False)
+    ledger = SimpleNamespace(
+        state=LedgerState(), append=append_record, wait_for_recovery=wait_for_recovery
+    )
+    return DeferredRecords(ledger, asyncio.Event().wait)
+
+
+def test_record_is_checked_again_after_a_stall_of_the_ledger():
+    append_record = AsyncMock()
+    check_record = AsyncMock(side_effect=[None, RecordError("the target is lost")])
+
+    async def run_command():
+        queue = create_queue(append_record, AsyncMock(side_effect=[True, False]))
+        request = queue.submit_record(Rollback(0, 0.0), lambda: False, check_record=check_record)
+        result = asyncio.create_task(request)
+        await asyncio.sleep(0)
+        assert queue.list_pending_records() == [Rollback(0, 0.0)]
+        await queue.append_records()
+        with pytest.raises(RecordError, match="target is lost"):
+            await result
+
+    asyncio.run(run_command())
+    append_record.assert_not_called()
+
+
 def test_record_of_an_interrupted_command_is_not_appended():
     appended, interrupted = [], set()
 
@@ -16,7 +43,7 @@ def test_record_of_an_interrupted_command_is_not_appended():
         appended.append(record.step_count)
 
     async def run_commands():
-        queue = DeferredRecords(SimpleNamespace(state=LedgerState(), append=append_record))
+        queue = create_queue(append_record)
         first = asyncio.create_task(queue.submit_record(Rollback(0, 0.0), lambda: 0 in interrupted))
         second = asyncio.create_task(queue.submit_record(Rollback(5, 0.0), lambda: False))
         outdated = asyncio.create_task(queue.submit_record(Rollback(7, 0.0), lambda: False, 3))

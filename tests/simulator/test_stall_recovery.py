@@ -365,3 +365,23 @@ def test_rollback_is_refused_if_its_target_is_lost_while_attempts_end(monkeypatc
         await simulation.require_commits(2)
 
     run_episode(run)
+
+
+def test_stage_leaves_a_verifier_that_hangs_while_a_rollback_is_queued(monkeypatch):
+    append_records = DeferredRecords.append_records
+
+    async def run(simulation, owner):
+        async def pause_owner_and_append(records):
+            monkeypatch.undo()
+            simulation.injector.pause_process(owner)
+            await append_records(records)
+
+        await simulation.require_commits(3)
+        monkeypatch.setattr(DeferredRecords, "append_records", pause_owner_and_append)
+        simulation.cluster.start_operator(RequestRollback(0))
+        await asyncio.sleep(10 * simulation.cluster.config.cluster.failover_seconds)
+        assert all(stage.owner != owner.name for stage in get_status(simulation).stages)
+        await simulation.require_commits(2)
+        assert any(isinstance(record, Rollback) for record in simulation.timeline.records)
+
+    run_episode(run)

@@ -5,6 +5,7 @@ import contextlib
 import click
 from msgspec.structs import replace
 
+from stagewise.cli.formatting import print_pending_changes
 from stagewise.cli.options import override_option, pass_run_directory
 from stagewise.config import RunConfig
 from stagewise.data.errors import DataError
@@ -57,7 +58,9 @@ def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
     check_continuation(stored, config)
     _check_node_settings(stored, config)
     _check_file_edits(run_directory, stored)
-    recorded = call_leader(run_directory, GetStatus(), RunStatus).settings
+    status = call_leader(run_directory, GetStatus(), RunStatus)
+    print_pending_changes(status)
+    recorded = status.settings
     check_file_is_current(run_directory, recorded, config)
     min_revision = request_min_revision(run_directory)
     if overrides and min_revision > recorded.get(REVISION_KEY, min_revision):

@@ -1,9 +1,10 @@
 """Text that several commands print. Volunteers' text never acts as markup or as an escape code."""
 
+import click
 from rich.console import Console
 
 from stagewise.protocol.eviction_text import describe_eviction
-from stagewise.protocol.status import Stall, WorkerStatus
+from stagewise.protocol.status import RunStatus, Stall, WorkerStatus
 
 KERNEL_NOTICE = "Loading the kernels. The first start compiles them, which can take a minute."
 
@@ -20,6 +21,11 @@ def escape_text(text: str) -> str:
 def format_stall(stall: Stall) -> str:
     location = "" if stall.stage_index is None else f"stage {stall.stage_index}: "
     return escape_text(location + stall.cause)
+
+
+def print_pending_changes(status: RunStatus) -> None:
+    for change in status.pending_changes:
+        click.secho(f"pending: {change} may still take effect", fg="yellow", bold=True)
 
 
 def format_eviction(worker: WorkerStatus) -> str:

@@ -4,6 +4,7 @@ import contextlib
 
 import click
 
+from stagewise.cli.formatting import print_pending_changes
 from stagewise.cli.options import pass_run_directory
 from stagewise.deployment.control import NoLeaderError, call_leader, request_change
 from stagewise.deployment.errors import DeploymentError
@@ -29,6 +30,7 @@ def command(run_directory: RunDirectory, step_count: int | None, is_confirmed: b
     The verifiers' baselines restart, because they describe the later weights.
     """
     status, leader_context = _find_run(run_directory)
+    print_pending_changes(status)
     retained = (0, *status.retained_steps) if status.retains_initial_step else status.retained_steps
     earlier = [step for step in retained if step < status.committed_step_count]
     # A leader checks the step itself, even if its lease has lapsed.

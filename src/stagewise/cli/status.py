@@ -13,6 +13,7 @@ from stagewise.cli.formatting import (
     format_eviction,
     format_goodput,
     format_stall,
+    print_pending_changes,
 )
 from stagewise.cli.options import pass_run_directory
 from stagewise.deployment.control import get_run_status
@@ -40,6 +41,7 @@ def command(run_directory: RunDirectory, as_json: bool, show_workers: bool) -> N
         return
     console = create_console()
     click.echo(_format_overview(status))
+    print_pending_changes(status)
     for stall in status.stalls:
         console.print(f"{status.state}: {format_stall(stall)}", style="bold red", soft_wrap=True)
     if status.state == "diverged":

@@ -3,25 +3,41 @@
 import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from stagewise.protocol.records import Record
 from stagewise.protocol.settings import REVISION_KEY
+from stagewise.storage.blob_progress import cancel_tasks
 from stagewise.storage.errors import LeadershipLostError, RecordError
 from stagewise.storage.ledger import Ledger
 
 RecordCheck = Callable[[], Awaitable[None]]
 
 
+class _Request(NamedTuple):
+    record: Record
+    is_withdrawn: Callable[[], bool]
+    base_revision: int | None
+    check_record: RecordCheck | None
+    result: asyncio.Future[int]
+
+
 class DeferredRecords:
     """A queue for one term of a leader."""
 
-    def __init__(self, ledger: Ledger) -> None:
+    def __init__(self, ledger: Ledger, wait_for_failover: Callable[[], Awaitable[object]]) -> None:
+        """`wait_for_failover` returns once the stages of a failed verifier can move."""
         self._ledger = ledger
-        self._queue: deque[tuple[Record, RecordCheck, asyncio.Future[int]]] = deque()
+        self._wait_for_failover = wait_for_failover
+        self._queue: deque[_Request] = deque()
         self._is_closed = False
 
     def __len__(self) -> int:
         return len(self._queue)
+
+    def list_pending_records(self) -> list[Record]:
+        """After its append has begun, only `Ledger.list_pending_records` has a withdrawn record."""
+        return [request.record for request in self._queue if not request.is_withdrawn()]
 
     async def submit_record(
         self,
@@ -34,37 +50,53 @@ class DeferredRecords:
 
         Raises the errors of `Ledger.append`, and `RecordError` if `is_withdrawn` at its turn,
         or if the settings then have another revision than `base_revision`. `check_record` runs at
-        that turn too, and may raise `RecordError`.
+        that turn too, and may raise `RecordError`. A failover or a stall of the ledger repeats it.
         """
-
-        async def check_request() -> None:
-            if check_record is not None and not is_withdrawn():
-                await check_record()
-            if is_withdrawn():
-                raise RecordError("the command ended before the change could apply")
-            if base_revision not in (None, self._ledger.state.settings.get(REVISION_KEY)):
-                raise RecordError("another command has changed the settings meanwhile")
-
         if self._is_closed:
             raise LeadershipLostError("the leader's term has ended")
         result = asyncio.get_running_loop().create_future()
-        self._queue.append((record, check_request, result))
+        self._queue.append(_Request(record, is_withdrawn, base_revision, check_record, result))
         return await asyncio.shield(result)
 
     async def append_records(self) -> None:
+        """Return once the queue is empty, or a failover has interrupted a `check_record`."""
         while self._queue:
-            record, check_request, result = self._queue[0]
+            request = self._queue[0]
             step_count = self._ledger.state.committed_step_count
             try:
-                await check_request()
-                await self._ledger.append(record)
-                result.set_result(step_count)
+                if not await self._run_check(request):
+                    return
+                # An append cannot be withdrawn, so it must not begin during a stall of the ledger.
+                if not request.is_withdrawn() and await self._ledger.wait_for_recovery():
+                    continue
+                self._validate_request(request)
+                await self._ledger.append(request.record)
+                request.result.set_result(step_count)
             except RecordError as error:
-                result.set_exception(error)
+                request.result.set_exception(error)
             self._queue.popleft()
 
     def close(self) -> None:
         self._is_closed = True
-        for *_, result in self._queue:
-            result.set_exception(LeadershipLostError("the leader's term has ended"))
+        for request in self._queue:
+            request.result.set_exception(LeadershipLostError("the leader's term has ended"))
         self._queue.clear()
+
+    async def _run_check(self, request: _Request) -> bool:
+        """Return False if a failover is due before `request.check_record` has ended."""
+        if request.check_record is None or request.is_withdrawn():
+            return True
+        check = asyncio.ensure_future(request.check_record())
+        failover = asyncio.ensure_future(self._wait_for_failover())
+        try:
+            await asyncio.wait([check, failover], return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            cancel_tasks([check, failover])
+        (check if check.done() else failover).result()
+        return check.done()
+
+    def _validate_request(self, request: _Request) -> None:
+        if request.is_withdrawn():
+            raise RecordError("the command ended before the change could apply")
+        if request.base_revision not in (None, self._ledger.state.settings.get(REVISION_KEY)):
+            raise RecordError("another command has changed the settings meanwhile")

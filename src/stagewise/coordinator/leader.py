@@ -76,7 +76,9 @@ class Leader:
         current = ledger.state.resolve_config(self._config)
         if ledger.state.settings and has_larger_footprint(current, self._config, ledger.state):
             self._config, self._pending_config = current, self._config
-        self.deferred_records = DeferredRecords(ledger)
+        self.deferred_records = DeferredRecords(
+            ledger, lambda: self._health.wait_until(self._find_failover_placements)
+        )
         self._ledger = ledger
         self._peers = peers
         self.strikes = StrikeRecorder(host, ledger)
@@ -222,6 +224,8 @@ class Leader:
                 if (config := self._ledger.state.resolve_config(self._config)) != self._config:
                     self._config, self._pending_config = config, None
                 self._required_ledger_length = self._ledger.state.length
+                if self.deferred_records and (placements := self._find_failover_placements()):
+                    await self._assign_stages(placements)
                 continue
             if self._pending_config and not self._window and self._can_apply_pending_config():
                 self._config, self._pending_config = self._pending_config, None
@@ -237,9 +241,12 @@ class Leader:
                     if await self._registry.move_workers(self._config):
                         self._required_ledger_length = self._ledger.state.length
                 continue
-            logger.info("assigning stages to %s", [placement.owner for placement in placements])
-            await self._ledger.append(Assignment(placements))
-            self._required_ledger_length = self._ledger.state.length
+            await self._assign_stages(placements)
+
+    async def _assign_stages(self, placements: tuple[Placement, ...]) -> None:
+        logger.info("assigning stages to %s", [placement.owner for placement in placements])
+        await self._ledger.append(Assignment(placements))
+        self._required_ledger_length = self._ledger.state.length
 
     def _can_proceed(self) -> bool:
         """A record that changes what attempts depend on waits until none is open."""
@@ -292,6 +299,11 @@ class Leader:
     def _find_new_placements(self) -> tuple[Placement, ...] | None:
         placements = self._plan_placements().placements
         return None if placements == self._ledger.state.placements else placements
+
+    def _find_failover_placements(self) -> tuple[Placement, ...] | None:
+        """Like `_find_new_placements`, but only while a holder of a stage has a fault."""
+        holders = (name for item in self._ledger.state.placements for name in item.holders)
+        return self._find_new_placements() if any(map(self._health.find_fault, holders)) else None
 
     def _is_ready(self) -> bool:
         state = self._ledger.state

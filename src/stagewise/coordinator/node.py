@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from stagewise.config import RunConfig
 from stagewise.coordinator.deferred_records import RecordCheck
 from stagewise.coordinator.leader import Leader
+from stagewise.coordinator.pending_changes import describe_pending_changes
 from stagewise.coordinator.public_text import create_public_status
 from stagewise.coordinator.rollback import check_checkpoint_copies
 from stagewise.coordinator.status import create_run_status
@@ -146,7 +147,7 @@ class Coordinator:
                 return None
             stalls = [Stall(None, self._ledger.stall_cause)]
             status = create_run_status(state, config, "stalled", unix_time, stalls)
-            return replace(status, is_current=False)
+            return replace(status, is_current=False, pending_changes=self._list_pending_changes())
         if leader.find_file_shortage():
             config = state.resolve_config(config)
         run_state = leader.get_run_state()
@@ -154,6 +155,8 @@ class Coordinator:
         reports = [leader.get_stage_report(index) for index in range(len(state.stages))]
         status = create_run_status(state, config, run_state, unix_time, stalls, reports)
         warnings = (*self._ledger.list_conflicts(), *leader.list_faults(), *status.warnings)
+        if run_state in ("paused", "finished") and (cause := self._ledger.stall_cause):
+            warnings += (f"the ledger cannot confirm records: {cause}",)
         if is_change_ignored(self._config, state.settings):
             warnings += (
                 f"the run file of {self._name} has changes to outdated settings, which do not "
@@ -164,12 +167,17 @@ class Coordinator:
             warnings=warnings,
             is_current=self._ledger.has_lease(),
             leader_unix_time=leader.start_unix_time,
+            pending_changes=self._list_pending_changes(),
         )
 
     def get_public_status(self) -> RunStatus | None:
         """Return the status for the dashboard, without addresses, credentials and paths."""
         status = self.get_status()
         return status and create_public_status(status, self._peers.cluster)
+
+    def _list_pending_changes(self) -> tuple[str, ...]:
+        queued = self._leader.deferred_records.list_pending_records() if self._leader else ()
+        return describe_pending_changes([*self._ledger.list_pending_records(), *queued])
 
     def _accept_connection(self, connection: Connection) -> None:
         if connection.peer_name == "operator":
@@ -257,10 +265,7 @@ class Coordinator:
     async def _roll_back_run(
         self, leader: Leader, connection: Connection, step_count: int
     ) -> Applied:
-        """Check the target twice, because the open attempts can take minutes to end.
-
-        Only during the first check can the leader move stages off a failed holder.
-        """
+        """Check the target twice, because the open attempts can take minutes to end."""
 
         async def check_target() -> None:
             await check_checkpoint_copies(self._peers, self._ledger.state, step_count)
@@ -293,7 +298,8 @@ async def _append_between_attempts(
     base_revision: int | None = None,
     check_record: RecordCheck | None = None,
 ) -> Applied:
-    """A command that the operator interrupts closes `connection`, which withdraws `record`."""
+    """A command that the operator interrupts closes `connection`, which withdraws `record`
+    unless its append has begun."""
     with _convert_ledger_errors():
         return Applied(
             await leader.deferred_records.submit_record(

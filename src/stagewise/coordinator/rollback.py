@@ -12,7 +12,7 @@ from stagewise.transport.peers import Peers
 
 RETRY_SECONDS = 0.5
 RETRY_COUNT = 20
-"""Covers a restart of a verifier, or the move of its stages."""
+"""Beyond `failover_seconds`. Covers a restart of a verifier, or the move of its stages."""
 
 
 async def check_checkpoint_copies(peers: Peers, state: LedgerState, step_count: int) -> None:
@@ -21,15 +21,18 @@ async def check_checkpoint_copies(peers: Peers, state: LedgerState, step_count: 
         raise RecordError("step 0 is not stored, and model.checkpoint may have changed since")
 
     async def check_blobs(stage_index: int, blob_ids: tuple[BlobId, ...], label: str) -> None:
-        for retry_count in range(RETRY_COUNT + 1):
+        max_retry_count = RETRY_COUNT + int(peers.cluster.failover_seconds / RETRY_SECONDS)
+        subject = f"{label} of stage {stage_index}"
+        for retry_count in range(max_retry_count + 1):
             try:
                 return await _require_copies(
                     peers, state.placements[stage_index], blob_ids, state.length
                 )
-            except (ConnectionError, RequestError, TimeoutError) as error:
-                if not isinstance(error, ConnectionError) or retry_count == RETRY_COUNT:
-                    subject = f"{label} of stage {stage_index}"
-                    raise RecordError(f"{subject} lacks its intact copies: {error}") from error
+            except ConnectionError as error:
+                if retry_count == max_retry_count:
+                    raise RecordError(f"a holder of {subject} is unreachable: {error}") from error
+            except (RequestError, TimeoutError) as error:
+                raise RecordError(f"{subject} lacks its intact copies: {error}") from error
             await asyncio.sleep(RETRY_SECONDS)
 
     async def check_detector(stage_index: int, detector: BlobId) -> None:

@@ -40,7 +40,8 @@ START_RETRY_SECONDS = 0.25
 PENDING_START = b"pending\n"
 """The content of `new_run_marker` while the ledger may be on only one coordinator's disk."""
 UNKNOWN_OUTCOME = (
-    "The change may still take effect. Check `stagewise status`, or repeat the command."
+    "The change may still take effect. Its outcome is certain once `stagewise status` has a "
+    "current answer from a leader, with no pending change. You can also repeat the command."
 )
 
 
@@ -102,10 +103,7 @@ def request_change(run_directory: RunDirectory, request: Message, reply_type: ty
     try:
         return call_leader(run_directory, request, reply_type, CHANGE_TIMEOUT_SECONDS)
     except KeyboardInterrupt:
-        raise DeploymentError(
-            "interrupted. The change is withdrawn, unless the leader has applied it before it "
-            "learns of that. Check `stagewise status`."
-        ) from None
+        raise DeploymentError(f"interrupted. {UNKNOWN_OUTCOME}") from None
 
 
 def start_run(run_directory: RunDirectory) -> bool:

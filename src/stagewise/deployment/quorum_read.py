@@ -25,6 +25,7 @@ from stagewise.deployment.ledger_copies import (
 )
 from stagewise.deployment.reported_position import read_reported_position, store_reported_position
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.protocol.records import Record
 from stagewise.protocol.storage import CoordinatorStatus, LedgerPosition
 from stagewise.storage.entry import Entry, parse_entries
 from stagewise.storage.ledger_state import LedgerState
@@ -161,6 +162,15 @@ class LedgerView:
         if uncertainty is not None:
             logger.warning("Warning: %s.", uncertainty)
         return self.state
+
+    def list_pending_records(self) -> list[Record]:
+        """Return the records after `state` that a leader may still confirm."""
+        return [
+            entry.decode_record()
+            for copy in self._copies
+            for entry in copy.tail
+            if entry.index >= self.state.length and entry.epoch >= self.state.epoch
+        ]
 
     def iterate_entries(self) -> Iterator[Entry]:
         """Yield every entry of `state`."""

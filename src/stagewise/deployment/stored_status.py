@@ -6,6 +6,7 @@ from pathlib import Path
 
 import msgspec
 
+from stagewise.coordinator.pending_changes import describe_pending_changes
 from stagewise.coordinator.status import create_run_status
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
@@ -41,12 +42,14 @@ def read_stored_status(run_directory: RunDirectory) -> RunStatus:
     with open_ledger(run_directory) as ledger:
         state = ledger.state
         uncertainty = ledger.describe_uncertainty()
+        pending_changes = describe_pending_changes(ledger.list_pending_records())
     config = select_latest_config(state.settings, config)
     if state.length == 0:
         state.apply(Genesis(run_directory.load_any_credentials().run_id, config.model))
     is_finished = state.committed_step_count >= config.training.step_count
     run_state: RunState = "unknown" if ledger.has_live_leader else "stopped"
     status = create_run_status(state, config, "finished" if is_finished else run_state, time.time())
+    status = msgspec.structs.replace(status, pending_changes=pending_changes)
     if uncertainty is None:
         return status
     return msgspec.structs.replace(status, warnings=(uncertainty,), is_current=False)

@@ -113,6 +113,8 @@ class RunStatus(Message, frozen=True):
     """The number of confirmed records."""
     ledger_position: LedgerPosition | None = None
     """Set by a current leader whose ledger has `GetStatus.reported_position`."""
+    pending_changes: tuple[str, ...] = ()
+    """The changes that can still take effect. Complete only if a current leader reports them."""
 
 
 class GetStatus(Message, frozen=True):

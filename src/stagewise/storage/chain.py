@@ -62,9 +62,12 @@ class Chain:
         """The confirmed entries in the log. Less than `state.length` only during a refill."""
         return min(self.length, self.state.length)
 
+    def list_unconfirmed_records(self) -> list[AnyRecord]:
+        return [entry.decode_record() for entry in self._unconfirmed]
+
     def list_memberships(self) -> list[Membership]:
         """Return the membership of the last confirmed `Epoch`, and of each later one."""
-        records = (entry.decode_record() for entry in self._unconfirmed)
+        records = self.list_unconfirmed_records()
         memberships = [
             Membership(self.state.verifiers, self.state.topology),
             *(Membership(r.verifiers, r.topology) for r in records if isinstance(r, Epoch)),

@@ -124,6 +124,11 @@ class Ledger:
         """Describe each node that contradicts this leader, and each standby whose disk hangs."""
         return self._replicator.list_conflicts() if self._replicator else ()
 
+    def list_pending_records(self) -> list[Record]:
+        """Return the records on this node that are not in `state`, but may still be confirmed."""
+        appends = self._replicator.pending_records.values() if self._replicator else ()
+        return [*self._chain.list_unconfirmed_records(), *appends]
+
     async def handle_request(self, message: Message) -> Message:
         """Return the reply to another node's or a command's `message`, or raise `RequestError`."""
         if isinstance(message, GetCoordinatorStatus):
@@ -180,6 +185,13 @@ class Ledger:
         leader may or may not confirm the record. Waits for as long as `stall_cause` is set.
         """
         await self._get_replicator().append(record)
+
+    async def wait_for_recovery(self) -> bool:
+        """Wait until no known fault would delay `append`, and return whether one had to end.
+
+        Raises `LeadershipLostError`.
+        """
+        return await self._get_replicator().wait_for_recovery()
 
     async def run_replication(self) -> None:
         """Lead until `LeadershipLostError`. Cancelling this call gives up the lead."""

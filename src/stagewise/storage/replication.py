@@ -16,8 +16,9 @@ import asyncio
 import contextlib
 import copy
 import math
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
+from typing import TypeVar
 
 from stagewise.config import ClusterConfig
 from stagewise.protocol.base import RequestError
@@ -36,6 +37,8 @@ from stagewise.storage.record_rules import validate_record
 from stagewise.storage.timed_log import HUNG_DISK_FACTOR, TimedLog
 from stagewise.storage.witnesses import GRACE_FACTOR, Witnesses
 from stagewise.transport.peers import Peers
+
+Result = TypeVar("Result")
 
 HEARTBEAT_FACTOR = 0.25
 RETRY_FACTOR = 0.1
@@ -113,9 +116,12 @@ class Replicator:
         self._failover_seconds = cluster.failover_seconds
         self._has_standby = len(cluster.coordinators) > 1
         self._last_entry: Entry | None = None
+        self.pending_records: dict[asyncio.Task, Record] = {}
+        """Of the unfinished appends, including those that are in no log yet."""
         self._round = 0
         """Increases when a restart is seen, which orders messages relative to that restart."""
         self._shared_log_error: str | None = None
+        self._shared_failure_count = 0
         self._shared_append_time: float | None = None
         self._standby_faults: list[str] = []
         self._append_lock = asyncio.Lock()
@@ -150,11 +156,25 @@ class Replicator:
         """Return once `record` is confirmed. Cancelling the caller does not cancel the append."""
         if not self.stopped.done():
             task = self._start_task(self._append_exclusively(record))
+            self.pending_records[task] = record
+            task.add_done_callback(self.pending_records.pop)
             await asyncio.wait([task])
             if not task.cancelled() and task.exception() is None:
                 return
             if not task.cancelled() and isinstance(error := task.exception(), RecordError):
                 raise error
+        raise await self.wait_until_stopped()
+
+    async def wait_for_recovery(self) -> bool:
+        """Wait until etcd answers and no stall has a known cause. Return whether it stalled."""
+        failure_count, has_stalled = self._shared_failure_count, bool(self.get_stall_cause())
+        if self._shared_log is not None and not self.stopped.done():
+            await asyncio.wait([self._start_task(self._probe_shared_log(self._shared_log))])
+        while not self.stopped.done():
+            if self.get_stall_cause() is None:
+                return has_stalled or self._shared_failure_count > failure_count
+            has_stalled = True
+            await asyncio.sleep(RETRY_FACTOR * self._failover_seconds)
         raise await self.wait_until_stopped()
 
     async def wait_until_stopped(self) -> Exception:
@@ -281,17 +301,26 @@ class Replicator:
         return all(quorum.can_confirm(names) for quorum in self._quorums)
 
     async def _append_to_shared_log(self, log: Log, entry: Entry) -> None:
+        if not await self._retry_shared_request(lambda: log.append(entry.index, [entry.data])):
+            raise LeadershipLostError(f"index {entry.index} is not the first free index in etcd")
+
+    async def _probe_shared_log(self, log: Log) -> None:
+        """Without appends, nothing else notices that etcd is unreachable."""
+        async with self._append_lock:
+            await self._retry_shared_request(lambda: log.read(self._chain.length - 1, 1))
+
+    async def _retry_shared_request(self, send_request: Callable[[], Awaitable[Result]]) -> Result:
         self._shared_append_time = self._loop.time()
         while True:
             try:
-                is_appended = await log.append(entry.index, [entry.data])
+                result = await send_request()
                 break
             except OSError as error:
                 self._shared_log_error = str(error)
+                self._shared_failure_count += 1
                 await asyncio.sleep(RETRY_FACTOR * self._failover_seconds)
         self._shared_log_error = self._shared_append_time = None
-        if not is_appended:
-            raise LeadershipLostError(f"index {entry.index} is not the first free index in etcd")
+        return result
 
     async def _scrub_log(self) -> None:
         while True:
