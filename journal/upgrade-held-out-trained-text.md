@@ -12,6 +12,8 @@ Suspected by an independent model tester, and reproduced on the stored run of 0.
 An independent model tester of the tools then moved the corpus and added a source. The earlier sources are therefore also searched among the new paths, by their token counts and the ledger's hash
 (`test_moved_data_of_a_released_run_is_found_beside_a_new_source`). The search is bounded, and can miss a reordering of many sources.
 
+The replaced data goes into `trained-data.json`, because the ledger never learns its passages (`test_second_revision_after_an_upgrade_is_checked_against_the_released_data`).
+
 **Cost.** Such a command reads the earlier files, and the new ones, up to three more times. A file that was replaced in place counts as kept, so its fraction cannot rise.
 
 **Limits.** A run file that is edited on the coordinator's machine, without `init`, is not checked in this one start.

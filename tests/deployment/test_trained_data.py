@@ -402,3 +402,14 @@ def test_moved_data_of_a_released_run_is_found_beside_a_new_source(tmp_path, is_
     if is_derived:
         command = "init", tmp_path / "run", "--from-run", source
     assert "cannot rise" in run_command(*command, *options, expected_status=1).stderr
+
+
+def test_second_revision_after_an_upgrade_is_checked_against_the_released_data(tmp_path):
+    run = RunDirectory(shutil.copytree(RELEASES_DIRECTORY / "0.4.0", tmp_path / "run"))
+    tokens = np.array(Sampler(run.read_config()).sources[0].shards[0].tokens)
+    np.roll(tokens, len(tokens) // 2).astype("<u2").tofile(rolled := tmp_path / "rolled.bin")
+    (new_text := tmp_path / "new.txt").write_text(random.Random(1).randbytes(10_000).hex())
+    command = "local", "--run-dir", run.path, "--set=data.validation_fraction=0.2"
+    run_command(*command, "--steps=10", f"--set=data.sources={new_text}", "--set=data.revision=1")
+    options = f"--set=data.sources={rolled}", "--set=data.revision=2"
+    assert "was training data" in run_command(*command, *options, expected_status=1).stderr

@@ -187,6 +187,8 @@ def command(
     elif trained_data and not is_started:
         config = _select_text_split(trained_data, config)
     config = prepare_update(run_directory, config)
+    if is_started:  # The first revision after an upgrade adds the data that it replaces.
+        trained_data = read_trained_data(run_directory)
     metadata_location = find_checkpoint_metadata(run_directory, config)
     if config.model.checkpoint and not is_started:
         check_checkpoint_weights(config.model)

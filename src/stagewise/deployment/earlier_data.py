@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from stagewise.config import DataSource, RunConfig
 from stagewise.data.errors import DataError
 from stagewise.data.version import check_data_version
+from stagewise.deployment.expected_data import TrainedData, add_trained_data
+from stagewise.deployment.run_directory import RunDirectory
 from stagewise.model.errors import CheckpointError
 from stagewise.protocol.records import DataVersion
 
@@ -54,15 +56,24 @@ def compute_remaining_version(config: RunConfig) -> DataVersion | None:
 
 
 def check_data_revision(
-    recorded: DataVersion | None, previous: RunConfig, config: RunConfig
+    run_directory: RunDirectory,
+    recorded: DataVersion | None,
+    previous: RunConfig,
+    config: RunConfig,
 ) -> None:
-    """Like `check_data_version` for the data of `config`. The run has trained with `previous`."""
+    """Like `check_data_version` for the data of `config`. The run has trained with `previous`.
+
+    What the ledger lacks of the replaced data is stored in `run_directory`, for later revisions.
+    """
     from stagewise.data.sampler import Sampler
 
     check_data_version(recorded, local := Sampler(config).version)
     if recorded and not recorded.sources and previous.data.revision < local.revision:
         version = find_recorded_version(recorded, previous, config.data.sources)
         check_data_version(version or compute_remaining_version(previous), local)
+        if version:
+            lengths = previous.model.sequence_length, previous.data.split_length
+            add_trained_data(run_directory, TrainedData(version, *lengths))
 
 
 def _compute_version(config: RunConfig, sources: Sequence[DataSource]) -> DataVersion | None:

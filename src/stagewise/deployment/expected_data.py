@@ -34,7 +34,7 @@ class _ExpectedData(msgspec.Struct, frozen=True):
 
 
 class TrainedData(msgspec.Struct, frozen=True):
-    """The data of a run that has trained the initial weights."""
+    """The data of a run that has trained the initial weights, or of this run before 0.5.0."""
 
     version: DataVersion
     sequence_length: int
@@ -86,6 +86,11 @@ def store_trained_data(
     bundles = map(run_directory.get_bundle, get_node_addresses(config.cluster))
     for directory in (run_directory, *bundles):
         write_json(directory.path / TRAINED_DATA_FILE_NAME, data)
+
+
+def add_trained_data(run_directory: RunDirectory, item: TrainedData) -> None:
+    if item not in (stored := read_trained_data(run_directory)):
+        write_json(run_directory.path / TRAINED_DATA_FILE_NAME, [*stored, item])
 
 
 def read_trained_data(run_directory: RunDirectory) -> list[TrainedData]:

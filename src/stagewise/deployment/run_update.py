@@ -219,7 +219,7 @@ def _check_data_change(
     if config.data.revision != previous.data.revision:
         with open_ledger(bundle) as ledger:
             if ledger.state.data:
-                return check_data_revision(ledger.state.data, previous, config)
+                return check_data_revision(run_directory, ledger.state.data, previous, config)
     if config.data.revision < previous.data.revision:
         raise DataError(
             f"data.revision = {config.data.revision}, but the run may have changed to the data of "

@@ -230,7 +230,7 @@ class LocalCluster:
             trained = replace_checkpoint(existing, metadata_location)
             if state.data and existing.data.revision > state.data.revision:  # The file has edits.
                 trained = read_first_data_config(run_directory, trained)
-            check_data_revision(state.data, trained, data_config)
+            check_data_revision(run_directory, state.data, trained, data_config)
             if len(cluster.verifiers) > len(existing.cluster.verifiers):
                 check_verifier_addition(state, len(existing.cluster.verifiers))
             predecessors = (get_shared_settings(run_directory.read_config()), state.settings)
