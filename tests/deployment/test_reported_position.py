@@ -8,6 +8,7 @@ import pytest
 from stagewise.deployment.reported_position import read_reported_position, store_reported_position
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Epoch, Pause, Restore, Revocation, Rollback
+from stagewise.storage.files import read_state
 from stagewise.storage.receipts import get_operator_position
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines
@@ -107,6 +108,21 @@ def test_lost_change_of_a_paused_restore_is_noticed(machines, command):
     start_saved_disks(machines, "old")
     assert not machines.get_status()["is_current"]
     machines.wait_for_status(lambda status: "has proof" in str(status["stalls"]))
+
+
+@pytest.mark.parametrize("command", ["resume", "evict"])
+def test_command_does_not_change_a_ledger_that_lacks_the_position(machines, command):
+    machines.start_worker("worker", machines.create_invitation())
+    worker_id = machines.wait_for_status(lambda s: s["workers"])["workers"][0]["worker_id"]
+    machines.kill_nodes("worker")
+    machines.pause_run()
+    save_disks(machines, "old")
+    invoke_command("revoke", machines.create_invitation(), machines.operator)
+    start_saved_disks(machines, "old")
+    arguments = [worker_id] if command == "evict" else []
+    invoke_command(command, *arguments, machines.operator, expected_status=1)
+    state = read_state(machines.root / "coordinator-0/nodes/coordinator-0")
+    assert state.is_paused and not state.evictions
 
 
 def test_disks_of_an_earlier_restore_are_noticed(machines):

@@ -70,8 +70,20 @@ def call_leader(
     if run_directory.is_stopped_local_run():
         raise NoLeaderError(dict.fromkeys(names, f"not running from {run_directory.path}"), True)
     peers = Peers(host, cluster)
+
+    def exchange_position() -> None:
+        """A leader that lacks the stored position steps down. Any other returns its own."""
+        with contextlib.suppress(DeploymentError):
+            call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS, config)
+
+    position = read_reported_position(run_directory)
+    is_change = isinstance(
+        request, EvictWorker | RevokeInvitations | ChangeSettings | RequestRollback
+    )
     if isinstance(request, GetStatus):
-        request = GetStatus(read_reported_position(run_directory))
+        request = GetStatus(position)
+    elif position and (is_change or request == SetPaused(is_paused=False)):
+        exchange_position()
     try:
         reply = asyncio.run(_call_coordinators(peers, names, request, reply_type, timeout_seconds))
     except KeyboardInterrupt:
@@ -83,9 +95,8 @@ def call_leader(
         has_epoch = reply.epoch > 0
         if reply.ledger_position is not None:
             store_reported_position(run_directory, reply.ledger_position)
-    elif isinstance(request, EvictWorker | RevokeInvitations | ChangeSettings | RequestRollback):
-        with contextlib.suppress(DeploymentError):  # Stores the position after the change.
-            call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS, config)
+    elif is_change:
+        exchange_position()
     if has_epoch and run_directory.new_run_marker.exists():
         with contextlib.suppress(OSError):  # The directory may be a read-only archive.
             run_directory.mark_started()
