@@ -17,5 +17,9 @@ Two gaps add to the first cause:
   That is [fixed](empty-share-omitted-a-retest.md).
 - In 7519, the attacker needs an admitted retest but is not selected, and its suspension ends the shadow shares.
 
-No fix was tried for an attacker that is disconnected or lacks the weights. It sends no result in that time, and its retests resume afterwards.
+An attacker that is disconnected or lacks the weights sends no result in that time, and its retests resume afterwards.
 Only a wait could keep the count of attempts, and the worker decides how long it is absent.
+
+Seed 82 showed this with a discarded variant of [another fix](outage-hides-the-next-stall.md): a slow handshake kept the attacker away for 2.5 s, and it
+remained for 21 attempts. The seed then passed with the retest deadlines of disconnected workers in `compute_max_attempt_number`. That change was not tested further
+and is not merged, because each worker that exits after a strike would use up the run's whole budget of waits.

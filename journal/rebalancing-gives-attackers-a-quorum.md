@@ -60,6 +60,8 @@ departures. An empty stage fills in several rounds.
   could include two colluders. A newcomer or `verification.min_live_workers` ends the stall.
   A later model let the planner spread them to 2, 2 and 2. Two given workers were alone in the donor for 215 of 3,000 seeds; the exact chance is 1 in 15.
   The departures in `test_donor_that_has_shrunk_to_three_workers_can_spare_one` give the same reports as the link outage above, so no rule can pass that test and prevent the attack.
+  A third model calculated a quorum from the draw: the smallest that the attackers among the remaining workers reach with a chance of at most 10⁻⁴.
+  With a hostile third, it is 11, 10 and 9 once 20, 15 and 11 of 30 workers remain, and still 3 for 3 of 6. That does not end this stall, so it was not built.
 
 The test of a uniform draw failed on the new code with a count of exactly its bound, 70. Over 20,000 seeds the counts are within 2.4% of their mean.
 It now has 4,000 seeds and a bound of 10% in place of 400 and 30%.

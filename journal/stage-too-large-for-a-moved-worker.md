@@ -26,3 +26,11 @@ second invitation for committed corruption, so `test_worker_that_cannot_hold_its
 ## Cost
 
 The volunteer needs a second invitation. Only the message changed, and nothing was measured.
+
+A third model limited the number of returns, in 300 runs of a similar attack.
+
+| Returns allowed | 0 | 1 | 4 | Any |
+|---|--:|--:|--:|--:|
+| Runs in which attackers exceeded a third of a stage | 72 | 72 | 90 | 209 |
+
+A limit of 1 does no measurable harm, and would pass the test. It was not kept: the first false claim uses it up, so it would fix only the test.

@@ -53,7 +53,11 @@ def test_refusal_of_a_replaced_leader_does_not_hide_the_success_of_its_successor
         await asyncio.sleep(0.1)
         return Done()
 
-    peers, names = SimpleNamespace(call=call, close=lambda: None), ["near", "far"]
+    async def get_connection(name):
+        return SimpleNamespace(call=lambda *_: call(name))
+
+    peers = SimpleNamespace(get_connection=get_connection, close=lambda: None)
+    names = ["near", "far"]
     assert asyncio.run(_call_coordinators(peers, names, SetPaused(True), Done, 60)) == Done()
 
 

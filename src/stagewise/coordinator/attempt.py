@@ -16,6 +16,7 @@ from stagewise.coordinator.paths import compute_confirmed_prefix_lengths, merge_
 from stagewise.coordinator.seal import AttemptSeal
 from stagewise.coordinator.stage_caller import AttemptRefusedError, StageCaller
 from stagewise.coordinator.strikes import StrikeRecorder
+from stagewise.coordinator.throughput import estimate_attempt_seconds
 from stagewise.coordinator.validation import create_validation
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.paths import AuditPaths, PathReport, Settle, Settled, get_path_length
@@ -51,7 +52,7 @@ from stagewise.transport.peers import Peers
 
 logger = logging.getLogger(__name__)
 
-# A `Prepare` counts as a stall after this time, or this multiple of the previous step's.
+# A `Prepare` counts as a stall after this time, or this multiple of its usual duration.
 MIN_PREPARE_STALL_SECONDS = 3.0
 PREPARE_STALL_RATIO = 4
 
@@ -313,13 +314,14 @@ class Attempt:
     def find_stall(self) -> Stall | None:
         """Return why the open attempt does not commit, as far as no verifier reports it."""
         seconds = asyncio.get_running_loop().time() - self._phase_start_time
-        recent_steps = self._ledger.state.recent_steps
-        usual_seconds = recent_steps[-1].phase_seconds.get("prepare", 0.0) if recent_steps else 0.0
+        usual_seconds = estimate_attempt_seconds(self._ledger.state.recent_steps, "prepare")
         if seconds > max(MIN_PREPARE_STALL_SECONDS, PREPARE_STALL_RATIO * usual_seconds):
             for stage_index, request in self._caller.pending_requests.items():
                 if isinstance(request, Prepare):
-                    backup = self._placements[stage_index].backup
-                    cause = f"the step is not stored with a copy on {backup} after {seconds:.0f} s"
+                    placement = self._placements[stage_index]
+                    location = placement.backup and f"with a copy on {placement.backup}"
+                    location = location or f"on {placement.owner}"
+                    cause = f"the step is not stored {location} after {seconds:.0f} s"
                     return Stall(stage_index, cause)
         # Until the audits explain the removals, the previous refusal says more.
         return None if self._has_too_few else self.refusal

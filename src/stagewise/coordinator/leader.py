@@ -27,7 +27,7 @@ from stagewise.coordinator.retest_wait import RetestWait
 from stagewise.coordinator.snapshots import create_release, find_due_adoption
 from stagewise.coordinator.status import estimate_max_attempt_seconds, estimate_min_attempt_seconds
 from stagewise.coordinator.strikes import StrikeRecorder
-from stagewise.coordinator.throughput import OVERDUE_RATIO
+from stagewise.coordinator.throughput import estimate_attempt_seconds
 from stagewise.coordinator.window import AttemptWindow
 from stagewise.data.sampler import Sampler
 from stagewise.protocol.records import (
@@ -122,18 +122,19 @@ class Leader:
 
     def find_stalls(self) -> list[Stall]:
         """Return why no step commits. A refusal counts until the next commit."""
+        if (cause := self._ledger.stall_cause) is not None:
+            # It comes first, because no stage can move or be served without the ledger.
+            return [Stall(None, cause), *self._add_shortages(self._find_unready_stages())]
         now, oldest = asyncio.get_running_loop().time(), self._window.oldest
         allowed_seconds = estimate_max_attempt_seconds(self._ledger.state.recent_steps)
         # Within a healthy step of minutes, a worker or a verifier can be silent for seconds.
         if oldest and not self._refusal and now < oldest.start_time + allowed_seconds:
             return []
         stalls = self._add_shortages(self._find_unready_stages())
-        if self._ledger.stall_cause is not None:
-            # It comes first, because no stage can move or be served without the ledger.
-            stalls.insert(0, Stall(None, self._ledger.stall_cause))
         stall = (oldest.find_stall() if oldest else None) or self._refusal
         max_seconds = (allowed_seconds or MAX_FIRST_STEP_SECONDS) + UNEXPLAINED_STALL_SECONDS
-        if oldest and now > oldest.start_time + max_seconds:
+        # After a slowdown, overlapped attempts exceed `max_seconds` although steps commit.
+        if oldest and now > max(oldest.start_time, self._attempt_end_time) + max_seconds:
             stall = stall or oldest.describe_wait()
         elif not oldest and now > self._attempt_end_time + UNEXPLAINED_STALL_SECONDS:
             stall = stall or self._find_lagging_owner(self._required_ledger_length)
@@ -204,7 +205,7 @@ class Leader:
             if (depth := compute_depth(training, plan.id.step)) > 1:
                 # Attempts that start together would compete for the same links at every stage.
                 seconds = estimate_min_attempt_seconds(state.recent_steps)
-                await asyncio.sleep(MIN_SPACING_FRACTION * seconds / depth)
+                await self._window.wait_until_empty(MIN_SPACING_FRACTION * seconds / depth)
 
     def _record_attempt_end(self, refusal: Stall | None) -> None:
         self._refusal, self._refusal_count = refusal, self._refusal_count + 1 if refusal else 0
@@ -264,7 +265,7 @@ class Leader:
         if self._find_awaited_retest() is None:
             return False
         now = asyncio.get_running_loop().time()
-        seconds = estimate_max_attempt_seconds(self._ledger.state.recent_steps) / OVERDUE_RATIO
+        seconds = estimate_attempt_seconds(self._ledger.state.recent_steps)
         self._retest_wait.begin_wait(now, seconds, self._config.scheduling.task_timeout_seconds)
         return self._retest_wait.is_waiting(now)
 

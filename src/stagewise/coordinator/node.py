@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from msgspec.structs import replace
 
 from stagewise.config import RunConfig
+from stagewise.coordinator.command_order import CommandOrder
 from stagewise.coordinator.deferred_records import RecordCheck
 from stagewise.coordinator.leader import Leader
 from stagewise.coordinator.pending_changes import describe_pending_changes
@@ -92,6 +93,7 @@ class Coordinator:
             host, config, name, self._peers, local_log, shared_log, sampler.version, locator
         )
         self._leader: Leader | None = None
+        self._command_order = CommandOrder()
 
     @property
     def ledger_length(self) -> int:
@@ -116,6 +118,7 @@ class Coordinator:
                 cluster = select_members(self._config.cluster, self._ledger.state.verifiers)
                 config = replace(self._config, cluster=cluster)
                 self._leader = Leader(self._host, config, self._ledger, self._peers, self._sampler)
+                self._command_order.begin_term()
                 delay_seconds = 0.0
                 try:
                     await self._leader.run()
@@ -180,8 +183,14 @@ class Coordinator:
         return describe_pending_changes([*self._ledger.list_pending_records(), *queued])
 
     def _accept_connection(self, connection: Connection) -> None:
+        get_number = functools.cache(self._command_order.assign_number)
+
+        def handle_in_order(message: Message) -> Message | Awaitable[Message]:
+            self._command_order.admit_request(get_number(), message)
+            return self._handle_operator(connection, message)
+
         if connection.peer_name == "operator":
-            connection.handler = functools.partial(self._handle_operator, connection)
+            connection.handler = handle_in_order
         elif (connection.peer_name or "").startswith(("coordinator-", "verifier-")):
             connection.handler = self._ledger.handle_request
         else:

@@ -1,11 +1,16 @@
 """Builds the status of a run from the ledger and the verifiers' reports. Pure."""
 
-import statistics
 from collections.abc import Sequence
 
 from stagewise.config import RunConfig
 from stagewise.coordinator.degradation import find_worker_shortages
-from stagewise.coordinator.throughput import OVERDUE_RATIO, estimate_goodput, estimate_step_seconds
+from stagewise.coordinator.throughput import (
+    OVERDUE_RATIO,
+    OVERDUE_STEP_COUNT,
+    estimate_attempt_seconds,
+    estimate_goodput,
+    estimate_step_seconds,
+)
 from stagewise.protocol.status import (
     RunState,
     RunStatus,
@@ -19,8 +24,6 @@ from stagewise.protocol.trusted import StageReport, WorkerReport
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.storage.machines import group_by_machine
 from stagewise.training.schedule import compute_depth, compute_learning_rate
-
-OVERDUE_STEP_COUNT = 9
 
 
 def create_run_status(
@@ -82,16 +85,13 @@ def create_run_status(
 
 
 def estimate_min_attempt_seconds(steps: Sequence[StepSummary]) -> float:
-    return min(_list_durations(steps))
-
-
-def _list_durations(steps: Sequence[StepSummary]) -> list[float]:
-    return [sum(item.phase_seconds.values()) for item in steps[-OVERDUE_STEP_COUNT:]] or [0.0]
+    durations = (sum(item.phase_seconds.values()) for item in steps[-OVERDUE_STEP_COUNT:])
+    return min(durations, default=0.0)
 
 
 def estimate_max_attempt_seconds(steps: Sequence[StepSummary]) -> float:
     """Return the age at which the attempt after `steps` is overdue."""
-    return OVERDUE_RATIO * statistics.median(_list_durations(steps))
+    return OVERDUE_RATIO * estimate_attempt_seconds(steps)
 
 
 def _create_worker_status(

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from stagewise.protocol.status import RunState, StepSummary
 
 WINDOW_STEP_COUNT = 20
+OVERDUE_STEP_COUNT = 9
 OVERDUE_RATIO = 2
 """A step is overdue after this multiple of the usual time."""
 OUTAGE_RATIO = 3
@@ -43,10 +44,27 @@ def estimate_step_seconds(steps: Sequence[StepSummary]) -> float | None:
     return statistics.fmean(seconds for seconds in intervals if seconds <= max_seconds)
 
 
+def estimate_attempt_seconds(steps: Sequence[StepSummary], phase: str | None = None) -> float:
+    """Return the median duration of recent attempts, or of their `phase`. 0 without `steps`.
+
+    An outage prolongs every open attempt, so the samples are attempts that do not overlap.
+    """
+    durations: list[float] = []
+    start_time = end_time = 0.0
+    for step in reversed(steps):
+        if start_time < step.unix_time <= end_time:
+            continue
+        seconds = sum(step.phase_seconds.values())
+        start_time, end_time = step.unix_time - seconds, step.unix_time
+        durations.append(seconds if phase is None else step.phase_seconds.get(phase, 0.0))
+        if len(durations) == OVERDUE_STEP_COUNT:
+            break
+    return statistics.median(durations or [0.0])
+
+
 def _estimate_usual_seconds(steps: Sequence[StepSummary]) -> float:
     """Overlapped steps commit in bursts, which are up to the duration of an attempt apart."""
-    durations = [sum(step.phase_seconds.values()) for step in steps[-WINDOW_STEP_COUNT:]]
-    return max(map(statistics.median_low, (_list_intervals(steps), durations)))
+    return max(statistics.median_low(_list_intervals(steps)), estimate_attempt_seconds(steps))
 
 
 def _list_intervals(steps: Sequence[StepSummary]) -> list[float]:

@@ -77,6 +77,11 @@ class AttemptWindow:
         self._attempts.append(attempt)
         self._last_end = group.create_task(self._run_attempt(attempt, self._last_end))
 
+    async def wait_until_empty(self, timeout_seconds: float) -> None:
+        """Return once the open attempts have ended, or after `timeout_seconds`."""
+        if self._last_end is not None:
+            await asyncio.wait([self._last_end], timeout=timeout_seconds)
+
     async def _run_attempt(
         self, attempt: Attempt, predecessor: asyncio.Future[None] | None
     ) -> None:

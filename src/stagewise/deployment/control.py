@@ -16,6 +16,7 @@ from stagewise.deployment.stored_status import read_stored_status
 from stagewise.files import replace_file
 from stagewise.protocol.base import Done, Message, RequestError
 from stagewise.protocol.status import (
+    ChangeRequest,
     ChangeSettings,
     EvictWorker,
     GetStatus,
@@ -202,6 +203,10 @@ async def _call_coordinators(
                 return await call_with_idle_timeout(
                     peers, name, request, reply_type, timeout_seconds
                 )
+            if isinstance(request, ChangeRequest):
+                connection = await peers.get_connection(name)
+                await connection.call(GetStatus(), RunStatus)
+                return await connection.call(request, reply_type)
             return await peers.call(name, request, reply_type)
         except ConnectionError as error:
             causes[name] = str(error)

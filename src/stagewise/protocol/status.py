@@ -163,6 +163,10 @@ class RequestRollback(Message, frozen=True):
     step_count: int
 
 
+ChangeRequest = SetPaused | RevokeInvitations | EvictWorker | ChangeSettings | RequestRollback
+"""The operator sends `GetStatus` first. See `stagewise.coordinator.command_order`."""
+
+
 class AddVerifiers(Message, frozen=True):
     """Operator to coordinator. The reply is `VerifiersAdded`."""
 
