@@ -17,6 +17,10 @@ During a shortage, `status` gives the cause, and `local` exits with it. A check 
 - The file's data revision applied although the warning said that its changes do not. It still does, because it is part of the `Epoch` record, which precedes all reports.
   The warning and the manual now say so. The tester's scripts for this fault and the previous one expect a refusal, and still exit with 1.
 
+**A tester of the second fix found two gaps.** Without a leader, `status` still showed the file's values. It now shows the ledger's, and lists the file's changes as warnings.
+And `configure` ended at the waiting settings before it added a verifier, which is one remedy. It now adds the verifiers first in that state.
+A coordinator that has not yet heard from the holders still reports its file's step count, because `local` would otherwise take the run for finished.
+
 **Cost.** One step can use the earlier settings, if a backup reports its capacity late.
 
 **Tests.** `tests/deployment/test_settings_capacity.py`.

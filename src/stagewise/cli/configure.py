@@ -34,6 +34,7 @@ from stagewise.protocol.settings import (
     get_shared_settings,
 )
 from stagewise.protocol.status import (
+    REFUSED_SETTINGS_PREFIX,
     AddVerifiers,
     Applied,
     ChangeSettings,
@@ -68,6 +69,8 @@ def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
         lost, config = config, load_config(overrides=overrides, base=base, is_started=True)
         for change in describe_changes(get_shared_settings(config), get_shared_settings(lost)):
             click.echo(f"The restore discarded {change}. To keep it, repeat `stagewise configure`.")
+    if any(warning.startswith(REFUSED_SETTINGS_PREFIX) for warning in status.warnings):
+        _add_verifiers(run_directory, config)  # The waiting settings may need their capacity.
     changes = describe_changes(recorded, get_shared_settings(config))
     config = replace_history(_assign_next_revision(config, recorded), ())
     revision = max(config.training.settings_revision, min_revision)
@@ -80,6 +83,10 @@ def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
         step = reply.committed_step_count
         click.echo("\n".join([*changes, f"Revision {revision} applies from step {step}."]))
     update_run_files(run_directory, config)
+    _add_verifiers(run_directory, config)
+
+
+def _add_verifiers(run_directory: RunDirectory, config: RunConfig) -> None:
     addition = AddVerifiers(config.cluster.verifiers)
     for name in request_change(run_directory, addition, VerifiersAdded).names:
         click.echo(f"Added {name}.")

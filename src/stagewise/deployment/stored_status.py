@@ -11,6 +11,7 @@ from stagewise.coordinator.status import create_run_status
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Genesis
+from stagewise.protocol.settings import describe_changes, get_shared_settings
 from stagewise.protocol.status import RunState, RunStatus
 from stagewise.storage.errors import LogDamagedError
 from stagewise.storage.files import read_confirmed_length, read_state
@@ -43,7 +44,9 @@ def read_stored_status(run_directory: RunDirectory) -> RunStatus:
         state = ledger.state
         uncertainty = ledger.describe_uncertainty()
         pending_changes = describe_pending_changes(ledger.list_pending_records())
-    config = select_latest_config(state.settings, config)
+    requested, config = select_latest_config(state.settings, config), state.resolve_config(config)
+    changes = describe_changes(get_shared_settings(config), get_shared_settings(requested))
+    warnings = [f"a change in the run file has not applied: {change}" for change in changes]
     if state.length == 0:
         state.apply(Genesis(run_directory.load_any_credentials().run_id, config.model))
     is_finished = state.committed_step_count >= config.training.step_count
@@ -51,5 +54,5 @@ def read_stored_status(run_directory: RunDirectory) -> RunStatus:
     status = create_run_status(state, config, "finished" if is_finished else run_state, time.time())
     status = msgspec.structs.replace(status, pending_changes=pending_changes)
     if uncertainty is None:
-        return status
+        return msgspec.structs.replace(status, warnings=(*status.warnings, *warnings))
     return msgspec.structs.replace(status, warnings=(uncertainty,), is_current=False)
