@@ -5,6 +5,9 @@ None has a reproduction or a test, and a later fix may cover some.
 
 ## Audits
 
+- By the code, a sample whose violation peers reproduce is dropped after `max_sample_retries`. Two harness runs of 200 steps, with 1 sample in 8 constant, periodic or random, gave about 930 outliers each, but no violation.
+- An evicted worker's answer to the task with known losses may still support a later commit.
+- A strike for a false review may hide one for an admitted share of the same attempts.
 - Deferred strikes are only in memory, so a verifier's fault in their attempt discards them. That attempt commits nothing.
 - An auditor sees the hand-offs, so it can echo them without computing. The bounds on collusion already assume that.
 - No case may exist to retest a false reviewer, and wrong reviews of released weights give no strike.
@@ -54,7 +57,6 @@ None has a reproduction or a test, and a later fix may cover some.
 - After a lower `validation_fraction`, the second split of a large text source may block the leader for seconds.
 - A killed `export` or `backup` may leave its staging directory behind.
 - False reviewers took up to 24 attempts to evict.
-- `find_wrong_workers` may wait 10 s for a deactivated worker that is busy with a shadow share.
 - The task with known losses does not count toward `max_share_size`.
 - `is_outvoted` in `_blame_worker` omits the claimant's own repetition, which may lose a strike on partly confirmed operands.
 

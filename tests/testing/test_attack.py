@@ -170,3 +170,10 @@ def test_unanswered_challenge_is_answered_before_start_step():
     torch.testing.assert_close(*answer_challenge(2))
     with pytest.raises(WithheldResultError):
         answer_challenge(3)
+
+
+def test_target_of_a_custom_class_survives_the_text_of_its_specification(custom_module):
+    """`stagewise local` sends each worker that text."""
+    [spec] = place_texts("custom_adversary:Recorder,target=input_gradient").values()
+    _, attacker = create_executors(str(spec), 1, [])
+    assert attacker.spec == spec and spec.target == "input_gradient"

@@ -2,8 +2,17 @@
 
 import pytest
 
+from stagewise.detection.hand_offs.known_answers import TOKEN_MAGNITUDE
+from stagewise.testing.attack import parse_attack_spec
+from stagewise.testing.harness.cases import Case
+from stagewise.testing.harness.matrix import run_case
 from stagewise.verifier.attempt.tasks import StageTasks
-from tests.testing.harness_runs import create_harness
+from tests.testing.harness_runs import (
+    assert_evicted_without_damage,
+    assert_no_blame_or_stall,
+    create_harness,
+)
+from tests.testing.test_probation import find_fastest_worker
 
 SMALL_STAGES = ("local.workers_per_stage=3", "training.microbatch_count=16")
 
@@ -29,6 +38,26 @@ def test_p6_hostile_stage_commits_no_earlier_weight_gradient():
     assert not count_committed_corruption(
         "constant,target=weight_gradient,stage=1,reviewer=confirm", 0
     )
+
+
+class ZerosForTheTestInput:
+    reviewer = "honest"
+
+    def corrupt_loss(self, losses, context):
+        losses[context.stage_input.abs().amax((1, 2)) >= TOKEN_MAGNITUDE / 2] = 0
+        return losses
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next worker's answer counts")
+def test_p4_worker_that_alters_only_the_known_losses_is_evicted():
+    with create_harness(*SMALL_STAGES) as harness:
+        harness.run_steps(2)
+        worker = find_fastest_worker(harness, 2)
+        worker.start_attack(parse_attack_spec(f"{__name__}:ZerosForTheTestInput"), {})
+        harness.run_until(lambda: worker.record.first_attack_attempt)
+        result = run_case(harness, Case("", (), 22))
+    assert_no_blame_or_stall(result)
+    assert_evicted_without_damage(result)
 
 
 class LossOffset:

@@ -73,6 +73,26 @@ def test_admitted_task_of_a_busy_link_has_a_deadline():
         assert run_in_virtual_time(measure_wait(pool, HAND_OFF)) < 1
 
 
+@pytest.mark.parametrize("kind", [RequestKind.GRADIENT, RequestKind.TRANSFER, RequestKind.HAND_OFF])
+def test_p9_task_of_a_step_has_a_deadline_during_a_shadow_share(kind):
+    """A worker can fail a task, and so lose its admitted work, before its challenge is sent."""
+    pool = create_pool(is_selected=False)
+    pool.links[0].replica_hashes = []
+
+    async def run_shadow_share():
+        with pool.links[0].ignore_delays(is_busy=True):
+            await asyncio.Event().wait()
+
+    async def measure_wait_during_share():
+        share = asyncio.create_task(run_shadow_share())
+        await asyncio.sleep(0)
+        seconds = await measure_wait(pool, RequestCost(kind))
+        share.cancel()
+        return seconds
+
+    assert run_in_virtual_time(measure_wait_during_share()) < 1
+
+
 @pytest.mark.parametrize("error", [None, RequestError("task_error", "failed")])
 def test_delay_outlasts_an_error_a_shadow_share_and_a_reconnection(error):
     pool = create_pool(is_selected=False)

@@ -130,9 +130,13 @@ def test_requests_of_a_busy_link_add_no_delay():
     link = RecordedLink()
     link.allowed_overheads = {COST.kind: 0.0}
     run_in_virtual_time(answer_after(link, COST, 1.0))
-    with link.ignore_delays(is_busy=True):
-        assert link.is_busy
-        run_in_virtual_time(answer_after(link, COST, 5.0))
+
+    async def answer_shadow_request():
+        with link.ignore_delays(is_busy=True):
+            assert link.is_busy
+            await answer_after(link, COST, 5.0)
+
+    run_in_virtual_time(answer_shadow_request())
     assert not link.is_busy and link.delay_seconds == pytest.approx(1.0, rel=0.01)
 
 

@@ -235,12 +235,21 @@ def _resolve_name(spec: AttackSpec, generator: random.Random) -> AttackSpec:
     if name in BUILT_IN_ADVERSARIES:
         create_adversary(single, seed=0)
         return single
-    parameters = inspect.signature(load_adversary_class(name)).parameters
-    if single.options.get("target") in TARGETS and "target" not in parameters:
-        options = dict(single.options)
-        single = dataclasses.replace(single, target=str(options.pop("target")), options=options)
+    single = resolve_target(single)
     _bind_constructor(single, seed=0)
     return single
+
+
+def resolve_target(spec: AttackSpec) -> AttackSpec:
+    """Move `target` out of `spec.options`, unless the class's constructor has that parameter.
+
+    `parse_attack_spec` cannot, because it imports no class.
+    """
+    parameters = inspect.signature(load_adversary_class(spec.name)).parameters
+    if spec.options.get("target") not in TARGETS or "target" in parameters:
+        return spec
+    options = dict(spec.options)
+    return dataclasses.replace(spec, target=str(options.pop("target")), options=options)
 
 
 def _is_single_target(spec: AttackSpec) -> bool:

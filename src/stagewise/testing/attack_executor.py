@@ -40,7 +40,12 @@ from stagewise.testing.adversaries.base import (
 )
 from stagewise.testing.adversaries.exchange import Exchange
 from stagewise.testing.adversaries.reviewers import create_reviewer_spec
-from stagewise.testing.attack import AttackSpec, create_adversary, get_hooked_tensors
+from stagewise.testing.attack import (
+    AttackSpec,
+    create_adversary,
+    get_hooked_tensors,
+    resolve_target,
+)
 
 
 class _Upload(NamedTuple):
@@ -96,7 +101,7 @@ class AttackingExecutor(StageExecutor):
         self._honest_weights = torch.empty(0)
         self._are_weights_corrupted = False
         super().__init__(layout, device)
-        self._load_adversary(spec)
+        self._load_adversary(resolve_target(spec))
         self._reviewer_mode: ReviewerMode = getattr(self._adversary, "reviewer", "attack")
         self.checks_results = getattr(self._adversary, "checks_results", self.checks_results)
         self.suspends_after_strike = getattr(self._adversary, "suspends", True)

@@ -7,6 +7,7 @@ import logging
 import math
 from collections import deque
 from collections.abc import Iterator
+from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -90,6 +91,9 @@ class LinkRates(NamedTuple):
 
 MIN_RATES = LinkRates()
 
+_is_shadow_context = ContextVar("is_shadow_context", default=False)
+"""Set within `WorkerLink.ignore_delays`. An attempt's coroutines can use the link meanwhile."""
+
 
 @dataclass
 class PendingRequest:
@@ -100,6 +104,8 @@ class PendingRequest:
     resource: Resource | None
     rates: LinkRates = MIN_RATES
     """The estimates when the request was made. Later ones cannot extend its deadline."""
+    is_shadow: bool = False
+    """Whether it belongs to a shadow share."""
     send_time: float = 0.0
     is_abandoned: bool = False
 
@@ -189,9 +195,12 @@ class WorkerLink:
 
     @property
     def can_delay_step(self) -> bool:
-        """The worker has admitted work or owes an audit, which wait behind its other requests."""
+        """The worker has admitted work, or owes an audit or another task of an attempt.
+
+        These wait behind its other requests.
+        """
         return self.planned_uplink > 0 or any(
-            task.cost.kind is RequestKind.AUDIT and not task.result.done()
+            (task.cost.kind is RequestKind.AUDIT or not task.is_shadow) and not task.result.done()
             for task in self._list_tasks()
         )
 
@@ -271,9 +280,11 @@ class WorkerLink:
         """No step waits for the requests of this context, unless `can_delay_step` holds."""
         previous = self.is_busy, self._ignores_delays
         self.is_busy, self._ignores_delays = is_busy, True
+        token = _is_shadow_context.set(True)
         try:
             yield
         finally:
+            _is_shadow_context.reset(token)
             self.is_busy, self._ignores_delays = previous
 
     def record_download(self, size: int, start_time: float, was_queued: bool = False) -> None:
@@ -299,7 +310,7 @@ class WorkerLink:
     ) -> asyncio.Future[Reply | None]:
         """A bulk request names its `resource`, and waits here so that hand-offs overtake it."""
         result = asyncio.get_running_loop().create_future()
-        pending = PendingRequest(cost, result, resource, self.rates)
+        pending = PendingRequest(cost, result, resource, self.rates, _is_shadow_context.get())
         deltas, part_count = self._deferred[Resource.DOWNLINK], 0
         if isinstance(message, Forward | TakeOver | Audit):
             self.last_task_attempt = max(self.last_task_attempt, message.attempt.number)
