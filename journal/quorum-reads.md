@@ -29,7 +29,8 @@ verifiers of a killed run could give one more step than a later export from its 
 
 Running verifiers take precedence over files. Files that were copied into the operator's directory
 for an export would otherwise pass for current for the rest of the run. Later finds added
-[machines](copies-on-one-machine.md) and [further checks](old-state-passed-for-current.md) to these rules.
+[machines](copies-on-one-machine.md) and [further checks](old-state-passed-for-current.md) to these rules, and showed that
+[a bare majority does not decide an entry](reported-tail-was-lost.md).
 
 ## One ledger for each run
 

@@ -54,7 +54,10 @@ def test_reported_record_is_never_missing(verifier_count):
     with asyncio.Runner() as runner:
         for index, failed in itertools.product(range(len(intact)), (LAGGING, OLD, EMPTY)):
             disks = [*intact[:index], failed, *intact[index + 1 :]]
-            assert verifier_count == 1 or read_length(runner, disks) == len(RECORDS)
+            # Without the coordinator's copy, a bare majority looks like that of a failed append.
+            is_unwitnessed = index == 0 and verifier_count in (3, 5)
+            expected_length = None if is_unwitnessed else len(RECORDS)
+            assert verifier_count == 1 or read_length(runner, disks) == expected_length
             for reachable in itertools.product(*((disk, None) for disk in disks)):
                 assert read_length(runner, reachable) in (None, len(RECORDS)), reachable
 
@@ -108,12 +111,13 @@ def test_old_disks_of_one_machine_hide_no_reported_record(hosts):
 
 @pytest.mark.parametrize(("promised_epoch", "is_certain"), [(2, True), (3, False)])
 def test_entry_that_a_silent_log_can_outrank_is_not_read_as_confirmed(promised_epoch, is_certain):
-    """verifier-2 may have epoch 2 in place of the entry, which the leader of epoch 3 copied."""
-    cluster = ClusterConfig(coordinators=("e:1", "f:1"), verifiers=("a:1", "b:1", "c:1"))
+    """verifier-4 may have epoch 2 in place of the entry, which the leader of epoch 3 copied."""
+    verifiers = tuple(f"{host}:1" for host in "abcde")
+    cluster = ClusterConfig(coordinators=("f:1", "g:1"), verifiers=verifiers)
     fields = {"promised_epoch": promised_epoch, "is_current": True}
     copies = [
-        dataclasses.replace(create_copy(RECORDS, name, 4, 5), **fields)
-        for name in ("verifier-0", "verifier-1")
+        dataclasses.replace(create_copy(RECORDS, f"verifier-{index}", 4, 5), **fields)
+        for index in range(4)
     ]
     with asyncio.Runner() as runner:
         ledger = LedgerView(runner, cluster, copies, {})

@@ -6,7 +6,7 @@
 A record is reported after a quorum of the verifiers and the leader have stored it. The copies
 that a command reaches must include one of those holders, even if one machine's disks are old or
 empty. A verifier learns of a confirmation later, and forgets it in a power loss, so the entries
-beyond its confirmed length count too.
+beyond its confirmed length count too, provided that no election can discard them.
 """
 
 import asyncio
@@ -154,9 +154,10 @@ class LedgerView:
             raise DeploymentError(self.conflict)
         uncertainty = self.describe_uncertainty()
         if uncertainty is not None and not (allows_outdated and self.state.length):
-            remedy = "Start the verifiers, or copy their nodes/ directories into the run directory."
+            roles = "verifiers" if self.is_tail_decided else "verifiers and the coordinators"
+            remedy = f"Start the {roles}, or copy their nodes/ directories into the run directory."
             if any(copy.is_copied for copy in self._copies):
-                remedy = "Start the verifiers."
+                remedy = f"Start the {roles}."
             alternative = alternative if self.state.length else ""
             raise DeploymentError(f"{uncertainty}. {remedy} {alternative}".rstrip())
         if uncertainty is not None:
@@ -216,13 +217,13 @@ class LedgerView:
         tail = max(self._copies, key=LedgerCopy.get_position).tail if self._copies else []
         # A leader appends an entry only after it has confirmed its previous one.
         inferred_length = max((b.index for a, b in pairwise(tail) if a.epoch == b.epoch), default=0)
-        decided_length = max([inferred_length, *(e.index + 1 for e in tail if self._is_final(e))])
-        for entry in tail:
+        for offset, entry in enumerate(tail):
             if entry.previous_hash != self.state.head_hash:
                 continue
             if self._is_awaited_by_leader(entry):
                 return True
-            if entry.index >= decided_length:
+            # An applied `Epoch` can change the quorum that decides the later entries.
+            if entry.index >= inferred_length and not any(map(self._is_final, tail[offset:])):
                 return self._is_unreported(entry)
             self.state.apply(entry.decode_record(), entry.hash)
             self._confirmed_tail.append(entry)
@@ -233,15 +234,38 @@ class LedgerView:
 
         A mirror with a later promise may have got it from a later leader. If there is an epoch in
         between, a silent node can have a log that outranks it.
+
+        With a witness, any quorum elects a leader, even if one machine's disks are old (see
+        `storage.witnesses`). So the witnesses must have `entry`, or each quorum must include a
+        holder on another machine.
         """
         names = {copy.name for copy in self._copies}
         has_all_logs = names >= self._coordinator_names.union(self._quorum.names)
-        holders = {
-            copy.name
+        holders = [
+            copy
             for copy in self._copies
             if entry in copy.tail and (has_all_logs or copy.promised_epoch <= entry.epoch + 1)
-        }
-        return self._quorum.can_confirm(holders)
+        ]
+        quorum, holder_names = self._quorum, {copy.name for copy in holders}
+        if not quorum.can_confirm(holder_names):
+            return False
+        # No run survives the loss of a sole verifier's disk.
+        if len(quorum.names) == 1 or self._is_confirmed_by_leader(entry):
+            return True
+        return all(
+            self._include_leader(holders, domain)
+            for domain in quorum.list_failure_domains()
+            if quorum.can_confirm((set(quorum.names) - holder_names) | domain)
+        )
+
+    def _is_confirmed_by_leader(self, entry: Entry) -> bool:
+        """A leader of another epoch may have confirmed a different entry at `entry.index`."""
+        leader = self._leader
+        return (
+            leader is not None
+            and leader.confirmed_epoch == entry.epoch
+            and leader.confirmed_length > entry.index
+        )
 
     def _is_awaited_by_leader(self, entry: Entry) -> bool:
         """A quorum can hold the last entry while its leader still waits for etcd or its disk."""
