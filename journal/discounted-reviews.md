@@ -11,5 +11,6 @@ clears the violation. In 4 of 4 tries of the tester's script, the false reviewer
 Recording violations only on confirmed operands was rejected. It comes too late to protect one honest worker from three attackers, and an outdated baseline gives honest violations too.
 
 **Cost.** Until the violations are cleared, each dispute goes to all workers, and can end without a strike. In two harness runs with such allies, gross attackers still left after 9 attempts.
+Allies that took turns [delayed that further](framed-violating-quorum.md).
 
 **Test.** `test_false_reviewers_cannot_keep_an_honest_quorum_from_clearing_its_violations`.

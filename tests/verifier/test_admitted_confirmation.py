@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from stagewise.detection.hand_offs.observation import Flag
 from stagewise.protocol.records import AttemptId
 from stagewise.protocol.trusted import Direction
 from stagewise.verifier.attempt.reduction import Reduction
@@ -30,3 +31,13 @@ def test_accepted_upload_clears_no_strike_if_a_later_audit_fails(later_fault):
     result.is_refuted = later_fault == "dropped_microbatch"
     reduction.confirm_passed_shares()
     assert bool(pool.detector.get_record(0).admitted_strike_attempts) == bool(later_fault)
+
+
+@pytest.mark.parametrize("is_excused", [False, True])
+def test_violation_that_a_neighbour_caused_does_not_fail_an_admitted_share(is_excused):
+    pool = OpenPool(worker_count=2)
+    result = Result(0, b"", flag=Flag(True, "too large"), is_excused=is_excused)
+    work = WorkItem(0, b"", b"", pool.links[0], results={Direction.BACKWARD: result})
+    shares = mock.Mock(pool=pool, active=pool.begin_attempt(), work_items={0: work})
+    with mock.patch("stagewise.verifier.attempt.reduction.UploadRequests"):
+        assert Reduction(shares, mock.Mock())._has_rejected_result(0) != is_excused

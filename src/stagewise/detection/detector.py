@@ -15,6 +15,7 @@ from stagewise.detection.eviction_policy import WorkerRecord
 from stagewise.detection.hand_offs.inspector import Inspector
 from stagewise.detection.hand_offs.observation import Observation
 from stagewise.detection.state import DetectorState, decode_state, encode_state
+from stagewise.detection.violators import Violators
 from stagewise.model.layout import StageLayout
 from stagewise.protocol.records import AttemptId, EvictionDecision, Evidence
 
@@ -36,6 +37,7 @@ class StageDetector:
         """The workers whose eviction is durable."""
         self.violation_attempts: dict[int, int] = {}
         """By worker ID, its last violation, unless a later share is confirmed. Not stored."""
+        self.violators = Violators()
         self.attempt_number = 0
         """Of the newest attempt that has opened."""
 
@@ -132,12 +134,23 @@ class StageDetector:
         record = self.get_record(worker_id)
         self.state.records[worker_id] = msgspec.structs.replace(record, needs_retest=True)
 
-    def add_violation(self, worker_id: int) -> None:
+    def add_violation(self, worker_id: int, is_counted: bool = True) -> None:
         self.violation_attempts[worker_id] = self.attempt_number
+        if is_counted:
+            self.count_violation(worker_id)
+
+    def count_violation(self, worker_id: int) -> None:
+        """Count the worker toward a violating quorum, unless a share has cleared its violation."""
+        if (number := self.violation_attempts.get(worker_id)) is not None:
+            self.violators.attempt_numbers[worker_id] = number
+
+    def collect_violator_ids(self) -> set[int]:
+        return self.violators.collect_worker_ids() & self.violation_attempts.keys()
 
     def confirm_share(self, worker_id: int, attempt: AttemptId) -> None:
-        if self.violation_attempts.get(worker_id, attempt.number) < attempt.number:
-            del self.violation_attempts[worker_id]
+        for numbers in (self.violation_attempts, self.violators.attempt_numbers):
+            if numbers.get(worker_id, attempt.number) < attempt.number:
+                del numbers[worker_id]
         if (record := self.state.records.get(worker_id)) is not None:
             self.state.records[worker_id] = eviction_policy.confirm_share(record, attempt.number)
 

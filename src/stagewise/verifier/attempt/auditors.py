@@ -290,7 +290,7 @@ class Auditors:
 
     def _find_violating_quorum(self) -> set[int]:
         """Return the connected workers that send violations, or none if they are no quorum."""
-        worker_ids = self._pool.detector.violation_attempts.keys() & self._pool.links
+        worker_ids = self._pool.detector.collect_violator_ids() & self._pool.links.keys()
         return worker_ids if len(worker_ids) >= self.quorum.size else set()
 
     def _are_all_suspects(self, worker_ids: Iterable[int]) -> bool:

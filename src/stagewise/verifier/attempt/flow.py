@@ -279,12 +279,12 @@ class Flow:
         for microbatch, result in results.items():
             if not result.magnitude < MAX_MAGNITUDES[direction]:
                 result.flag = Flag(True, "the payload has a value that is not finite, or too large")
-                self._tasks.pool.detector.add_violation(result.worker_id)
             if result.flag and result.flag.is_violation:
                 if not self._is_held_out(microbatch):
                     self._flags[microbatch] = result.worker_id
             elif not self._tasks.pool.detector.is_evicted(result.worker_id):
                 passed.append(microbatch)
+        self._tasks.violations.add_cohort(direction, cohort)
         if direction is Direction.BACKWARD and passed:
             _compare_magnitudes([self._shares.work_items[index] for index in passed])
         if (target := self._find_target(direction)) is not None:

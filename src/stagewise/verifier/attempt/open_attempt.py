@@ -47,6 +47,8 @@ class OpenAttempt:
         self._has_requested_sources = self._has_requested_violations = False
         self._are_audits_complete: bool | None = None
         """None until a refusal has ended the audits."""
+        self._audited_prefix_lengths: dict[int, int] = {}
+        """Of the last `AuditPaths`, unless it had a timeout."""
         self._flow_end_time = 0.0
 
     async def run_flow(self) -> FlowReport:
@@ -101,6 +103,7 @@ class OpenAttempt:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout):
                 await self.path_audit.audit_prefixes(request.prefix_lengths)
+        self._audited_prefix_lengths = {} if request.has_timeout else request.prefix_lengths
         passes = self._list_required_operands()
         for direction in Direction:
             # These are the candidates of the baseline probe, and of `create_fallback_sources`.
@@ -113,6 +116,7 @@ class OpenAttempt:
 
     def settle_penalties(self, prefix_lengths: dict[int, int]) -> None:
         self.path_audit.confirm_prefixes(prefix_lengths)
+        self.tasks.violations.settle_violations(self._are_operands_audited)
         self.tasks.blame.settle_penalties()
         self.auditors.discard_unproven_refutations()
         self.reduction.settle_postponed_shares()
@@ -133,6 +137,10 @@ class OpenAttempt:
 
     def _list_violations(self) -> list[tuple[WorkItem, Direction]]:
         return [(work, key) for key in Direction for work in list_violations(self.shares, key)]
+
+    def _are_operands_audited(self, work: WorkItem, direction: Direction) -> bool:
+        [length] = self.path_audit.compute_prefix_lengths([(work, direction)]).values()
+        return length <= self._audited_prefix_lengths.get(work.microbatch, 0)
 
     def _list_required_operands(self) -> list[tuple[WorkItem, Direction]]:
         return self.tasks.blame.list_required_operands() + self.reduction.list_required_operands()
@@ -242,6 +250,7 @@ class OpenAttempt:
         return {key: counts[key] for key in counts if key in auditor_ids or not is_evicted(key)}
 
     def close(self) -> None:
+        self.tasks.violations.end_attempt()
         self.reduction.confirm_passed_shares()
         self.reduction.cancel()
         self.release_uploads()

@@ -279,7 +279,7 @@ class Reduction:
     def _has_rejected_result(self, worker_id: int) -> bool:
         """An accepted share lacks the worker's dropped microbatches."""
         return any(
-            result.is_refuted or (result.flag and result.flag.is_violation)
+            result.is_refuted or (result.is_violation and not result.is_excused)
             for work in self._shares.work_items.values()
             for result in work.results.values()
             if result.worker_id == worker_id

@@ -36,6 +36,7 @@ from stagewise.protocol.worker import (
 from stagewise.transport.host import Host
 from stagewise.transport.inline import select_compute_host
 from stagewise.verifier.attempt.blame import Blame
+from stagewise.verifier.attempt.violations import AttemptViolations
 from stagewise.verifier.attempt.work_items import (
     Result,
     WorkItem,
@@ -100,6 +101,7 @@ class StageTasks:
         self.pool = pool
         self.verification = verification
         self.blame = Blame(pool, attempt)
+        self.violations = AttemptViolations(pool.detector, attempt)
         self.inspector = pool.detector.begin_attempt(
             attempt.number, replica.version, replica.values
         )
@@ -304,8 +306,9 @@ class StageTasks:
         for work in work_items:
             result = work.results[direction]
             result.flag = flags.get(work.microbatch)
-            if result.flag and result.flag.is_violation:
-                self.pool.detector.add_violation(result.worker_id)
+            if result.is_violation:
+                is_counted = direction in work.confirmed_operands
+                self.pool.detector.add_violation(result.worker_id, is_counted)
 
     def create_decoder(self, encoded: EncodedGradient) -> GradientDecoder:
         codec = self.codecs.get_gradient_codec(encoded.codec)

@@ -28,6 +28,12 @@ class Result:
     """Whether a quorum, which includes its worker, agrees on it."""
     is_refuted: bool = False
     """Whether a dispute has ended without confirming it."""
+    is_excused: bool = False
+    """Whether it is a violation on operands that have failed their audit."""
+
+    @property
+    def is_violation(self) -> bool:
+        return self.flag is not None and self.flag.is_violation
 
 
 @dataclass(eq=False)

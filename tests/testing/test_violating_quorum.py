@@ -1,0 +1,88 @@
+"""P4 and P7: allies at a later stage cannot turn honest workers into a violating quorum."""
+
+from unittest import mock
+
+import pytest
+
+from stagewise.detection.hand_offs.observation import Flag
+from stagewise.protocol.trusted import Direction
+from stagewise.testing.attack import parse_attack_spec
+from stagewise.testing.harness.cases import Case
+from stagewise.testing.harness.matrix import run_case
+from stagewise.verifier.attempt.flow import MAX_MAGNITUDES
+from stagewise.verifier.attempt.shadow_shares import ShadowShares
+from stagewise.verifier.attempt.tasks import StageTasks
+from tests.testing.harness_runs import assert_no_blame_or_stall, create_harness
+
+shadow_shares = set()
+"""The `first_step` of an ally, and the attempt number of each of its shadow shares."""
+
+
+class LargeGradients:
+    """From `first_step`, one token of its admitted input gradients is just within the limit."""
+
+    reviewer = "honest"
+
+    def __init__(self, first_step):
+        self.first_step = first_step
+
+    def corrupt_input_gradient(self, gradient, context):
+        is_shadow = (self.first_step, context.attempt_number) in shadow_shares
+        if context.step >= self.first_step and not is_shadow:
+            gradient[:, 3] = gradient[:, 3].sign() * 0.99 * MAX_MAGNITUDES[Direction.BACKWARD]
+        return gradient
+
+
+@pytest.mark.parametrize(
+    "attack",
+    [
+        "zeros,target=activation",
+        "scale,factor=2,target=weight_gradient",
+    ],
+)
+def test_p4_gross_attacker_is_evicted_although_allies_give_its_peers_violations(
+    monkeypatch, attack
+):
+    shadow_shares.clear()
+    first_steps, run_share = {}, ShadowShares.run_share
+
+    def reveal_share(shares, link):
+        shadow_shares.add((first_steps.get(link.worker_id), shares._tasks.attempt.number))
+        return run_share(shares, link)
+
+    monkeypatch.setattr(ShadowShares, "run_share", reveal_share)
+    with create_harness(
+        *("local.workers_per_stage=9", "training.microbatch_count=72"),
+        *("local.emulate_links=false", "training.overlap_ramp_steps=0"),
+    ) as harness:
+        harness.run_steps(2)
+        worker_ids = harness.totals.state.get_invitation_workers()
+        for ally, first_step in zip(harness.cluster.list_workers(2), (6, 12, 18), strict=False):
+            first_steps[worker_ids[ally.record.name]] = first_step
+            ally.start_attack(parse_attack_spec(f"{__name__}:LargeGradients,{first_step=}"), {})
+        attacker = harness.cluster.list_workers(1)[0]
+        attacker.start_attack(parse_attack_spec(f"{attack},start_step=9,reviewer=honest"), {})
+        harness.run_steps(9)
+        assert_no_blame_or_stall(run_case(harness, Case("", (), 21)))
+    assert attacker.record.attempts_to_evict in range(21), attacker.record
+
+
+@pytest.mark.parametrize("stage_index", [1, 2])
+def test_hostile_majority_does_not_outvote_honest_violations(monkeypatch, stage_index):
+    """An outdated baseline makes violations of all activations, and three of five are zeros."""
+    flag_results = StageTasks.flag_results
+
+    def flag_all_results(tasks, direction, work_items, *peers):
+        flags = {work.microbatch: Flag(True, "the baseline is outdated") for work in work_items}
+        is_outdated = tasks.codecs.layout.stage_index == stage_index and tasks.attempt.number >= 4
+        find_flags = (lambda *arguments: flags) if is_outdated else tasks.inspector.find_flags
+        with mock.patch.object(tasks.inspector, "find_flags", find_flags):
+            flag_results(tasks, direction, work_items, *peers)
+
+    monkeypatch.setattr(StageTasks, "flag_results", flag_all_results)
+    with create_harness("local.workers_per_stage=5", "local.emulate_links=false") as harness:
+        target = "activation" if stage_index == 1 else "loss"
+        harness.add_attacks([f"zeros,{target=!s},stage={stage_index},count=3,start_step=4"])
+        harness.run_steps(6, max_refusal_count=4)
+        assert harness.totals.step_count == 4
+        assert not any(record.false_strike for record in harness.get_worker_records())
