@@ -6,8 +6,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from stagewise.data.checks import match_data_tokenizer
 from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
+from stagewise.data.tokenizer import load_tokenizer
 from stagewise.data.version import check_data_version
 from stagewise.protocol.records import Epoch
 from tests.cluster import invoke_command
@@ -46,3 +48,16 @@ def test_revision_without_metadata_does_not_hide_the_tokenizer(tmp_path, change)
         assert version.is_same_data(state.data)
         with pytest.raises(DataError, match="another tokenizer"):
             check_data_version(state.data, compute_version(other, revision + 1))
+
+
+@pytest.mark.parametrize(
+    "change", [{"extra_words": ["zebra"] * 99}, {"added_tokens": ("<b>", "<a>")}]
+)
+def test_export_checks_the_tokenizer_of_an_earlier_revision(tmp_path, change):
+    first, other = prepare_tokens(tmp_path / "x"), prepare_tokens(tmp_path / "y", **change)
+    np.save(foreign := tmp_path / "a.npy", np.fromfile(first, "<u2"))
+    recorded = compute_version(foreign, 1).add_history(compute_version(first, 0))
+    config = create_config(foreign)
+    match_data_tokenizer(config, recorded, load_tokenizer(str(first.parent / "tokenizer")))
+    with pytest.raises(DataError, match="another vocabulary"):
+        match_data_tokenizer(config, recorded, load_tokenizer(str(other.parent / "tokenizer")))

@@ -10,6 +10,7 @@ from stagewise.data.directory_contents import (
 )
 from stagewise.data.documents import ReadOptions, find_document_files
 from stagewise.data.errors import DataError
+from stagewise.data.fingerprint import hash_added_token
 from stagewise.data.preparation import TokenFileMetadata, read_metadata
 from stagewise.data.sampler import Sampler, check_token_range
 from stagewise.data.sources import Shard, find_token_files
@@ -81,18 +82,25 @@ def match_data_tokenizer(
             )
     fingerprints = {item.tokenizer_fingerprint for item in metadata}
     end_token_ids = tuple(dict.fromkeys(item.end_token_id for item in metadata))
-    if recorded and recorded.tokenizer_fingerprint:
-        fingerprints, end_token_ids = {recorded.tokenizer_fingerprint}, recorded.end_token_ids
-    if fingerprints - {tokenizer.fingerprint} or any(
-        item.added_tokens.items() - tokenizer.added_tokens.items()
-        for item in metadata
-        if item.tokenizer_fingerprint in fingerprints
+    if recorded and recorded.known_tokenizer_fingerprint:
+        fingerprints, end_token_ids = {recorded.known_tokenizer_fingerprint}, recorded.end_token_ids
+    added_hashes = {(key, hash_added_token(text)) for key, text in tokenizer.added_tokens.items()}
+    if (
+        fingerprints - {tokenizer.fingerprint}
+        or (recorded and not added_hashes.issuperset(recorded.added_token_hashes))
+        or any(
+            item.added_tokens.items() - tokenizer.added_tokens.items()
+            for item in metadata
+            if item.tokenizer_fingerprint in fingerprints
+        )
     ):
         raise DataError(
             f"the tokenizer {tokenizer.name} has another vocabulary than the one that encoded the "
             "training data. Give the original one with --tokenizer."
         )
     hashes = {item.encoding_hash for item in metadata if item.tokenizer_fingerprint in fingerprints}
+    if not hashes and recorded and recorded.encoding_hash:
+        hashes = {recorded.encoding_hash}
     if hashes and hashes.isdisjoint({None, hash_encoding(tokenizer)}):
         raise DataError(
             f"the tokenizer {tokenizer.name} gives other token IDs than the one that encoded the "

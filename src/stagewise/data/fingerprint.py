@@ -24,6 +24,10 @@ SOURCE_BLOCK_COUNT = 256
 MIN_SHARD_BLOCK_COUNT = 4
 
 
+def hash_added_token(text: str) -> int:
+    return zlib.crc32(text.encode())
+
+
 def compute_data_version(config: RunConfig, sources: list[Source]) -> DataVersion:
     shard_descriptions = [_describe_shards(source.shards) for source in sources]
     weights = [float(source.weight) for source in sources]
@@ -56,7 +60,7 @@ def compute_data_version(config: RunConfig, sources: list[Source]) -> DataVersio
         tuple(key for key, item in zip(source_ids, sources, strict=True) if item.shards[0].is_text),
         encoding_hash=next((item.encoding_hash for item in metadata if item.encoding_hash), ""),
         added_token_hashes=tuple(
-            (token_id, zlib.crc32(text.encode()))
+            (token_id, hash_added_token(text))
             for token_id, text in sorted(added_tokens)[:MAX_ADDED_TOKEN_COUNT]
         ),
     )
