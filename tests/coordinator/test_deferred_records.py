@@ -36,6 +36,22 @@ def test_record_is_checked_again_after_a_stall_of_the_ledger():
     append_record.assert_not_called()
 
 
+def test_record_is_appended_although_each_probe_of_a_slow_etcd_reports_a_stall():
+    append_record, check_record = AsyncMock(), AsyncMock()
+
+    async def run_command():
+        queue = create_queue(append_record, AsyncMock(side_effect=[True] * 10))
+        request = queue.submit_record(Rollback(0, 0.0), lambda: False, check_record=check_record)
+        result = asyncio.create_task(request)
+        await asyncio.sleep(0)
+        await queue.append_records()
+        await result
+
+    asyncio.run(run_command())
+    append_record.assert_awaited_once_with(Rollback(0, 0.0))
+    assert check_record.await_count == 2
+
+
 def test_record_of_an_interrupted_command_is_not_appended():
     appended, interrupted = [], set()
 

@@ -50,7 +50,8 @@ class DeferredRecords:
 
         Raises the errors of `Ledger.append`, and `RecordError` if `is_withdrawn` at its turn,
         or if the settings then have another revision than `base_revision`. `check_record` runs at
-        that turn too, and may raise `RecordError`. A failover or a stall of the ledger repeats it.
+        that turn too, and may raise `RecordError`. Each failover repeats it, and a stall of the
+        ledger repeats it once.
         """
         if self._is_closed:
             raise LeadershipLostError("the leader's term has ended")
@@ -67,8 +68,10 @@ class DeferredRecords:
                 if not await self._run_check(request):
                     return
                 # An append cannot be withdrawn, so it must not begin during a stall of the ledger.
-                if not request.is_withdrawn() and await self._ledger.wait_for_recovery():
-                    continue
+                # One wait only: with a slow etcd, each probe times out before its retry succeeds.
+                has_stalled = not request.is_withdrawn() and await self._ledger.wait_for_recovery()
+                if has_stalled and not await self._run_check(request):
+                    return
                 self._validate_request(request)
                 await self._ledger.append(request.record)
                 request.result.set_result(step_count)
