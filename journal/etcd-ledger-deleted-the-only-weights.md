@@ -9,13 +9,17 @@ Verifiers delete the blobs that such a ledger does not name. Old disks of all no
 
 **Fix.**
 
-- Before it adopts etcd's ledger, a coordinator asks the verifiers for its new blobs. If they lack one, and have all those of the earlier step, the run stalls and `status` names the repair.
+- Before it adopts etcd's ledger, a coordinator asks the verifiers for its new blobs. If they lack one, the run stalls and `status` names the repair.
   `backup --allow-outdated` saves that step.
 - A launch renews the marker when it ends, so the copy gets its own keys and continues. If the launcher was killed, the first rule applies.
+
+The ledger is adopted without its blobs only if all verifiers reply, and lack one of the earlier step too. The first version took a silent holder for such proof,
+as an independent model tester showed (`test_etcd_is_not_adopted_while_the_holders_of_the_weights_are_down`).
 
 **Rejected.** Suspending the garbage collection would keep blobs that no ledger names, so no command could load them. New keys for every launch would lose etcd's copy of the ledger.
 
 **Cost.** An election that finds etcd ahead makes one more round of requests, and reads the additional records twice.
+If only etcd has the last commit, and both holders of a stage are down, no coordinator leads until one returns.
 
 **Limit.** A later ledger on a coordinator or a verifier is adopted without this check. It needs old disks on both holders of a stage, which exceeds the assumptions of P2.
 

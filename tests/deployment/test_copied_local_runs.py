@@ -65,9 +65,29 @@ def test_old_disks_keep_their_weights_if_no_verifier_has_those_of_etcd(tmp_path,
         assert read_current_state(run_directory).committed_step_count >= step_count + 20
 
 
-def save_copy_and_continue(run_directory, saved, etcd):
+def test_etcd_is_not_adopted_while_the_holders_of_the_weights_are_down(tmp_path, etcd_cluster):  # noqa: F811
+    run_directory, saved = RunDirectory(tmp_path / "run"), tmp_path / "saved"
+    setting = "local.verifier_count=5"
+    step_count = save_copy_and_continue(run_directory, saved, etcd_cluster, setting)
+    shutil.rmtree(run_directory.path / "nodes")
+    shutil.copytree(saved / "nodes", run_directory.path / "nodes")
+    holders = read_current_state(run_directory).holders[0]
+
+    class ClusterWithoutHolders(LocalCluster):
+        def _prepare_run(self, stack):
+            super()._prepare_run(stack)
+            self.nodes = {name: spec for name, spec in self.nodes.items() if name not in holders}
+
+    with ClusterWithoutHolders(run_directory.path, run_directory.read_config()) as cluster:
+        status = cluster.wait_until(
+            lambda status: status.committed_step_count > step_count or "etcd" in str(status.stalls)
+        )
+    assert status.committed_step_count == step_count
+
+
+def save_copy_and_continue(run_directory, saved, etcd, *settings):
     """Copy a paused run to `saved` and train on, in one launch. Return the copy's step count."""
-    overrides = [f"cluster.etcd_endpoints={json.dumps(etcd.endpoints)}"]
+    overrides = [f"cluster.etcd_endpoints={json.dumps(etcd.endpoints)}", *settings]
     with start_cluster(run_directory.path, overrides=overrides, stage_count=1) as cluster:
         cluster.wait_for_steps(2)
         invoke_command("pause", run_directory.path)

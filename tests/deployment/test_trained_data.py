@@ -1,8 +1,10 @@
 """`export` and `evaluate` describe the data that the run trained on, or refuse."""
 
+import contextlib
 import json
 import os
 import random
+import re
 import shutil
 
 import numpy as np
@@ -13,10 +15,14 @@ from tokenizers import Tokenizer, normalizers, pre_tokenizers, processors
 
 from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
+from stagewise.deployment.earlier_data import check_data_revision
 from stagewise.deployment.expected_data import read_trained_data
 from stagewise.deployment.provisioning import provision_bundles, provision_run
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_file import load_config
+from stagewise.launcher.resources import reserve_addresses
+from stagewise.protocol.records import DataVersion
+from stagewise.transport.peers import get_node_addresses
 from tests.cluster import create_overrides, invoke_command, run_command, start_cluster
 from tests.compatibility.create_run import RELEASES_DIRECTORY
 from tests.data.corpora import write_tokenizer
@@ -57,6 +63,20 @@ def trained(tmp_path_factory):
 def root(trained):
     shutil.rmtree(trained[0])
     return shutil.copytree(trained[1], trained[0])
+
+
+@pytest.fixture
+def released_run(tmp_path):
+    """Has its own ports, because concurrent copies accept each other's credentials."""
+    run = RunDirectory(shutil.copytree(RELEASES_DIRECTORY / "0.4.0", tmp_path / "run"))
+    stored = get_node_addresses(run.read_config().cluster).values()
+    with contextlib.ExitStack() as stack:
+        addresses = iter(reserve_addresses((), len(stored), stack))
+        pattern = "|".join(map(re.escape, stored))
+        run.run_file.write_text(
+            re.sub(pattern, lambda _: next(addresses), run.run_file.read_text())
+        )
+        yield run
 
 
 def test_export_has_the_token_ids_end_token_and_templates_of_the_run(root):
@@ -356,8 +376,8 @@ def test_moved_and_changed_data_of_a_released_run_is_not_held_out(tmp_path):
 
 
 @pytest.mark.parametrize("is_edit", [False, True])
-def test_first_start_after_an_upgrade_cannot_hold_out_more(tmp_path, is_edit):
-    run = RunDirectory(shutil.copytree(RELEASES_DIRECTORY / "0.4.0", tmp_path / "run"))
+def test_first_start_after_an_upgrade_cannot_hold_out_more(released_run, tmp_path, is_edit):
+    run = released_run
     options = ["--set=data.revision=1", "--set=data.validation_fraction=0.5"]
     if is_edit:
         settings, options = tomlkit.parse(run.run_file.read_text()), []
@@ -367,8 +387,8 @@ def test_first_start_after_an_upgrade_cannot_hold_out_more(tmp_path, is_edit):
     assert "cannot rise" in result.stderr
 
 
-def test_init_after_an_upgrade_cannot_hold_out_more(tmp_path):
-    run = RunDirectory(shutil.copytree(RELEASES_DIRECTORY / "0.4.0", tmp_path / "run"))
+def test_init_after_an_upgrade_cannot_hold_out_more(released_run, tmp_path):
+    run = released_run
     provision_bundles(run, run.read_config())
     shutil.copytree(run.path / "nodes", run.get_bundle("coordinator-0").path / "nodes")
     options = "--set=data.revision=1", "--set=data.validation_fraction=0.5"
@@ -404,8 +424,10 @@ def test_moved_data_of_a_released_run_is_found_beside_a_new_source(tmp_path, is_
     assert "cannot rise" in run_command(*command, *options, expected_status=1).stderr
 
 
-def test_second_revision_after_an_upgrade_is_checked_against_the_released_data(tmp_path):
-    run = RunDirectory(shutil.copytree(RELEASES_DIRECTORY / "0.4.0", tmp_path / "run"))
+def test_second_revision_after_an_upgrade_is_checked_against_the_released_data(
+    released_run, tmp_path
+):
+    run = released_run
     tokens = np.array(Sampler(run.read_config()).sources[0].shards[0].tokens)
     np.roll(tokens, len(tokens) // 2).astype("<u2").tofile(rolled := tmp_path / "rolled.bin")
     (new_text := tmp_path / "new.txt").write_text(random.Random(1).randbytes(10_000).hex())
@@ -413,3 +435,53 @@ def test_second_revision_after_an_upgrade_is_checked_against_the_released_data(t
     run_command(*command, "--steps=10", f"--set=data.sources={new_text}", "--set=data.revision=1")
     options = f"--set=data.sources={rolled}", "--set=data.revision=2"
     assert "was training data" in run_command(*command, *options, expected_status=1).stderr
+
+
+def test_revision_of_a_released_deployment_needs_its_ledger(released_run, tmp_path):
+    run = released_run
+    provision_bundles(run, run.read_config())
+    for path in run.path.glob("data.*"):
+        shutil.move(path, tmp_path)
+    settings = (
+        f"data.sources={tmp_path}/data.bin",
+        "data.revision=1",
+        "data.validation_fraction=0.5",
+    )
+    command = "init", run.path, *(f"--set={item}" for item in settings)
+    assert "Start the verifiers" in invoke_command(*command, expected_status=1)
+
+
+def test_first_revision_after_an_upgrade_does_not_hold_out_a_rewritten_file(released_run, tmp_path):
+    run = released_run
+    tokens = np.array(Sampler(run.read_config()).sources[0].shards[0].tokens)
+    for path in run.path.glob("data.*"):
+        path.unlink()
+    np.roll(tokens, len(tokens) // 2).astype("<u2").tofile(run.path / "data.bin")
+    command = "local", "--run-dir", run.path, "--set=data.revision=1"
+    assert "has changed since" in run_command(*command, expected_status=1).stderr
+
+
+def test_edited_revision_of_a_released_run_is_not_compared_with_another_revision(
+    released_run, tmp_path
+):
+    run = released_run
+    origin = json.loads((path := run.path / "nodes/coordinator-0/origin.json").read_text())
+    origin["config"]["data"].update(revision=7, sources=[{"path": "deleted.bin"}])
+    path.write_text(json.dumps(origin))
+    settings = tomlkit.parse(run.run_file.read_text())
+    settings["data"].update(revision=1, validation_fraction=0.5)
+    run.run_file.write_text(tomlkit.dumps(settings))
+    assert "--set" in run_command("local", "--run-dir", run.path, expected_status=1).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a reader's fix")
+def test_rewritten_text_of_a_released_run_is_not_held_out(tmp_path):
+    (path := tmp_path / "a.txt").write_text(text := random.Random(0).randbytes(50_000).hex())
+    settings = [f"data.sources={path}", "data.reader_version=1"]
+    previous = load_config(preset="tiny", overrides=settings)
+    version = Sampler(previous).version
+    recorded = DataVersion(0, version.fingerprint, version.token_count)
+    path.write_text(text[50_000:] + text[:50_000])
+    config = load_config(overrides=["data.revision=1"], base=previous)
+    with pytest.raises(DataError):
+        check_data_revision(RunDirectory(tmp_path), recorded, previous, config)

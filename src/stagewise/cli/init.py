@@ -31,7 +31,11 @@ from stagewise.deployment.checkpoint_metadata import (
     resolve_checkpoint,
     store_checkpoint_metadata,
 )
-from stagewise.deployment.earlier_data import compute_remaining_version, find_recorded_version
+from stagewise.deployment.earlier_data import (
+    check_changed_data,
+    compute_remaining_version,
+    find_recorded_version,
+)
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import (
     TrainedData,
@@ -48,7 +52,6 @@ from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirect
 from stagewise.deployment.run_file import list_explicit_keys, load_config
 from stagewise.deployment.run_update import prepare_update, replace_history
 from stagewise.deployment.settings import format_value
-from stagewise.model.errors import CheckpointError
 from stagewise.model.huggingface import check_checkpoint_weights, has_tied_embeddings
 from stagewise.protocol.records import DataVersion
 from stagewise.protocol.settings import flatten_config
@@ -325,29 +328,11 @@ def _describe_trained_data(
     if not (recorded and recorded.sources):
         version = find_recorded_version(recorded, source, config.data.sources)
     if version is None:
-        _check_changed_data(source, config)
+        check_changed_data(source, config)
         version = compute_remaining_version(source)
     if version is None:
         return None
     return TrainedData(version, source.model.sequence_length, source.data.split_length)
-
-
-def _check_changed_data(source: RunConfig, config: RunConfig) -> None:
-    """Refuse to hold out the changed data of `source`, whose trained part is unknown."""
-    from stagewise.data.sampler import Sampler
-
-    if not (source.data.sources and config.data.validation_fraction):
-        return
-    try:
-        hashes = set(Sampler(source).version.prefix_hashes)
-    except (CheckpointError, DataError):
-        return
-    if not hashes.isdisjoint(Sampler(config).version.prefix_hashes):
-        raise DataError(
-            "the data of --from-run has changed since that run, whose release did not record its "
-            "training text, so the held-out part may include it. Restore those files and add new "
-            "text as another source, or set data.validation_fraction = 0."
-        )
 
 
 def _print_requirements(config: RunConfig) -> None:

@@ -70,10 +70,42 @@ def check_data_revision(
     check_data_version(recorded, local := Sampler(config).version)
     if recorded and not recorded.sources and previous.data.revision < local.revision:
         version = find_recorded_version(recorded, previous, config.data.sources)
+        if version is None:
+            check_changed_data(_select_token_sources(previous), config)
         check_data_version(version or compute_remaining_version(previous), local)
         if version:
             lengths = previous.model.sequence_length, previous.data.split_length
             add_trained_data(run_directory, TrainedData(version, *lengths))
+
+
+def check_changed_data(source: RunConfig, config: RunConfig) -> None:
+    """Refuse to hold out the changed data of `source`, whose trained part is unknown."""
+    from stagewise.data.sampler import Sampler
+
+    if not (source.data.sources and config.data.validation_fraction):
+        return
+    try:
+        hashes = set(Sampler(source).version.prefix_hashes)
+    except (CheckpointError, DataError):
+        return
+    if not hashes.isdisjoint(Sampler(config).version.prefix_hashes):
+        raise DataError(
+            "the data has changed since that run trained on it, and its release did not record "
+            "the training text, so the held-out part may include it. Restore those files and give "
+            "new text another path, or set data.validation_fraction = 0."
+        )
+
+
+def _select_token_sources(config: RunConfig) -> RunConfig:
+    """Unchanged text can differ from the ledger too, because 0.5.0 has corrected its readers."""
+    from stagewise.data.sources import find_token_files
+
+    sources = []
+    for source in config.data.sources:
+        with contextlib.suppress(DataError):
+            if find_token_files(source.path, config.data.reader_version):
+                sources.append(source)
+    return replace(config, data=replace(config.data, sources=tuple(sources)))
 
 
 def _compute_version(config: RunConfig, sources: Sequence[DataSource]) -> DataVersion | None:

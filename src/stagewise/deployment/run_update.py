@@ -220,6 +220,14 @@ def _check_data_change(
         with open_ledger(bundle) as ledger:
             if ledger.state.data:
                 return check_data_revision(run_directory, ledger.state.data, previous, config)
+        is_unknown = not (
+            ledger.state.length or read_data_version(run_directory, previous.data.revision)
+        )
+        if is_unknown and config.data.revision > previous.data.revision:
+            raise DataError(
+                f"only the ledger identifies the data of data.revision = {previous.data.revision}, "
+                "against which the new data must be checked. Start the verifiers and try again."
+            )
     if config.data.revision < previous.data.revision:
         raise DataError(
             f"data.revision = {config.data.revision}, but the run may have changed to the data of "

@@ -230,6 +230,12 @@ class LocalCluster:
             trained = replace_checkpoint(existing, metadata_location)
             if state.data and existing.data.revision > state.data.revision:  # The file has edits.
                 trained = read_first_data_config(run_directory, trained)
+                if not state.data.sources and trained.data.revision != state.data.revision:
+                    raise DeploymentError(
+                        f"the run's release did not record the [data] of revision "
+                        f"{state.data.revision}, against which an edit must be checked. Put it "
+                        f"back in {run_directory.run_file}, and give the changes with --set."
+                    )
             check_data_revision(run_directory, state.data, trained, data_config)
             if len(cluster.verifiers) > len(existing.cluster.verifiers):
                 check_verifier_addition(state, len(existing.cluster.verifiers))

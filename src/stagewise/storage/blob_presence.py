@@ -18,22 +18,21 @@ def collect_current_blobs(state: LedgerState) -> set[BlobId]:
     return set().union(*map(state.get_current_blobs, range(len(state.stages))))
 
 
-async def are_blobs_present(
+async def find_missing_blobs(
     peers: Peers, names: Iterable[str], blob_ids: set[BlobId], timeout_seconds: float
-) -> bool:
-    """Return whether each of `blob_ids` is a file on one of the verifiers `names` that replies."""
+) -> set[BlobId] | None:
+    """Return the `blob_ids` that no verifier of `names` has, or None if that needs more replies."""
     missing_ids = set(blob_ids)
+    unanswered = {(name, blob_id) for name in names for blob_id in blob_ids}
 
     async def probe_blob(name: str, blob_id: BlobId) -> None:
-        with contextlib.suppress(OSError, RequestError):
-            await peers.call(name, ReadBlobChunk(blob_id, PROBE_OFFSET), BlobChunk)
-            missing_ids.discard(blob_id)
+        with contextlib.suppress(OSError):
+            with contextlib.suppress(RequestError):
+                await peers.call(name, ReadBlobChunk(blob_id, PROBE_OFFSET), BlobChunk)
+                missing_ids.discard(blob_id)
+            unanswered.remove((name, blob_id))
 
-    tasks = [
-        asyncio.create_task(probe_blob(name, blob_id))
-        for name in sorted(names)
-        for blob_id in sorted(blob_ids)
-    ]
+    tasks = [asyncio.create_task(probe_blob(*item)) for item in sorted(unanswered)]
     try:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
@@ -42,4 +41,4 @@ async def are_blobs_present(
     finally:
         for task in tasks:
             task.cancel()
-    return not missing_ids
+    return None if any(blob_id in missing_ids for _, blob_id in unanswered) else missing_ids

@@ -28,7 +28,7 @@ from stagewise.protocol.storage import (
 )
 from stagewise.protocol.topology import NodeLocation, Topology
 from stagewise.storage.announcements import Announcements
-from stagewise.storage.blob_presence import are_blobs_present, collect_current_blobs
+from stagewise.storage.blob_presence import collect_current_blobs, find_missing_blobs
 from stagewise.storage.chain import Chain
 from stagewise.storage.entry import parse_entries
 from stagewise.storage.errors import LedgerConflictError, LogDamagedError, RecordError, StorageError
@@ -509,7 +509,7 @@ class Election:
     async def _check_shared_blobs(
         self, log: Log, length: int, verifier_names: Collection[str]
     ) -> None:
-        """Refuse to replace a step that the verifiers can load with one that they cannot.
+        """Refuse to replace a step that the verifiers may have with one that they lack.
 
         etcd has no blobs, and verifiers delete those that their ledger no longer names.
         """
@@ -526,17 +526,19 @@ class Election:
         except (LogDamagedError, RecordError) as error:
             raise ElectionBlockedError(f"the ledger of etcd is damaged: {error}") from None
         timeout_seconds = REQUEST_TIMEOUT_FACTOR * self._failover_seconds
-        are_present = partial(are_blobs_present, self._peers, verifier_names)
-        if await are_present(collect_current_blobs(state) - own_ids, timeout_seconds):
+        find_missing = partial(find_missing_blobs, self._peers, verifier_names)
+        if await find_missing(collect_current_blobs(state) - own_ids, timeout_seconds) == set():
             return
-        if await are_present(own_ids, timeout_seconds):
-            raise ElectionBlockedError(
-                f"etcd has a later ledger with {state.committed_step_count:,} committed steps, but "
-                "the reachable verifiers have only the blobs of an earlier one with "
-                f"{self._chain.state.committed_step_count:,}. Start the verifiers with their "
-                "latest disks. If those are lost, use `stagewise restore` with a backup, which "
-                "`stagewise backup --allow-outdated` can make from what remains"
-            )
+        has_all_replies = set(self._get_quorums()[-1].names) <= set(verifier_names)
+        if has_all_replies and await find_missing(own_ids, timeout_seconds):
+            return
+        raise ElectionBlockedError(
+            f"etcd has a later ledger with {state.committed_step_count:,} committed steps, whose "
+            "blobs the reachable verifiers lack. Adopting it would delete those of the ledger with "
+            f"{self._chain.state.committed_step_count:,}. Start all verifiers with their latest "
+            "disks. If those are lost, use `stagewise restore` with a backup, which "
+            "`stagewise backup --allow-outdated` can make from what remains"
+        )
 
     async def _probe_shared_log(self) -> None:
         """Repeat the first append. An etcd over its quota answers reads, but refuses that."""
