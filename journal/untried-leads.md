@@ -6,7 +6,6 @@ None has a reproduction or a test, and a later fix may cover some.
 ## Audits
 
 - By the code, a sample whose violation peers reproduce is dropped after `max_sample_retries`. Two harness runs of 200 steps, with 1 sample in 8 constant, periodic or random, gave about 930 outliers each, but no violation.
-- An evicted worker's answer to the task with known losses may still support a later commit.
 - A strike for a false review may hide one for an admitted share of the same attempts.
 - Deferred strikes are only in memory, so a verifier's fault in their attempt discards them. That attempt commits nothing.
 - An auditor sees the hand-offs, so it can echo them without computing. The bounds on collusion already assume that.

@@ -1,12 +1,18 @@
-# Wrong known losses give no strike (open)
+# Wrong known losses gave no strike
 
 Found by an independent model tester of the verification, on real processes.
 
 **Symptom.** A worker of the last stage sent zeros for the test input only, 30 times in 56 attempts, and got no strike. Nothing wrong was committed, but each such reply adds a round trip to its step.
 
-**Cause.** `find_wrong_workers` discards the wrong answers once another worker is right.
+**Cause.** The wrong answers were discarded once another worker was right.
 
-**Fix.** None was built. A failure evicts nobody, and would keep an honest device in backoff if it differs only on this extreme input.
-A strike after a dispute would not evict in time either, because its retests contain no such input, and pass.
+**Fix.** Such a worker gets the input again. If it is wrong twice, peers repeat the task, and the usual dispute decides the strike, whose check is `known_losses`.
+While that is a suspect's last strike, its shadow shares begin with the test input, and it is the first contributor to be asked.
+On real processes, the same attacker got strikes in five alternate attempts and was evicted.
 
-**Test.** `test_p4_worker_that_alters_only_the_known_losses_is_evicted` is expected to fail.
+**Rejected.** A strike on the verifier's comparison alone: extreme weights make the expected losses wrong for honest workers.
+A failure evicts nobody. A dispute of the first answer would give a strike for a device fault in one task that no step uses.
+
+**Cost.** A wrong answer adds a repetition and a dispute to its step. A worker that is right whenever it is asked again gets no strike, like other intermittent attackers.
+
+**Tests.** `test_p4_worker_that_alters_only_the_known_losses_is_evicted` and `test_p9_one_wrong_answer_gives_no_strike`.

@@ -48,7 +48,6 @@ class ZerosForTheTestInput:
         return losses
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next worker's answer counts")
 def test_p4_worker_that_alters_only_the_known_losses_is_evicted():
     with create_harness(*SMALL_STAGES) as harness:
         harness.run_steps(2)

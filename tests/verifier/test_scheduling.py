@@ -231,14 +231,7 @@ def test_p9_late_challenges_of_shadow_shares_give_no_failure(monkeypatch):
         assert not failed_ids
 
 
-SLOWEST_DEVICE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its deadlines follow from its peers' speed"
-)
-
-
-@pytest.mark.parametrize(
-    "seconds", [0.1, pytest.param(0.5, marks=SLOWEST_DEVICE, id="slowest_device")]
-)
+@pytest.mark.parametrize("seconds", [0.1, pytest.param(0.5, id="slowest_device")])
 def test_p5_worker_with_a_slow_device_contributes_in_a_period(seconds):
     with create_harness(4) as harness:
         worker = harness.cluster.list_workers(0)[0]

@@ -7,6 +7,7 @@ from stagewise.protocol.records import OPERATOR_CHECK, Evidence
 _EXPLANATIONS = {
     "audit": "Other workers repeatedly recomputed its work and got different results.",
     "review": "Its checks of other workers' results repeatedly differed from everyone else's.",
+    "known_losses": "Its losses for a test input repeatedly differed from everyone else's.",
     "violation": "Its results were repeatedly far from what a correct computation gives.",
     "malformed": "It repeatedly sent results of the wrong size or with invalid numbers.",
     OPERATOR_CHECK: "The operator of the run removed it.",

@@ -49,6 +49,8 @@ class AuditCase:
     """Those that `request` repeats."""
     gradient_work_items: Sequence[WorkItem] = ()
     """Those on which the claimed weight gradient depends, if they are more than `work_items`."""
+    check: str = "audit"
+    """The `Evidence.check` of a claimant's strike."""
     confirming_ids: set[int] = field(default_factory=set)
     """The reviewers on whom the last confirmation relies."""
 

@@ -320,7 +320,7 @@ class Auditors:
                 part = restrict_claim(case, claim, work_items)
                 return part is not None and worker_id in evaluate_dispute(part, *arguments).outvoted
 
-            check = "audit" if is_claimant else "review"
+            check = case.check if is_claimant else "review"
             blame.add_strike(
                 worker_id, check, detail, *get_claim_operands(case, claim), is_outvoted
             )

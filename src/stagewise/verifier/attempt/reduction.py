@@ -22,7 +22,7 @@ from stagewise.verifier.attempt.gradient_sum import (
     sum_uploads,
 )
 from stagewise.verifier.attempt.held_out import HeldOutAudit
-from stagewise.verifier.attempt.known_answers import find_wrong_workers
+from stagewise.verifier.attempt.known_answers import LossCheck, check_known_losses, has_known_losses
 from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict, audit_unused_results
 from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.attempt.upload_requests import UploadRequests
@@ -51,7 +51,7 @@ class Reduction:
         self._failed_shares: list[list[WorkItem]] = []
         """Postponed shares whose operands are confirmed. The next round has peers redo them."""
         self._background_tasks: list[asyncio.Task] = []
-        self._loss_check: asyncio.Task[list[int] | None] | None = None
+        self._loss_check: asyncio.Task[LossCheck] | None = None
         self._redo_worker_count = REDO_WORKER_COUNT
         get_record = shares.pool.detector.get_record
         self._initial_records = {key: get_record(key) for key in shares.active.links}
@@ -67,9 +67,8 @@ class Reduction:
         """Start the audits and the uploads, while the backward pass is still at earlier stages."""
         self._background_tasks += self._held_out_audit.start_audits(held_out)
         self._audit_others(set(passed))
-        if passed:
-            self._loss_check = asyncio.create_task(find_wrong_workers(self._shares))
-            self._background_tasks.append(self._loss_check)
+        if passed and has_known_losses(self._tasks):
+            self._start_loss_check()
         if expects_admission:
             self._background_tasks.append(asyncio.create_task(self._collect_uploads(passed)))
 
@@ -141,6 +140,7 @@ class Reduction:
             is_settled = await self._verify_shares(self.accepted, [])
         await self._wait_for_background_tasks()
         await self._held_out_audit.repeat_audits()
+        await self._repeat_loss_check()
 
     async def create_report(self, needs_sums: bool) -> ReduceReport:
         """Describe the last round."""
@@ -172,10 +172,30 @@ class Reduction:
             held_out_worker_ids=sorted(self._held_out_audit.collect_worker_ids()),
         )
 
+    def _start_loss_check(self) -> None:
+        self._loss_check = asyncio.create_task(check_known_losses(self._shares))
+        self._background_tasks.append(self._loss_check)
+
+    async def _repeat_loss_check(self) -> None:
+        """Replace the right answer of a worker that was evicted since."""
+        while self._loss_check is not None:
+            right_id = self._loss_check.result().right_id
+            if right_id is None or not self._tasks.pool.detector.is_evicted(right_id):
+                return
+            self._start_loss_check()
+            await self._wait_for_background_tasks()
+
     def _require_known_losses(self) -> None:
-        if self._loss_check is None or (worker_ids := self._loss_check.result()) is None:
+        if self._loss_check is None:
             return
-        for worker_id in worker_ids:  # Otherwise they could refuse attempts at no cost.
+        right_id, wrong_ids = self._loss_check.result()
+        if right_id is not None:
+            if all(audit.link.worker_id != right_id for audit in self.accepted):
+                # The ledger refuses a commit that names a worker which is evicted meanwhile.
+                self.auditor_ids.add(right_id)
+                self._auditors.credited_counts.setdefault(right_id, 1)
+            return
+        for worker_id in wrong_ids:  # Otherwise they could refuse attempts at no cost.
             self._tasks.pool.detector.add_failure(worker_id)
         cause = "no contributor returned the right losses for a test input"
         raise RequestError("stalled", f"{cause}. {REPAIR_ADVICE}")

@@ -13,10 +13,11 @@ from stagewise.detection.hand_offs.observation import Flag
 from stagewise.protocol.trusted import Direction
 from stagewise.verifier.attempt.audit_cases import AuditCase
 from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.attempt.known_answers import audit_known_losses, needs_loss_retest
 from stagewise.verifier.attempt.share_audit import ShareAudit, Verdict, audit_unused_results
 from stagewise.verifier.attempt.tasks import EncodedGradient, StageTasks
 from stagewise.verifier.attempt.work_items import WorkItem
-from stagewise.verifier.scheduling.delays import MAX_COMPUTE_RATIO
+from stagewise.verifier.scheduling.delays import MAX_COMPUTE_RATIO, has_slow_device
 from stagewise.verifier.scheduling.link import (
     MIN_LATENCY_SECONDS,
     RequestCost,
@@ -69,6 +70,10 @@ class ShadowShares:
             await self._repeat_review(link)
             if has_new_strike():
                 return
+        if needs_loss_retest(tasks, link) and (
+            not await audit_known_losses(tasks, link) or has_new_strike()
+        ):
+            return
         share = self._draw_share(link)
         if has_open_strike and not self._sources.has_output_gradients:
             # While a later stage refuses every attempt, a forged gradient still needs its retest.
@@ -102,7 +107,9 @@ class ShadowShares:
             await audit_unused_results(tasks, self._auditors, share)
             return
         audit = ShareAudit(tasks, self._auditors, returned, encoded, is_shadow=True)
-        is_right = await audit.decide_verdict() is Verdict.ACCEPT
+        # A slow device would miss the challenge's deadline, or that of an audit queued behind it.
+        with link.ignore_delays(is_busy=has_slow_device(link) and not has_open_strike):
+            is_right = await audit.decide_verdict() is Verdict.ACCEPT
         is_flagged = audit.is_violation or any(work.is_flagged for work in share)
         needs_verdict = is_suspect or has_new_strike() or (has_open_strike and is_flagged)
         if is_complete and (is_right or (self._is_outdated() and not needs_verdict)):

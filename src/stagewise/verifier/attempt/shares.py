@@ -50,7 +50,9 @@ class Shares:
         while (worker_id := self._router.draw_worker()) is not None:
             if (link := self.active.links.get(worker_id)) is None:
                 self._router.remove_worker(worker_id)
-            elif self._can_accept(link, microbatch_count):
+            elif self._can_accept(link, microbatch_count) and not self._should_skip_link(
+                link, microbatch_count
+            ):
                 link.last_share_attempt = self.tasks.attempt.number
                 self._share_sizes[link] += microbatch_count
                 return link
@@ -81,6 +83,14 @@ class Shares:
         """An attempt that the last strike covers cannot give another, so it is no retest."""
         record, number = self.pool.detector.get_record(worker_id), self.tasks.attempt.number
         return needs_admitted_share(record, number) and number > record.last_strike_attempt
+
+    def _should_skip_link(self, link: WorkerLink, microbatch_count: int) -> bool:
+        """A slow device's allowance is for one microbatch, so others take the rest if they can."""
+        slow_links = self.active.slow_links
+        if link not in slow_links or self._share_sizes[link] + microbatch_count <= 1:
+            return False
+        peers = (peer for peer in self.active.links.values() if peer not in slow_links)
+        return any(self._can_accept(peer, microbatch_count) for peer in peers)
 
     def _can_accept(self, link: WorkerLink, microbatch_count: int) -> bool:
         return self._share_sizes[link] + microbatch_count <= link.max_share_size

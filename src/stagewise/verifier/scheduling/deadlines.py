@@ -71,6 +71,7 @@ class Deadlines:
         """Abandon late workers, and disconnect unresponsive ones, until cancelled."""
         while True:
             await asyncio.sleep(TIMER_SECONDS)
+            self._pool.device_budget.accrue_time(self._pool.links.keys(), TIMER_SECONDS)
             for link in list(self._pool.links.values()):
                 if link.pending:
                     link.waited_seconds += TIMER_SECONDS
@@ -118,7 +119,8 @@ class Deadlines:
         grace = min(grace, self._timeout_seconds)
         timeout = 1.5 * expected_seconds + self._timeout_seconds
         unresponsive = max(unresponsive, MIN_UNRESPONSIVE_SECONDS)
-        return _Limits(1.5 * expected_seconds + grace, timeout, unresponsive, grace)
+        deadline, allowance = 1.5 * expected_seconds + grace, link.allowance_seconds
+        return _Limits(deadline + allowance, timeout + allowance, unresponsive, grace)
 
     def _estimate_compute_seconds(self, link: WorkerLink, cost: RequestCost) -> float:
         """Scale the peers' time to the size of the request, and allow for a slower device."""

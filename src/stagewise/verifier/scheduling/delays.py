@@ -4,6 +4,7 @@ Each worker has a token bucket. A reply fills it by the time that neither its si
 speed explains, and each attempt drains a little of it, plus whatever most workers were delayed.
 """
 
+import math
 from collections.abc import Collection, Iterable
 
 from stagewise.transport.token_bucket import TokenBucket
@@ -23,6 +24,9 @@ REASSIGNMENT_COST_RATIO = 2
 """A reassigned task costs the run the wait for it, and about as much for the repetition."""
 MAX_PAUSE_TIME_FRACTION = 0.3
 """Of the run's time, for all workers together. A hostile tenth of them gets a tenth of it."""
+SLOW_DEVICE_RATIO = 2
+MIN_SLOW_DEVICE_SECONDS = 0.125
+"""A slow device needs this long for a request, and `SLOW_DEVICE_RATIO` times its peers' time."""
 
 
 class PauseBudget:
@@ -39,6 +43,50 @@ class PauseBudget:
         bucket = self._buckets.setdefault(worker_id, TokenBucket(self._timeout_seconds, rate))
         bucket.tokens_per_second = rate
         return bucket.take_tokens(min(REASSIGNMENT_COST_RATIO * delay_seconds, bucket.capacity))
+
+
+class DeviceBudget:
+    """Limits how long steps wait for slow devices. Each worker earns an equal part of the time.
+
+    All balances start at 0, so a hostile tenth gets at most a tenth of the run's time.
+    """
+
+    def __init__(self, stage_count: int) -> None:
+        self._stage_count = stage_count
+        self._balances: dict[int, float] = {}
+        self._insufficient_ids: set[int] = set()
+        """The workers that were late despite their last grant."""
+
+    def accrue_time(self, worker_ids: Collection[int], seconds: float) -> None:
+        """Divide `seconds` among the workers of all stages. This stage has `worker_ids`."""
+        for worker_id in worker_ids:
+            earned_seconds = seconds / (self._stage_count * len(worker_ids))
+            self._balances[worker_id] = self._balances.get(worker_id, 0.0) + earned_seconds
+
+    def grant_allowance(self, worker_id: int, max_seconds: float) -> float:
+        """Reset the balance, and return it up to `max_seconds`.
+
+        After an insufficient grant, return 0 until the balance has reached `max_seconds`.
+        """
+        balance = self._balances.get(worker_id, 0.0)
+        if worker_id in self._insufficient_ids and balance < max_seconds:
+            return 0.0
+        self._insufficient_ids.discard(worker_id)
+        self._balances[worker_id] = 0.0
+        return min(balance, max_seconds)
+
+    def record_lateness(self, worker_id: int) -> None:
+        self._insufficient_ids.add(worker_id)
+
+
+def has_slow_device(link: WorkerLink) -> bool:
+    """Return whether the worker's computations can miss the deadlines of its peers' speed."""
+    for kind in (RequestKind.HAND_OFF, RequestKind.ENCODING):
+        peer_seconds = link.allowed_overheads.get(kind, math.inf) / MAX_COMPUTE_RATIO
+        limit = max(MIN_SLOW_DEVICE_SECONDS, SLOW_DEVICE_RATIO * peer_seconds)
+        if link.overheads.get(kind, 0.0) > limit:
+            return True
+    return False
 
 
 def compute_min_rates(links: Collection[WorkerLink], required_count: int) -> LinkRates:

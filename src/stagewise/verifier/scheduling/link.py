@@ -140,6 +140,10 @@ class WorkerLink:
         self.last_share_attempt: int | None = None
         """The last attempt in which it got admitted work or a shadow share."""
         self.last_admitted_attempt = -1
+        self.shadow_attempt_count = 0
+        """The attempts that opened during its last shadow share."""
+        self.was_replaced = False
+        """Peers took over its tasks, and it has completed no regularly selected share since."""
         self.last_task_attempt = 0
         """The newest attempt that may have sent the worker a task or an audit."""
         self.share_times = ShareTimes()
@@ -161,6 +165,8 @@ class WorkerLink:
         self.allowed_overheads: dict[RequestKind, float] = {}
         self.delay_seconds = 0.0
         """The token bucket of `delays.py`."""
+        self.allowance_seconds = 0.0
+        """What remains of a `DeviceBudget` grant. Delays use it up before `delay_seconds` rises."""
         self.downlink = MAX_BYTES_PER_SECOND
         """The rate at which the worker downloads and applies weights, in bytes per second."""
         self.round_trip_seconds = 0.0
@@ -410,7 +416,10 @@ class WorkerLink:
         if not pending.is_abandoned:
             self.is_pause_excused &= error is None
             if is_delay:
-                self.delay_seconds += self._compute_delay(pending, seconds)
+                delay_seconds = self._compute_delay(pending, seconds)
+                allowed_seconds = min(delay_seconds, self.allowance_seconds)
+                self.allowance_seconds -= allowed_seconds
+                self.delay_seconds += delay_seconds - allowed_seconds
         if not pending.result.done():
             pending.result.set_result(call.result() if error is None else None)
         if pending.resource is not None:

@@ -207,7 +207,7 @@ class WorkerMaintenance:
                 await asyncio.sleep(delay_seconds)
                 link.strike_time = None
                 continue
-            link.last_share_attempt = self._pool.detector.attempt_number
+            link.last_share_attempt = start_number = self._pool.detector.attempt_number
             self._running_shares[link] = attempt.replica_hash
             try:
                 with link.ignore_delays(is_busy=False):
@@ -216,6 +216,7 @@ class WorkerMaintenance:
                 context = {"message": "A shadow share failed", "exception": error}
                 asyncio.get_running_loop().call_exception_handler(context)
             del self._running_shares[link]
+            link.shadow_attempt_count = self._pool.detector.attempt_number - start_number
             self._outdated_counts[link.worker_id] += 1
             if self._pool.can_audit(attempt.replica_hash):
                 del self._outdated_counts[link.worker_id]
@@ -300,6 +301,8 @@ class WorkerMaintenance:
             # Only an attempt without a task before the last strike can give another.
             last_attempt = max(link.last_share_attempt, record.strikes.attempt_number)
             return detector.attempt_number > last_attempt
+        if self._pool.is_awaiting_selection(link) and not is_urgent:
+            return False
         interval = 1 if is_urgent else SHADOW_INTERVAL_ATTEMPTS
         # The worker ID spreads the periodic shares over the interval.
         phase = (link.last_share_attempt + link.worker_id) % interval

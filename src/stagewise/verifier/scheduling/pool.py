@@ -6,7 +6,7 @@ import math
 import statistics
 from collections import deque
 from collections.abc import Callable, Mapping, Set
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -21,8 +21,14 @@ from stagewise.protocol.records import AttemptId
 from stagewise.protocol.worker import DUPLICATE_KEY_REASON, SelfTest
 from stagewise.storage.footprint import MAX_AUTO_UPLOAD_BYTES
 from stagewise.verifier.scheduling.capacity import CapacityModel
-from stagewise.verifier.scheduling.delays import compute_min_rates, drain_delays
+from stagewise.verifier.scheduling.delays import (
+    DeviceBudget,
+    compute_min_rates,
+    drain_delays,
+    has_slow_device,
+)
 from stagewise.verifier.scheduling.link import (
+    MAX_TRANSFER_RATIO,
     MIN_RATES,
     LinkRates,
     RequestCost,
@@ -51,6 +57,10 @@ MAX_RATE_DECLINE_RATIO = 2
 FAIRNESS_PERIOD_ATTEMPTS, FAIRNESS_ATTEMPT_COUNT = 256, 4
 # For consecutive periods, the longest transfers of those workers, relative to the stage's median.
 FAIRNESS_TRANSFER_RATIOS = (8, 8, 8, 32)
+# Before those attempts, a slow device is left idle for at most this many.
+MAX_IDLE_ATTEMPT_COUNT = 128
+# A share of one microbatch has two hand-offs, an upload and a challenge.
+SHARE_REQUEST_COUNT = 4
 # Of the attempts before a first self-test, so that a fault that lasts until then cannot evict.
 MAX_UNCOVERED_COUNT = 4
 # Approximately, for a small stage. That of a large one is negligible beside its upload.
@@ -68,6 +78,8 @@ class ActiveWorkers:
     starved_ids: Set[int] = frozenset()
     """The workers that get a microbatch however small their shares are."""
     attempt: AttemptId | None = None
+    slow_links: list[WorkerLink] = field(default_factory=list)
+    """Those of `starved_ids` that have an allowance for their devices."""
 
     def __contains__(self, link: WorkerLink) -> bool:
         return self.links.get(link.worker_id) is link
@@ -94,6 +106,9 @@ class WorkerPool:
         self.selected: dict[int, WorkerLink] = {}
         """The workers that get admitted work in the next attempt."""
         self._starved_ids: set[int] = set()
+        self._max_allowances: dict[WorkerLink, float] = {}
+        """For each starved worker with a slow device, the most seconds that it may be granted."""
+        self.device_budget = DeviceBudget(config.model.stage_count)
         self.member_count = 0
         """As of the last commit."""
         self.quorum = compute_quorum(0, 0, config.verification)
@@ -149,7 +164,11 @@ class WorkerPool:
 
     def select_prompt_links(self, links: list[WorkerLink]) -> list[WorkerLink]:
         """Return those of `links` that can start a task without delaying a step."""
-        links = [link for link in links if not (link.is_busy or link.is_overdue)]
+        links = [
+            link
+            for link in links
+            if not (link.is_busy or link.is_overdue or self.is_awaiting_selection(link))
+        ]
         if not links:
             return []
         # More than a third of the members, whom slow newcomers do not join.
@@ -198,7 +217,7 @@ class WorkerPool:
             or prompt
         )
         self.selected, self.capacity.depth = {}, len(self._attempts) + 1
-        self._starved_ids = set()
+        self._starved_ids, self._max_allowances = set(), {}
         if not candidates:
             return
         upload_size = min(self.upload_sizes.values())
@@ -227,8 +246,8 @@ class WorkerPool:
     def _select_starved_workers(self, live: list[WorkerLink]) -> None:
         """Give admitted work once in each period, except after a recent strike or on a bad link."""
         number = self.detector.attempt_number
-        period_index, offset = divmod(number, FAIRNESS_PERIOD_ATTEMPTS)
-        if offset < FAIRNESS_PERIOD_ATTEMPTS - FAIRNESS_ATTEMPT_COUNT:
+        period_index = number // FAIRNESS_PERIOD_ATTEMPTS
+        if self._count_attempts_until_selection():
             return
         reply_size = min(self.upload_sizes.values()) + self._result_size
         cost = RequestCost(RequestKind.TRANSFER, self._download_size, reply_size)
@@ -236,6 +255,8 @@ class WorkerPool:
         max_ratio = FAIRNESS_TRANSFER_RATIOS[period_index % len(FAIRNESS_TRANSFER_RATIOS)]
         max_seconds = max_ratio * statistics.median(seconds.values())
         max_seconds += self._config.scheduling.task_timeout_seconds
+        latency_seconds = statistics.median_low(link.latency_seconds for link in live)
+        compute_seconds = max_ratio * SHARE_REQUEST_COUNT * latency_seconds
         for link in sorted(live, key=lambda link: link.last_admitted_attempt):
             record = self.detector.get_record(link.worker_id)
             if (
@@ -247,6 +268,21 @@ class WorkerPool:
             ):
                 self.selected[link.worker_id] = link
                 self._starved_ids.add(link.worker_id)
+                if has_slow_device(link):
+                    # The device may take the time that the transfers leave of their limit.
+                    spare_seconds = MAX_TRANSFER_RATIO * (max_seconds - seconds[link])
+                    self._max_allowances[link] = spare_seconds + compute_seconds
+
+    def is_awaiting_selection(self, link: WorkerLink) -> bool:
+        """Return whether other work could keep a slow device from the next periodic selection."""
+        idle_count = min(2 * link.shadow_attempt_count, MAX_IDLE_ATTEMPT_COUNT)
+        is_near = link.was_replaced and self._count_attempts_until_selection() < idle_count
+        return is_near and has_slow_device(link) and not self.detector.is_suspect(link.worker_id)
+
+    def _count_attempts_until_selection(self) -> int:
+        """Return the attempts before the next periodic selection, or 0 during it."""
+        offset = self.detector.attempt_number % FAIRNESS_PERIOD_ATTEMPTS
+        return max(0, FAIRNESS_PERIOD_ATTEMPTS - FAIRNESS_ATTEMPT_COUNT - offset)
 
     def _cover_microbatches(self, reliable: list[WorkerLink], prompt: list[WorkerLink]) -> None:
         """Select slower and then less reliable workers too, until their limits fit a step."""
@@ -279,9 +315,22 @@ class WorkerPool:
                 link.last_admitted_attempt = self.detector.attempt_number
             elif not self.is_active(link):
                 link.planned_uplink, link.min_rates = 0.0, self._min_rates
+        self._grant_allowances(self._attempts[-1])
         return self._attempts[-1]
 
+    def _grant_allowances(self, active: ActiveWorkers) -> None:
+        for link, max_seconds in self._max_allowances.items():
+            if seconds := self.device_budget.grant_allowance(link.worker_id, max_seconds):
+                link.allowance_seconds = seconds
+                active.slow_links.append(link)
+
     def end_attempt(self, active: ActiveWorkers) -> None:
+        for link in active.slow_links:
+            link.allowance_seconds = 0.0
+            if link not in active:
+                self.device_budget.record_lateness(link.worker_id)
+        for link in active.links.values():
+            link.was_replaced &= link.worker_id in active.starved_ids
         if self.flow_seconds:
             self._recent_flow_seconds.append(self.flow_seconds)
         self._attempts.remove(active)
@@ -316,10 +365,10 @@ class WorkerPool:
                 del active.links[link.worker_id]
                 if active.attempt is not None:
                     self.detector.record_discarded_work(link.worker_id, active.attempt)
-        link.is_pause_excused = is_pause_excused
+        link.is_pause_excused, link.was_replaced = is_pause_excused, True
         self.record_missing_reply(link)
         link.abandon_requests()
-        link.delay_seconds = 0.0
+        link.delay_seconds = link.allowance_seconds = 0.0
 
     def record_missing_reply(self, link: WorkerLink) -> None:
         if not link.is_pause_excused:
