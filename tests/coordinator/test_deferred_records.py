@@ -27,7 +27,7 @@ def test_record_is_checked_again_after_a_stall_of_the_ledger():
         request = queue.submit_record(Rollback(0, 0.0), lambda: False, check_record=check_record)
         result = asyncio.create_task(request)
         await asyncio.sleep(0)
-        assert queue.list_pending_records() == [Rollback(0, 0.0)]
+        assert len(queue) == 1
         await queue.append_records()
         with pytest.raises(RecordError, match="target is lost"):
             await result

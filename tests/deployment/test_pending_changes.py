@@ -1,13 +1,23 @@
 """An interrupted change is either withdrawn, or listed by `status` until it is decided."""
 
 import json
+import signal
+import socket
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from stagewise.deployment.control import NoLeaderError, call_leader
 from stagewise.deployment.run_directory import RunDirectory
-from stagewise.protocol.status import Applied, RequestRollback
+from stagewise.protocol.base import Done
+from stagewise.protocol.status import (
+    AddVerifiers,
+    Applied,
+    EvictWorker,
+    RequestRollback,
+    VerifiersAdded,
+)
 from tests.cluster import invoke_command
 from tests.deployment.machines import Machines
 from tests.etcd import etcd_cluster  # noqa: F401
@@ -71,3 +81,47 @@ def test_status_lists_an_appended_rollback_until_it_is_confirmed(machines, etcd_
     change_space_alarm(etcd_cluster.endpoints[0], "DEACTIVATE")
     status = machines.wait_for_status(lambda status: status["leader_unix_time"])
     assert (status["committed_step_count"], status["pending_changes"]) == (0, [])
+
+
+def test_status_lists_an_eviction_that_waits_for_a_stalled_commit(machines, etcd_cluster):  # noqa: F811
+    invoke_command("resume", machines.operator)
+    machines.wait_for_more_steps(2)
+    etcd_cluster.kill_member(0)
+    machines.wait_for_status(lambda status: status["state"] == "stalled")
+    with pytest.raises(NoLeaderError, match="may still take effect"):
+        call_leader(RunDirectory(machines.operator), EvictWorker(0, "a reason"), Done, 5)
+    assert machines.get_status()["pending_changes"] == ["the eviction of worker 0"]
+    etcd_cluster.start()
+    status = machines.wait_for_status(lambda status: not status["pending_changes"])
+    assert status["workers"][0]["state"] == "evicted"
+
+
+def list_changes_during_request(machines, request, reply_type):
+    """Return the first nonempty `pending_changes`, or none if `request` ends before that."""
+    with ThreadPoolExecutor() as executor:
+        call = executor.submit(
+            call_leader, RunDirectory(machines.operator), request, reply_type, 15
+        )
+        status = machines.wait_for_status(lambda status: status["pending_changes"] or call.done())
+    return status["pending_changes"]
+
+
+def test_status_lists_requests_that_wait_for_a_verifier(tmp_path):
+    with (
+        Machines(tmp_path, 3, "cluster.failover_seconds=30") as machines,
+        socket.create_server(("127.0.0.1", 0)) as silent_listener,
+    ):
+        machines.start_run()
+        machines.start_worker("worker", machines.create_invitation())
+        machines.wait_for_more_steps(2)
+        machines.pause_run()
+        owner = machines.get_status()["stages"][0]["owner"]
+        machines.processes[owner].send_signal(signal.SIGSTOP)
+        changes = list_changes_during_request(machines, RequestRollback(0), Applied)
+        machines.processes[owner].send_signal(signal.SIGCONT)
+        assert changes == [PENDING_ROLLBACK]
+        machines.wait_for_status(lambda status: not status["pending_changes"])
+        address = f"127.0.0.1:{silent_listener.getsockname()[1]}"
+        addition = AddVerifiers((*machines.verifier_addresses, address))
+        changes = list_changes_during_request(machines, addition, VerifiersAdded)
+        assert changes == ["the addition of verifiers"]

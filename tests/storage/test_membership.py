@@ -125,3 +125,19 @@ async def test_corrected_address_replaces_that_of_a_longer_list():
     ledger, members = cluster.nodes["coordinator-0"], cluster.verifiers[:2]
     assert "at wrong:1" in await ledger.add_verifiers([*members, "wrong:1", "withdrawn:1"])
     assert "does not answer at right:1" in await ledger.add_verifiers([*members, "right:1"])
+
+
+@use_virtual_time
+async def test_unrecorded_addition_is_discarded_after_the_epoch_of_another_leader():
+    cluster = await start_with_members(3, 4, 2)
+    first_leader = cluster.leader
+    ledger = cluster.nodes[first_leader]
+    await ledger.add_verifiers(cluster.verifiers)
+    cluster.isolate_node(first_leader)
+    await cluster.wait_for_appends(10)
+    assert cluster.leader != first_leader
+    cluster.crash_node(cluster.leader)
+    await asyncio.sleep(10)
+    cluster.cut_links.clear()
+    await cluster.wait_for_appends()
+    assert len(ledger.state.verifiers) == 3

@@ -35,10 +35,6 @@ class DeferredRecords:
     def __len__(self) -> int:
         return len(self._queue)
 
-    def list_pending_records(self) -> list[Record]:
-        """After its append has begun, only `Ledger.list_pending_records` has a withdrawn record."""
-        return [request.record for request in self._queue if not request.is_withdrawn()]
-
     async def submit_record(
         self,
         record: Record,

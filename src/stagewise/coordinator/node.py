@@ -70,6 +70,9 @@ LEASE_TIMEOUT_SECONDS = 1.0
 RESTART_DELAY_FACTOR = 2
 """After an exception, a standby has this many times `failover_seconds` to take the lead."""
 
+WithdrawableRequest = ChangeSettings | RequestRollback
+"""The requests that `_append_between_attempts` drops once their connection is closed."""
+
 
 class Coordinator:
     """Create it, then await `run`. `get_status` may be called at any time."""
@@ -94,6 +97,8 @@ class Coordinator:
         )
         self._leader: Leader | None = None
         self._command_order = CommandOrder()
+        self._open_requests: dict[asyncio.Future[Message], tuple[Connection, Message]] = {}
+        """The operator's requests, by their unfinished handlers."""
 
     @property
     def ledger_length(self) -> int:
@@ -179,15 +184,26 @@ class Coordinator:
         return status and create_public_status(status, self._peers.cluster)
 
     def _list_pending_changes(self) -> tuple[str, ...]:
-        queued = self._leader.deferred_records.list_pending_records() if self._leader else ()
-        return describe_pending_changes([*self._ledger.list_pending_records(), *queued])
+        """The ledger lists a record whose append has begun, even if its request is withdrawn."""
+        requests = [
+            request
+            for connection, request in self._open_requests.values()
+            if not (connection.is_closed and isinstance(request, WithdrawableRequest))
+        ]
+        records = self._ledger.list_pending_records()
+        return describe_pending_changes([*records, *requests], self._ledger.state)
 
     def _accept_connection(self, connection: Connection) -> None:
         get_number = functools.cache(self._command_order.assign_number)
 
         def handle_in_order(message: Message) -> Message | Awaitable[Message]:
             self._command_order.admit_request(get_number(), message)
-            return self._handle_operator(connection, message)
+            if isinstance(result := self._handle_operator(connection, message), Message):
+                return result
+            handler = asyncio.ensure_future(result)
+            self._open_requests[handler] = (connection, message)
+            handler.add_done_callback(self._open_requests.pop)
+            return handler
 
         if connection.peer_name == "operator":
             connection.handler = handle_in_order

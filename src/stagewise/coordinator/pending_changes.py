@@ -2,26 +2,54 @@
 
 from collections.abc import Iterable
 
-from stagewise.protocol.records import Eviction, Pause, Record, Revocation, Rollback, Settings
+from stagewise.protocol.base import Message
+from stagewise.protocol.records import (
+    Epoch,
+    Eviction,
+    Pause,
+    Record,
+    Revocation,
+    Rollback,
+    Settings,
+)
 from stagewise.protocol.settings import REVISION_KEY
+from stagewise.protocol.status import (
+    AddVerifiers,
+    ChangeSettings,
+    EvictWorker,
+    RequestRollback,
+    RevokeInvitations,
+    SetPaused,
+)
+from stagewise.storage.ledger_state import LedgerState
 
 
-def describe_pending_changes(records: Iterable[Record]) -> tuple[str, ...]:
-    """Return `RunStatus.pending_changes`. Duplicates and other record types are omitted."""
-    return tuple(dict.fromkeys(filter(None, map(_describe_change, records))))
+def describe_pending_changes(
+    changes: Iterable[Record | Message], state: LedgerState
+) -> tuple[str, ...]:
+    """Return `RunStatus.pending_changes` for unconfirmed records and unanswered requests.
+
+    Duplicates and other types are omitted. A request has the same description as its record.
+    """
+    descriptions = (_describe_change(change, state) for change in changes)
+    return tuple(dict.fromkeys(filter(None, descriptions)))
 
 
-def _describe_change(record: Record) -> str | None:
-    match record:
-        case Rollback():
-            return f"a rollback to {record.step_count} committed steps"
-        case Settings():
-            return f"revision {record.values.get(REVISION_KEY, 0)} of the settings"
-        case Pause():
-            return "a pause" if record.is_paused else "the end of a pause"
+def _describe_change(change: Record | Message, state: LedgerState) -> str | None:
+    match change:
+        case Rollback() | RequestRollback():
+            return f"a rollback to {change.step_count} committed steps"
+        case Settings() | ChangeSettings():
+            return f"revision {change.values.get(REVISION_KEY, 0)} of the settings"
+        case Pause() | SetPaused():
+            return "a pause" if change.is_paused else "the end of a pause"
         case Eviction():
-            worker_ids = ", ".join(str(decision.worker_id) for decision in record.decisions)
+            worker_ids = ", ".join(str(decision.worker_id) for decision in change.decisions)
             return f"the eviction of worker {worker_ids}"
-        case Revocation():
+        case EvictWorker():
+            return f"the eviction of worker {change.worker_id}"
+        case Revocation() | RevokeInvitations():
             return "a revocation of invitations"
+        case Epoch() | AddVerifiers() if 0 < len(state.verifiers) < len(change.verifiers):
+            return "the addition of verifiers"
     return None

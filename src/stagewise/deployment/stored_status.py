@@ -43,7 +43,7 @@ def read_stored_status(run_directory: RunDirectory) -> RunStatus:
     with open_ledger(run_directory) as ledger:
         state = ledger.state
         uncertainty = ledger.describe_uncertainty()
-        pending_changes = describe_pending_changes(ledger.list_pending_records())
+        pending_changes = describe_pending_changes(ledger.list_pending_records(), state)
     requested, config = select_latest_config(state.settings, config), state.resolve_config(config)
     changes = describe_changes(get_shared_settings(config), get_shared_settings(requested))
     warnings = [f"a change in the run file has not applied: {change}" for change in changes]

@@ -92,6 +92,8 @@ class Ledger:
         self._election_stall_cause: str | None = None
         self._election_error: ElectionBlockedError | None = None
         self._next_members: tuple[str, ...] = ()
+        self._addition_epoch = 0
+        """The epoch that `add_verifiers` ended for `_next_members`."""
         self._next_locations: dict[str, NodeLocation] = {}
         self._genesis: Genesis | None = None
         self._reported_position: LedgerPosition | None = None
@@ -211,6 +213,7 @@ class Ledger:
         addition = await find_new_members(self._host, self._peers, self.state.verifiers, verifiers)
         if len(addition.members) > len(self.state.verifiers) and self._replicator is not None:
             self._next_members, self._next_locations = addition.members, addition.locations
+            self._addition_epoch = self._chain.last_epoch
             self._replicator.stop(LeadershipLostError("the next epoch adds verifiers"))
         return addition.refusal
 
@@ -237,6 +240,8 @@ class Ledger:
             await asyncio.sleep(self._config.cluster.failover_seconds)
 
     async def _begin_epoch(self, election: ElectionResult) -> None:
+        if self._chain.last_epoch > self._addition_epoch:
+            self._next_members = ()  # Another leader has reported that no addition is pending.
         cluster, memberships = self._config.cluster, self._chain.list_memberships()
         members = select_members(
             cluster, max(memberships[-1].verifiers, self._next_members, key=len)
