@@ -7,8 +7,9 @@ Both ledgers then had reported records that the other lacked.
 
 **Cause.** Only a request for the status presented the [stored position](two-lost-disks-went-unnoticed.md#the-operators-receipt).
 
-**Fix.** Every change but a pause is preceded by such a request, on which an outdated leader steps down.
+**Fix.** Every change but a pause is preceded by such a request on its own connection, on which an outdated leader steps down.
+The first fix used a separate request with a timeout of 5 s. An independent model tester paused the leader for 8 s, and the eviction then passed unchecked.
 
-**Cost.** One more request, which waits for up to 5 s if no current leader answers. A coordinator that it does not reach within that time is not checked.
+**Cost.** The request waits for up to 1 s if the leader has no lease.
 
 **Test.** `test_command_does_not_change_a_ledger_that_lacks_the_position`.

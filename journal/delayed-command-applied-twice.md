@@ -14,6 +14,10 @@ preceded that of another one of its kind. Evictions and revocations commute, and
 
 **Rejected.** The time of the connection's start does not work, because the end of a TLS 1.3 handshake travels with the request. A timestamp needs synchronized clocks.
 
+**A remaining window.** An independent model tester held the bytes between the first request and an eviction, and delivered them after a current `status` without a pending change.
+The leader cannot know of such a change, and a `status` that outdated it would let any monitoring fail commands. It closes a silent connection after 30 s,
+so the message of an interrupted command now says to wait a minute. That text has no test, and the tester's script does not wait.
+
 **Cost.** One more round trip for each change. A command that crosses an election, or a later command of its kind, must be repeated.
 The messages are unchanged, and the commands of 0.4.0 stay unprotected.
 

@@ -21,6 +21,9 @@ During a shortage, `status` gives the cause, and `local` exits with it. A check 
 And `configure` ended at the waiting settings before it added a verifier, which is one remedy. It now adds the verifiers first in that state.
 A coordinator that has not yet heard from the holders still reports its file's step count, because `local` would otherwise take the run for finished.
 
-**Cost.** One step can use the earlier settings, if a backup reports its capacity late.
+**A third tester found that this addition skipped the check.** It begins a term, in which `configure` passed because no capacity was known yet, in 5 of 6 runs at a round trip of 250 ms.
+`configure` now waits for the holders' reports too. The early addition also blocked a `--set` that withdrew the settings, so it applies only without `--set`.
 
-**Tests.** `tests/deployment/test_settings_capacity.py`.
+**Cost.** One step can use the earlier settings, if a backup reports its capacity late. `configure` refuses larger settings if a holder has not reported to the leader within 30 s.
+
+**Tests.** `tests/deployment/test_settings_capacity.py` and `tests/coordinator/test_unknown_capacity.py`.

@@ -33,7 +33,8 @@ None has a reproduction or a test, and a later fix may cover some.
 - A replaced verifier that returns beside an old disk is untested with four or more verifiers. Receipts do not cover refusals.
 - A standby's event log can keep a gap while the run is paused.
 - With 2 or 4 verifiers, a command can report an entry that a dead coordinator never wrote. A command on that coordinator's directory could later answer one record short.
-- A timed-out request that the network holds can still apply at the same leader, if no later command of its kind follows.
+- With etcd's replies delayed by 2.6 s, `status` once said `stalled` in most samples while steps committed, and kept the earlier step time for a minute.
+- An added verifier may not make waiting settings fit, because the placement uses the settings in force.
 - `revoke`, and Ctrl-C during the second step of `evict`, give no advice to repeat the command.
 - `resume` just after a restore may discard settings that still wait for the verifiers' capacity.
 - Once, on loaded cores, commits resumed 23 s after a rollback that had waited for a failover.

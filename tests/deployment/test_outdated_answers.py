@@ -47,14 +47,14 @@ def test_distant_leader_is_preferred_to_a_cut_off_coordinator(first_state):
 
 
 def test_refusal_of_a_replaced_leader_does_not_hide_the_success_of_its_successor():
-    async def call(name, *_):
-        if name == "near":
+    async def call(name, request):
+        if name == "near" and isinstance(request, SetPaused):
             raise RequestError("refused", "the worker is not enrolled")
         await asyncio.sleep(0.1)
         return Done()
 
     async def get_connection(name):
-        return SimpleNamespace(call=lambda *_: call(name))
+        return SimpleNamespace(call=lambda request, _: call(name, request))
 
     peers = SimpleNamespace(get_connection=get_connection, close=lambda: None)
     names = ["near", "far"]

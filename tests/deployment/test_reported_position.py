@@ -5,6 +5,7 @@ import shutil
 import msgspec
 import pytest
 
+from stagewise.deployment import control
 from stagewise.deployment.reported_position import read_reported_position, store_reported_position
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.protocol.records import Epoch, Pause, Restore, Revocation, Rollback
@@ -110,8 +111,11 @@ def test_lost_change_of_a_paused_restore_is_noticed(machines, command):
     machines.wait_for_status(lambda status: "has proof" in str(status["stalls"]))
 
 
+@pytest.mark.parametrize("status_timeout_seconds", [control.STATUS_TIMEOUT_SECONDS, 0.0])
 @pytest.mark.parametrize("command", ["resume", "evict"])
-def test_command_does_not_change_a_ledger_that_lacks_the_position(machines, command):
+def test_command_does_not_change_a_ledger_that_lacks_the_position(
+    machines, monkeypatch, command, status_timeout_seconds
+):
     machines.start_worker("worker", machines.create_invitation())
     worker_id = machines.wait_for_status(lambda s: s["workers"])["workers"][0]["worker_id"]
     machines.kill_nodes("worker")
@@ -120,6 +124,7 @@ def test_command_does_not_change_a_ledger_that_lacks_the_position(machines, comm
     invoke_command("revoke", machines.create_invitation(), machines.operator)
     start_saved_disks(machines, "old")
     arguments = [worker_id] if command == "evict" else []
+    monkeypatch.setattr(control, "STATUS_TIMEOUT_SECONDS", status_timeout_seconds)
     invoke_command(command, *arguments, machines.operator, expected_status=1)
     state = read_state(machines.root / "coordinator-0/nodes/coordinator-0")
     assert state.is_paused and not state.evictions

@@ -92,6 +92,12 @@ def test_verifier_can_be_added_while_settings_wait_for_capacity(tmp_path):
             return "Added verifier-2" in output
 
         wait_until(add_verifier)
+        machines.wait_for_status(lambda status: "do not apply" in str(status["warnings"]))
+        (address,) = reserve_addresses([], 1, machines)
+        invoke_command("init", machines.operator, f"--add-verifier={address}")
+        options = f"--set={COUNT_KEY}=3"
+        output = invoke_command("configure", machines.operator, options, expected_status=1)
+        assert "applies from step" in output
 
 
 def test_local_refuses_settings_that_exceed_the_disk(tmp_path):

@@ -69,7 +69,9 @@ def command(run_directory: RunDirectory, overrides: tuple[str, ...]) -> None:
         lost, config = config, load_config(overrides=overrides, base=base, is_started=True)
         for change in describe_changes(get_shared_settings(config), get_shared_settings(lost)):
             click.echo(f"The restore discarded {change}. To keep it, repeat `stagewise configure`.")
-    if any(warning.startswith(REFUSED_SETTINGS_PREFIX) for warning in status.warnings):
+    if not overrides and any(
+        warning.startswith(REFUSED_SETTINGS_PREFIX) for warning in status.warnings
+    ):
         _add_verifiers(run_directory, config)  # The waiting settings may need their capacity.
     changes = describe_changes(recorded, get_shared_settings(config))
     config = replace_history(_assign_next_revision(config, recorded), ())

@@ -1,6 +1,7 @@
 """One term of a leading coordinator: enrol workers, place stages, and run attempts."""
 
 import asyncio
+import contextlib
 import dataclasses
 import logging
 from collections.abc import Collection
@@ -60,6 +61,7 @@ MIN_SPACING_FRACTION = 0.8
 # An attempt that is overdue by this much is a stall, even if no rule knows the cause.
 UNEXPLAINED_STALL_SECONDS = 10.0
 MAX_FIRST_STEP_SECONDS = 120.0
+CAPACITY_TIMEOUT_SECONDS = 30.0
 
 
 class Leader:
@@ -159,11 +161,18 @@ class Leader:
         config = self._pending_config
         return None if config is None else self._find_settings_shortage(config)
 
-    def check_settings(self, values: SettingValues) -> None:
+    async def check_settings(self, values: SettingValues) -> None:
         """Raise `RecordError` if `values` are invalid, or exceed a verifier's memory or disk."""
         state = self._ledger.state
         validate_settings(state.model, state.settings, values)
-        if shortage := self._find_settings_shortage(apply_stored_settings(self._config, values)):
+        requested = apply_stored_settings(self._config, values)
+        if has_larger_footprint(self._config, requested, state):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(CAPACITY_TIMEOUT_SECONDS):
+                    await self._health.wait_until(lambda: not self._list_unmeasured_holders())
+            if names := ", ".join(self._list_unmeasured_holders()):
+                raise RecordError(f"these settings need more capacity, and {names} reported none")
+        if shortage := self._find_settings_shortage(requested):
             raise RecordError(shortage)
 
     def get_stage_report(self, stage_index: int) -> StageReport | None:
@@ -178,12 +187,15 @@ class Leader:
         cluster = dataclasses.replace(cluster, capacities=self._health.last_capacities)
         return find_settings_shortage(state.resolve_config(self._config), requested, state, cluster)
 
-    def _can_apply_pending_config(self) -> bool:
-        """A failed holder's stages move first, so its unknown capacity blocks nothing for long."""
-        if self._pending_config is None:
-            return False
+    def _list_unmeasured_holders(self) -> list[str]:
+        """A failed holder's stages move, so its unknown capacity blocks nothing for long."""
         holders = {name for item in self._ledger.state.placements for name in item.holders}
-        return holders <= self._health.last_capacities.keys() and not self.find_file_shortage()
+        return sorted(holders - self._health.last_capacities.keys())
+
+    def _can_apply_pending_config(self) -> bool:
+        return self._pending_config is not None and not (
+            self._list_unmeasured_holders() or self.find_file_shortage()
+        )
 
     async def _record_settings(self) -> None:
         if (values := get_shared_settings(self._config)) != self._ledger.state.settings:

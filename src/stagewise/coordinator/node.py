@@ -236,10 +236,7 @@ class Coordinator:
         if isinstance(message, SetPaused):
             return self._append_record(Pause(message.is_paused))
         if isinstance(message, ChangeSettings):
-            with _convert_ledger_errors():
-                self._leader.check_settings(message.values)
-            record = Settings(message.values, applies_retention=True)
-            return _append_between_attempts(self._leader, connection, record, message.base_revision)
+            return _change_settings(self._leader, connection, message)
         if isinstance(message, RequestRollback):
             return self._roll_back_run(self._leader, connection, message.step_count)
         if isinstance(message, AddVerifiers):
@@ -314,6 +311,15 @@ async def _evict_worker(leader: Leader, decision: EvictionDecision) -> Done:
     with _convert_ledger_errors():
         await leader.strikes.record_evictions([decision])
     return Done()
+
+
+async def _change_settings(
+    leader: Leader, connection: Connection, request: ChangeSettings
+) -> Applied:
+    with _convert_ledger_errors():
+        await leader.check_settings(request.values)
+    record = Settings(request.values, applies_retention=True)
+    return await _append_between_attempts(leader, connection, record, request.base_revision)
 
 
 async def _append_between_attempts(

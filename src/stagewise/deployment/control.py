@@ -27,7 +27,7 @@ from stagewise.protocol.status import (
     Stall,
     StartRun,
 )
-from stagewise.protocol.storage import EncodedLedgerState, GetLedgerState
+from stagewise.protocol.storage import EncodedLedgerState, GetLedgerState, LedgerPosition
 from stagewise.storage.ledger_state import LedgerState
 from stagewise.transport.connection import Reply
 from stagewise.transport.peers import Peers, get_coordinator_addresses
@@ -41,8 +41,9 @@ START_RETRY_SECONDS = 0.25
 PENDING_START = b"pending\n"
 """The content of `new_run_marker` while the ledger may be on only one coordinator's disk."""
 UNKNOWN_OUTCOME = (
-    "The change may still take effect. Its outcome is certain once `stagewise status` has a "
-    "current answer from a leader, with no pending change. You can also repeat the command."
+    "The change may still take effect. Repeat the command, or wait a minute for its connections "
+    "to expire. Its outcome is then certain once `stagewise status` has a current answer from a "
+    "leader, with no pending change."
 )
 
 
@@ -71,22 +72,18 @@ def call_leader(
     if run_directory.is_stopped_local_run():
         raise NoLeaderError(dict.fromkeys(names, f"not running from {run_directory.path}"), True)
     peers = Peers(host, cluster)
-
-    def exchange_position() -> None:
-        """A leader that lacks the stored position steps down. Any other returns its own."""
-        with contextlib.suppress(DeploymentError):
-            call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS, config)
-
     position = read_reported_position(run_directory)
     is_change = isinstance(
         request, EvictWorker | RevokeInvitations | ChangeSettings | RequestRollback
     )
     if isinstance(request, GetStatus):
         request = GetStatus(position)
-    elif position and (is_change or request == SetPaused(is_paused=False)):
-        exchange_position()
+    elif not is_change and request != SetPaused(is_paused=False):
+        position = None
     try:
-        reply = asyncio.run(_call_coordinators(peers, names, request, reply_type, timeout_seconds))
+        reply = asyncio.run(
+            _call_coordinators(peers, names, request, reply_type, timeout_seconds, position)
+        )
     except KeyboardInterrupt:
         if isinstance(request, EvictWorker | RevokeInvitations | SetPaused):
             raise DeploymentError(f"interrupted. {UNKNOWN_OUTCOME}") from None
@@ -97,7 +94,8 @@ def call_leader(
         if reply.ledger_position is not None:
             store_reported_position(run_directory, reply.ledger_position)
     elif is_change:
-        exchange_position()
+        with contextlib.suppress(DeploymentError):  # Stores the position after the change.
+            call_leader(run_directory, GetStatus(), RunStatus, STATUS_TIMEOUT_SECONDS, config)
     if has_epoch and run_directory.new_run_marker.exists():
         with contextlib.suppress(OSError):  # The directory may be a read-only archive.
             run_directory.mark_started()
@@ -192,7 +190,9 @@ async def _call_coordinators(
     request: Message,
     reply_type: type[Reply],
     timeout_seconds: float,
+    position: LedgerPosition | None = None,
 ) -> Reply:
+    """A leader that lacks `position` steps down before it gets a change."""
     causes = dict.fromkeys(names, f"no reply within {timeout_seconds:g} s")
     unreachable_names = set()
     is_download = isinstance(request, GetLedgerState)
@@ -205,7 +205,7 @@ async def _call_coordinators(
                 )
             if isinstance(request, ChangeRequest):
                 connection = await peers.get_connection(name)
-                await connection.call(GetStatus(), RunStatus)
+                await connection.call(GetStatus(position), RunStatus)
                 return await connection.call(request, reply_type)
             return await peers.call(name, request, reply_type)
         except ConnectionError as error:
