@@ -7,6 +7,8 @@ Found by an independent model tester of the data fixes, on real processes.
 **Cause.** The ledger had begun to keep the tokenizer of all revisions, but `match_data_tokenizer` read only the last one's.
 
 **Fix.** It compares the fingerprint, the added tokens and the encoding of all revisions.
+The first fix required every earlier added token. A tester showed that `export` and `init --from-run` then refused the run's own tokenizer after a revision
+without them. Now only an ID with another meaning is refused, as in a data revision.
 
 **Cost.** None.
 

@@ -61,3 +61,11 @@ def test_export_checks_the_tokenizer_of_an_earlier_revision(tmp_path, change):
     match_data_tokenizer(config, recorded, load_tokenizer(str(first.parent / "tokenizer")))
     with pytest.raises(DataError, match="another vocabulary"):
         match_data_tokenizer(config, recorded, load_tokenizer(str(other.parent / "tokenizer")))
+
+
+def test_export_accepts_the_current_tokenizer_after_a_revision_with_more_tokens(tmp_path):
+    extended = prepare_tokens(tmp_path / "x")
+    current = prepare_tokens(tmp_path / "y", added_tokens=("<a>",))
+    recorded = compute_version(current, 1).add_history(compute_version(extended, 0))
+    tokenizer = load_tokenizer(str(current.parent / "tokenizer"))
+    assert match_data_tokenizer(create_config(current), recorded, tokenizer)

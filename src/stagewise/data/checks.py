@@ -22,6 +22,7 @@ from stagewise.data.tokenizer import (
     load_checkpoint_tokenizer,
     load_tokenizer,
 )
+from stagewise.data.version import has_changed_token
 from stagewise.protocol.records import DataVersion
 
 SCAN_TOKEN_COUNT = 1 << 20
@@ -84,10 +85,10 @@ def match_data_tokenizer(
     end_token_ids = tuple(dict.fromkeys(item.end_token_id for item in metadata))
     if recorded and recorded.known_tokenizer_fingerprint:
         fingerprints, end_token_ids = {recorded.known_tokenizer_fingerprint}, recorded.end_token_ids
-    added_hashes = {(key, hash_added_token(text)) for key, text in tokenizer.added_tokens.items()}
+    added_hashes = [(key, hash_added_token(text)) for key, text in tokenizer.added_tokens.items()]
     if (
         fingerprints - {tokenizer.fingerprint}
-        or (recorded and not added_hashes.issuperset(recorded.added_token_hashes))
+        or (recorded and has_changed_token(recorded, added_hashes))
         or any(
             item.added_tokens.items() - tokenizer.added_tokens.items()
             for item in metadata

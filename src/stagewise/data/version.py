@@ -3,6 +3,8 @@
 The ledger stores only sample IDs, so it also stores the `DataVersion` that gives them a meaning.
 """
 
+from collections.abc import Iterable
+
 from stagewise.data.errors import DataError
 from stagewise.protocol.records import PASSAGE_SAMPLE_SIZE, DataVersion
 
@@ -32,17 +34,19 @@ def check_data_version(recorded: DataVersion | None, local: DataVersion | None) 
     )
 
 
+def has_changed_token(recorded: DataVersion, token_hashes: Iterable[tuple[int, int]]) -> bool:
+    """Returns whether an ID in `token_hashes` is another added token in `recorded`."""
+    meanings = dict(recorded.added_token_hashes)
+    return any(meanings.get(key, text_hash) != text_hash for key, text_hash in token_hashes)
+
+
 def check_tokenizer(recorded: DataVersion, local: DataVersion) -> None:
     """Raises `DataError` if the token IDs of `local` are known to have other meanings."""
     becomes_bytes = recorded.has_foreign_tokens and local.tokenizer_fingerprint == "bytes"
     fingerprints = {local.tokenizer_fingerprint, recorded.known_tokenizer_fingerprint} - {""}
     encoding_hashes = {local.encoding_hash, recorded.encoding_hash} - {""}
-    meanings = dict(recorded.added_token_hashes)
-    has_changed_token = any(
-        meanings.get(token_id, text_hash) != text_hash
-        for token_id, text_hash in local.added_token_hashes
-    )
-    if becomes_bytes or len(fingerprints) > 1 or len(encoding_hashes) > 1 or has_changed_token:
+    has_changes = has_changed_token(recorded, local.added_token_hashes)
+    if becomes_bytes or len(fingerprints) > 1 or len(encoding_hashes) > 1 or has_changes:
         raise DataError(
             "the new data has another tokenizer than the run's. Tokenize it with "
             "`stagewise prepare-data --tokenizer`, or start a new run without these weights."

@@ -54,6 +54,7 @@ from stagewise.files import (
 from stagewise.model.metadata import decode_checkpoint_metadata, write_checkpoint_metadata
 from stagewise.protocol.records import BlobId, Eviction, Pause, Record, Restore, Revocation
 from stagewise.protocol.settings import get_shared_settings
+from stagewise.storage.blob_id import BLOB_DIRECTORY, get_blob_path
 from stagewise.storage.chain import CONFIRMED_LENGTH_KEY
 from stagewise.storage.entry import Entry, create_entry, encode_checked
 from stagewise.storage.errors import BlobUnavailableError, LogDamagedError
@@ -263,6 +264,9 @@ def _copy_last_step(
     sources = run_directory.list_node_directories("verifier")
     verifiers = (ledger.running_names, state.verifiers)
     asyncio.run(transfer_blobs(run_directory, blob_ids, sources, staging, *verifiers, lease_id))
+    expected_paths = {staging / get_blob_path(blob_id) for blob_id in blob_ids}
+    for path in set(staging.glob(f"{BLOB_DIRECTORY}/*")) - expected_paths:  # Of a failed attempt.
+        path.unlink()
     _copy_ledger(run_directory, state, staging)
     position = state.committed_step_count, state.length, state.head_hash
     source = str(run_directory.path.resolve())
