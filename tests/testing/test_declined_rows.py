@@ -3,6 +3,7 @@
 import math
 import threading
 
+from stagewise.detection.state import decode_state
 from stagewise.protocol.worker import Tensors
 from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.cases import Case
@@ -14,6 +15,7 @@ from tests.testing.harness_runs import (
     assert_no_blame_or_stall,
     create_harness,
 )
+from tests.testing.test_omitted_retests import run_until_strike
 from tests.testing.test_probation import TWO_STAGES, find_fastest_worker
 
 current_batch = threading.local()
@@ -109,3 +111,22 @@ def test_correct_shadow_share_with_a_declined_row_gives_no_strike_and_does_not_p
         worker.restore_results()
         harness.run_until(lambda: not records[-1].needs_shadow_share)
     assert not any(record.evidence for record in records)
+
+
+def test_p4_shadow_share_with_a_declined_row_does_not_reset_the_consecutive_strikes():
+    with create_harness(*TWO_STAGES) as harness:
+        harness.run_steps(10)
+        worker = find_fastest_worker(harness, 0)
+        worker.alter_results(parse_attack_spec(f"{__name__}:DoubledUploads"))
+        worker_id = run_until_strike(harness, worker)
+        worker.restore_results()
+        worker.alter_results(parse_attack_spec(f"{__name__}:DeclinedRow,factor=1.0"))
+
+        def count_strikes_after(step_count):
+            harness.run_steps(harness.totals.step_count + step_count)
+            state = decode_state(harness.cluster.read_blob(harness.totals.state.detectors[0]))
+            return state.records[worker_id].consecutive_strike_count
+
+        assert count_strikes_after(8) > 0
+        worker.restore_results()
+        assert count_strikes_after(8) == 0

@@ -106,7 +106,9 @@ class ShadowShares:
         if encoded is None:
             await audit_unused_results(tasks, self._auditors, share)
             return
-        audit = ShareAudit(tasks, self._auditors, returned, encoded, is_shadow=True)
+        audit = ShareAudit(
+            tasks, self._auditors, returned, encoded, is_shadow=True, is_complete=is_complete
+        )
         # A slow device would miss the challenge's deadline, or that of an audit queued behind it.
         with link.ignore_delays(is_busy=has_slow_device(link) and not has_open_strike):
             is_right = await audit.decide_verdict() is Verdict.ACCEPT

@@ -62,6 +62,7 @@ class ShareAudit:
         share: list[WorkItem],
         encoded: EncodedGradient,
         is_shadow: bool = False,
+        is_complete: bool = True,
     ) -> None:
         self.share = share
         self.link = share[0].link
@@ -69,6 +70,8 @@ class ShareAudit:
         self._tasks = tasks
         self._auditors = auditors
         self._is_shadow = is_shadow
+        self._is_complete = is_complete
+        """False for a shadow share with a declined microbatch, which resets no strike count."""
         self._flag: Flag | None = None
         self._groups: list[_Group] = []
         self._routine_count = 0
@@ -114,7 +117,8 @@ class ShareAudit:
             return Verdict.REJECT
         if self._needs_exact_repetition() and not is_repeated:
             return Verdict.REDO_UPLOAD
-        self._tasks.pool.detector.confirm_share(self.link.worker_id, self._tasks.attempt)
+        if self._is_complete:
+            self._tasks.pool.detector.confirm_share(self.link.worker_id, self._tasks.attempt)
         return Verdict.ACCEPT
 
     def _needs_exact_repetition(self) -> bool:
