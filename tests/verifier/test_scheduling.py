@@ -231,6 +231,25 @@ def test_p9_late_challenges_of_shadow_shares_give_no_failure(monkeypatch):
         assert not failed_ids
 
 
+@pytest.mark.parametrize("earlier_seconds", [0.0, 0.7])
+def test_p9_late_shadow_challenge_charges_the_earlier_delays(earlier_seconds):
+    """Steps wait `earlier_seconds`, less than `MIN_BUCKET_SECONDS`, before each late challenge."""
+    pool = OpenPool(worker_count=4)
+    pool.end_attempt(pool._attempts[0])
+    link = pool.links[0]
+    link.planned_uplink = 0.0
+
+    async def miss_deadlines():
+        with link.ignore_delays(is_busy=False):
+            assert link.has_only_shadow_work
+            for _ in range(100):
+                link.delay_seconds += earlier_seconds
+                pool.deadlines._replace_worker(link, 1.0 + link.delay_seconds, is_timeout=False)
+
+    asyncio.run(miss_deadlines())
+    assert bool(pool.detector.get_record(0).failures.value) == bool(earlier_seconds)
+
+
 @pytest.mark.parametrize("seconds", [0.1, pytest.param(0.5, id="slowest_device")])
 def test_p5_worker_with_a_slow_device_contributes_in_a_period(seconds):
     with create_harness(4) as harness:

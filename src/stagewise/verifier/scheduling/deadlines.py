@@ -168,9 +168,11 @@ class Deadlines:
             self._replace_worker(link, seconds + link.delay_seconds, is_timeout)
 
     def _replace_worker(self, link: WorkerLink, delay_seconds: float, is_timeout: bool) -> None:
-        is_excused = not is_timeout and (
-            link.has_only_shadow_work
-            or self._pause_budget.charge_pause(link.worker_id, delay_seconds, len(self._pool.links))
+        if link.has_only_shadow_work:
+            # No step waits for this request. `deactivate_link` also resets the earlier delays.
+            delay_seconds = link.delay_seconds
+        is_excused = not is_timeout and self._pause_budget.charge_pause(
+            link.worker_id, delay_seconds, len(self._pool.links)
         )
         if is_excused and self._pool.is_active(link):
             # Its late results are discarded, so only a shadow share can show that they are wrong.
