@@ -26,6 +26,10 @@ Without the third part, the worker was selected regularly at attempt 224, was la
 **Cost.** Steps wait for slow devices, and attackers that imitate one can add that tenth to their other delays. Such an attacker's shadow shares also pause for up to 128 attempts
 of each period, in which it has no admitted work either. If steps are short or workers many, a slow device contributes only once in several periods. A verifier's restart resets the balances.
 
+**One strike still starved it.** An independent model tester gave such a device one transient fault, and it contributed to none of 520 steps. The challenge kept its deadline
+while a consecutive strike was open, which only a passed share closes. It now keeps it only while the worker is a suspect, which ends by itself.
+`test_p5_slow_device_contributes_after_one_strike` shows that.
+
 **What remains.** A device whose share exceeds the largest allowance still contributes to no step. With small stages and the default timeout, that is about 1 s for each task.
 As for [slow links](slow-workers-got-no-work.md), any limit on the wait starves some worker, and without one a worker chooses the length of a stall.
 

@@ -10,6 +10,8 @@ Found by an independent model tester of the verification, on real processes.
 While that is a suspect's last strike, its shadow shares begin with the test input, and it is the first contributor to be asked.
 On real processes, the same attacker got strikes in five alternate attempts and was evicted.
 
+A tester of this fix failed the repetition with a task error, 33 times without a strike. Without a second answer, the first is now disputed.
+
 **Rejected.** A strike on the verifier's comparison alone: extreme weights make the expected losses wrong for honest workers.
 A failure evicts nobody. A dispute of the first answer would give a strike for a device fault in one task that no step uses.
 

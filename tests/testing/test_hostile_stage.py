@@ -48,11 +48,25 @@ class ZerosForTheTestInput:
         return losses
 
 
-def test_p4_worker_that_alters_only_the_known_losses_is_evicted():
+class ErrorForTheRepetition(ZerosForTheTestInput):
+    """Fails the task if it gets the test input twice in one attempt."""
+
+    answered_attempt = None
+
+    def corrupt_loss(self, losses, context):
+        if context.stage_input.abs().max() >= TOKEN_MAGNITUDE / 2:
+            if self.answered_attempt == context.attempt_number:
+                raise RuntimeError("the repetition fails")
+            self.answered_attempt = context.attempt_number
+        return super().corrupt_loss(losses, context)
+
+
+@pytest.mark.parametrize("name", ["ZerosForTheTestInput", "ErrorForTheRepetition"])
+def test_p4_worker_that_alters_only_the_known_losses_is_evicted(name):
     with create_harness(*SMALL_STAGES) as harness:
         harness.run_steps(2)
         worker = find_fastest_worker(harness, 2)
-        worker.start_attack(parse_attack_spec(f"{__name__}:ZerosForTheTestInput"), {})
+        worker.start_attack(parse_attack_spec(f"{__name__}:{name}"), {})
         harness.run_until(lambda: worker.record.first_attack_attempt)
         result = run_case(harness, Case("", (), 22))
     assert_no_blame_or_stall(result)

@@ -56,7 +56,7 @@ async def check_known_losses(shares: Shares) -> LossCheck:
     contributors = sorted(
         share_sizes, key=lambda link: (not needs_loss_retest(tasks, link), share_sizes[link])
     )
-    live, wrong = tasks.pool.list_live_links(tasks.replica_hash), list[WorkerLink]()
+    live, wrong = tasks.pool.list_live_links(tasks.replica_hash), list[WorkItem]()
     right_id = None
     for link in dict.fromkeys([*(item for item in contributors if item in shares.active), *live]):
         if wrong and link not in share_sizes:  # The others only replace silent contributors.
@@ -67,19 +67,21 @@ async def check_known_losses(shares: Shares) -> LossCheck:
             continue
         if await _are_losses_right(tasks, work):
             right_id = link.worker_id
-            await asyncio.gather(*(audit_known_losses(tasks, item) for item in wrong))
+            await asyncio.gather(*(audit_known_losses(tasks, item.link, item) for item in wrong))
             break
-        wrong.append(link)
-    return LossCheck(right_id, [link.worker_id for link in wrong])
+        wrong.append(work)
+    return LossCheck(right_id, [work.link.worker_id for work in wrong])
 
 
-async def audit_known_losses(tasks: StageTasks, link: WorkerLink) -> bool:
+async def audit_known_losses(
+    tasks: StageTasks, link: WorkerLink, earlier: WorkItem | None = None
+) -> bool:
     """Return whether the worker answers. If its losses are wrong, peers repeat the task.
 
     Only a quorum gives the strike, because the weights can make the expected losses wrong.
-    An earlier wrong answer is not reused, so that a fault in one task gives no strike.
+    The `earlier` answer counts only without a new one, so a fault in one task gives no strike.
     """
-    if (work := await _request_known_losses(tasks, link)) is None:
+    if (work := await _request_known_losses(tasks, link) or earlier) is None:
         return False
     if not await _are_losses_right(tasks, work):
         case = await open_case(tasks, [work], None)

@@ -110,7 +110,7 @@ class ShadowShares:
             tasks, self._auditors, returned, encoded, is_shadow=True, is_complete=is_complete
         )
         # A slow device would miss the challenge's deadline, or that of an audit queued behind it.
-        with link.ignore_delays(is_busy=has_slow_device(link) and not has_open_strike):
+        with link.ignore_delays(is_busy=has_slow_device(link) and not is_suspect):
             is_right = await audit.decide_verdict() is Verdict.ACCEPT
         is_flagged = audit.is_violation or any(work.is_flagged for work in share)
         needs_verdict = is_suspect or has_new_strike() or (has_open_strike and is_flagged)
