@@ -8,6 +8,7 @@ from stagewise.deployment.quorum_read import read_current_state
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.launcher.cluster import LocalCluster
 from stagewise.launcher.maintenance import run_trusted_nodes
+from stagewise.storage.election import Election
 from tests.cluster import invoke_command, run_command, start_cluster
 from tests.etcd import etcd_cluster  # noqa: F401
 
@@ -83,6 +84,38 @@ def test_etcd_is_not_adopted_while_the_holders_of_the_weights_are_down(tmp_path,
             lambda status: status.committed_step_count > step_count or "etcd" in str(status.stalls)
         )
     assert status.committed_step_count == step_count
+
+
+class ClusterWithDistantHolders(LocalCluster):
+    node_hook = f"{__name__}:omit_holders_from_polls"
+
+
+def omit_holders_from_polls(run_directory, spec):
+    """A poll ends before the replies of verifiers with a long round-trip time arrive."""
+    holders = json.loads((run_directory.path / "holders.json").read_text())
+    poll_mirrors = Election._poll_mirrors
+
+    async def poll_near_mirrors(self, request):
+        statuses, errors = await poll_mirrors(self, request)
+        near = {name: status for name, status in statuses.items() if name not in holders}
+        return near, errors | dict.fromkeys(holders, "no reply")
+
+    Election._poll_mirrors = poll_near_mirrors
+
+
+def test_etcd_is_adopted_if_only_distant_holders_have_its_blobs(tmp_path, etcd_cluster):  # noqa: F811
+    run_directory, saved = RunDirectory(tmp_path / "run"), tmp_path / "saved"
+    setting = "local.verifier_count=5"
+    step_count = save_copy_and_continue(run_directory, saved, etcd_cluster, setting)
+    holders = read_current_state(run_directory).holders[0]
+    (run_directory.path / "holders.json").write_text(json.dumps(list(holders)))
+    (run_directory.path / "nodes").rename(tmp_path / "latest")
+    shutil.copytree(saved / "nodes", run_directory.path / "nodes")
+    for name in holders:
+        output_directory = run_directory.get_node_directory(name) / "blobs"
+        shutil.copytree(tmp_path / "latest" / name / "blobs", output_directory, dirs_exist_ok=True)
+    with ClusterWithDistantHolders(run_directory.path, run_directory.read_config()) as cluster:
+        cluster.wait_until(lambda status: status.committed_step_count >= step_count + 20)
 
 
 def save_copy_and_continue(run_directory, saved, etcd, *settings):

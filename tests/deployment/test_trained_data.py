@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import lzma
 import os
 import random
 import re
@@ -485,3 +486,84 @@ def test_rewritten_text_of_a_released_run_is_not_held_out(tmp_path):
     config = load_config(overrides=["data.revision=1"], base=previous)
     with pytest.raises(DataError):
         check_data_revision(RunDirectory(tmp_path), recorded, previous, config)
+
+
+def create_released_sources(tmp_path, other_name):
+    """Return the configuration and the 0.4.0 ledger version of `kept.bin` and `other_name`."""
+    generator = np.random.default_rng(0)
+    for name in ("kept.bin", "other.bin"):
+        generator.integers(256, size=50_000).astype("<u2").tofile(tmp_path / name)
+    (tmp_path / "other.txt").write_text(text := generator.bytes(25_000).hex())
+    (tmp_path / "other.txt.xz").write_bytes(lzma.compress(text.encode()))
+    sources = f'[{{path="{tmp_path}/kept.bin"}},{{path="{tmp_path / other_name}"}}]'
+    settings = [f"data.sources={sources}", "data.reader_version=1"]
+    version = Sampler(previous := load_config(preset="tiny", overrides=settings)).version
+    return previous, DataVersion(0, version.fingerprint, version.token_count)
+
+
+def rotate_token_file(path):
+    np.roll(np.fromfile(path, "<u2"), 25_000).tofile(path)
+
+
+def test_released_run_with_a_padded_archive_keeps_its_token_file(tmp_path):
+    previous, recorded = create_released_sources(tmp_path, "other.txt.xz")
+    with (tmp_path / "other.txt.xz").open("ab") as file:  # 0.4.0 ignored a stream after padding.
+        file.write(bytes(4) + lzma.compress(random.Random(1).randbytes(25_000).hex().encode()))
+    config = load_config(overrides=["data.revision=1"], base=previous)
+    check_data_revision(RunDirectory(tmp_path), recorded, previous, config)
+
+
+def test_released_run_can_drop_a_deleted_source(tmp_path):
+    previous, recorded = create_released_sources(tmp_path, "other.bin")
+    (tmp_path / "other.bin").unlink()
+    settings = ["data.revision=1", f"data.sources={tmp_path}/kept.bin"]
+    config = load_config(overrides=settings, base=previous)
+    check_data_revision(RunDirectory(tmp_path), recorded, previous, config)
+
+
+def test_pending_revision_of_a_released_run_can_be_corrected(tmp_path):
+    previous, recorded = create_released_sources(tmp_path, "other.bin")
+    pending = load_config(overrides=["data.revision=1"], base=previous)
+    check_data_revision(run := RunDirectory(tmp_path), recorded, previous, pending)
+    settings = ["data.revision=2", f"data.sources={tmp_path}/kept.bin"]
+    check_data_revision(
+        run, recorded, pending, config := load_config(None, None, settings, pending)
+    )
+    rotate_token_file(tmp_path / "kept.bin")
+    with pytest.raises(DataError, match="was training data"):
+        check_data_revision(run, recorded, pending, config)
+
+
+UNIDENTIFIED_CHANGE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the other source can explain the mismatch"
+)
+
+
+@pytest.mark.parametrize(
+    "other_name",
+    [
+        "other.txt",
+        pytest.param("other.txt.xz", marks=UNIDENTIFIED_CHANGE),
+        pytest.param("other.bin", marks=UNIDENTIFIED_CHANGE),
+    ],
+)
+def test_rewritten_tokens_beside_another_source_are_not_held_out(tmp_path, other_name):
+    previous, recorded = create_released_sources(tmp_path, other_name)
+    (tmp_path / "other.bin").unlink()
+    rotate_token_file(tmp_path / "kept.bin")
+    settings = ["data.revision=1", f"data.sources={tmp_path}/kept.bin"]
+    config = load_config(overrides=settings, base=previous)
+    with pytest.raises(DataError):
+        check_data_revision(RunDirectory(tmp_path), recorded, previous, config)
+
+
+def test_released_data_is_remembered_after_a_revision_without_verifiers(released_run, tmp_path):
+    run = released_run
+    provision_bundles(run, run.read_config())
+    expected = Sampler(run.read_config()).version
+    np.random.default_rng(0).integers(256, size=50_000).astype("<u2").tofile(tmp_path / "new.bin")
+    invoke_command("init", run.path)
+    command = "init", run.path, f"--set=data.sources={tmp_path}/new.bin", "--set=data.revision=1"
+    invoke_command(*command)
+    invoke_command(*command[:-1], "--set=data.revision=2")  # Revision 1 has never been used.
+    assert [item.version for item in read_trained_data(run)] == [expected]

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from stagewise.config import DataSource, RunConfig
 from stagewise.data.errors import DataError
 from stagewise.data.version import check_data_version
-from stagewise.deployment.expected_data import TrainedData, add_trained_data
+from stagewise.deployment.expected_data import TrainedData, add_trained_data, read_trained_data
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.model.errors import CheckpointError
 from stagewise.protocol.records import DataVersion
@@ -69,8 +69,11 @@ def check_data_revision(
 
     check_data_version(recorded, local := Sampler(config).version)
     if recorded and not recorded.sources and previous.data.revision < local.revision:
+        for item in read_trained_data(run_directory):  # `previous` can be a pending revision.
+            if item.version.is_same_data(recorded):
+                return check_data_version(item.version, local)
         version = find_recorded_version(recorded, previous, config.data.sources)
-        if version is None:
+        if version is None and not _can_differ_without_rewrite(recorded, previous):
             check_changed_data(_select_token_sources(previous), config)
         check_data_version(version or compute_remaining_version(previous), local)
         if version:
@@ -94,6 +97,28 @@ def check_changed_data(source: RunConfig, config: RunConfig) -> None:
             "the training text, so the held-out part may include it. Restore those files and give "
             "new text another path, or set data.validation_fraction = 0."
         )
+
+
+def _can_differ_without_rewrite(recorded: DataVersion, previous: RunConfig) -> bool:
+    """Return whether `previous` can differ from `recorded` although no file was rewritten.
+
+    `recorded` has one hash of all sources. It cannot match another revision or a deleted source,
+    or a padded multi-stream archive, of which earlier releases read only the first stream.
+    """
+    from stagewise.data.documents import DECOMPRESSORS
+    from stagewise.data.paths import expand_path
+
+    if previous.data.revision != recorded.revision:
+        return True
+    if not all(_compute_version(previous, [source]) for source in previous.data.sources):
+        return True
+    token_sources = _select_token_sources(previous).data.sources
+    return any(
+        file.suffix.lower() in DECOMPRESSORS
+        for source in previous.data.sources
+        if source not in token_sources
+        for file in expand_path(source.path, previous.data.reader_version)
+    )
 
 
 def _select_token_sources(config: RunConfig) -> RunConfig:

@@ -526,10 +526,13 @@ class Election:
         except (LogDamagedError, RecordError) as error:
             raise ElectionBlockedError(f"the ledger of etcd is damaged: {error}") from None
         timeout_seconds = REQUEST_TIMEOUT_FACTOR * self._failover_seconds
-        find_missing = partial(find_missing_blobs, self._peers, verifier_names)
+        # A poll ends soon after a quorum has replied, so `verifier_names` can omit distant holders.
+        self._peers.add_verifiers(self._chain.list_memberships()[-1].verifiers)
+        member_names = set(self._get_quorums()[-1].names)
+        find_missing = partial(find_missing_blobs, self._peers, member_names.union(verifier_names))
         if await find_missing(collect_current_blobs(state) - own_ids, timeout_seconds) == set():
             return
-        has_all_replies = set(self._get_quorums()[-1].names) <= set(verifier_names)
+        has_all_replies = member_names <= set(verifier_names)
         if has_all_replies and await find_missing(own_ids, timeout_seconds):
             return
         raise ElectionBlockedError(
