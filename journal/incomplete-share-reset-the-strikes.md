@@ -11,3 +11,4 @@ Found by an independent model tester of the fix for [declined rows](declined-row
 **Cost.** A faulty device must complete a share to reset its count, as the docs state.
 
 **Test.** `test_p4_shadow_share_with_a_declined_row_does_not_reset_the_consecutive_strikes`.
+On real processes, both of the tester's workers now left at their fifth strike.

@@ -12,3 +12,4 @@ Keeping the content was rejected without a trial: a full bucket would make each 
 **Cost.** An honest worker whose replies did delay steps pays for those delays again, as it did before that fix.
 
 **Test.** `test_p9_late_shadow_challenge_charges_the_earlier_delays`.
+In one run on real processes with 10 stages, the last third of the steps kept 94% of the goodput. The tester had measured about 70%, on fewer cores.

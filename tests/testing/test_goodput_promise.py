@@ -4,9 +4,10 @@ import functools
 
 import pytest
 
+from stagewise.protocol.worker import Audit
 from stagewise.testing.harness.cases import GOODPUT_ATTACKS
 from stagewise.transport.link import LinkProfile
-from tests.verifier.test_scheduling import create_harness
+from tests.verifier.test_scheduling import create_harness, measure_commit_intervals
 
 MIN_GOODPUT_FRACTION = 0.8
 UPLINK_BITS_PER_SECOND = 400e3
@@ -58,3 +59,25 @@ def test_hostile_tenth_in_one_stage_takes_at_most_a_fifth_of_what_the_others_ach
 )
 def test_hostile_tenth_of_the_run_in_one_stage_takes_at_most_a_fifth_of_the_goodput():
     assert_goodput_remains("withheld_uploads", attacker_count=2, uplink_decay=0.8)
+
+
+def delay_audits(harness, worker, seconds_per_microbatch):
+    def delay_reply(request):
+        if isinstance(request, Audit):
+            seconds = seconds_per_microbatch * len(request.operands.inputs)
+            harness.cluster._network.delay_uplink(worker.record.name, seconds)
+
+    worker.link.on_request = delay_reply
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an honest device may be as slow")
+def test_hostile_tenth_that_delays_its_audits_takes_at_most_a_fifth_of_the_goodput():
+    """All links are equal, and one of each stage's ten workers delays its audits."""
+    overrides = ("training.microbatch_count=30", "training.max_steps_in_flight=1")
+    with create_harness(10, *overrides) as harness:
+        harness.run_steps(6)
+        clean_seconds = sum(measure_commit_intervals(harness, lambda count: count == 6)) / 6
+        for stage_index in range(2):
+            delay_audits(harness, harness.cluster.list_workers(stage_index)[0], 0.006)
+        seconds = sum(measure_commit_intervals(harness, lambda count: count == 40)) / 40
+    assert clean_seconds / seconds >= MIN_GOODPUT_FRACTION

@@ -56,6 +56,10 @@ def restart_verifiers_with_a_failing_last_stage(harness):
     """The verifiers lose their shadow sources, and no microbatch gets an output gradient."""
     for worker in harness.cluster.list_workers(1):
         worker.alter_results(parse_attack_spec("non_finite,target=loss,reviewer=attack"))
+    restart_verifiers(harness)
+
+
+def restart_verifiers(harness):
     for machine in harness.cluster.verifiers:
         machine.kill_process()
         machine.schedule_start(RESTART_SECONDS)
@@ -70,6 +74,21 @@ def test_p4_forger_is_evicted_while_the_next_stage_refuses_every_attempt():
         restart_verifiers_with_a_failing_last_stage(harness)
         result = run_case(harness, Case("", (), 22))
     assert result.step_count == 0
+    assert_no_blame_or_stall(result)
+    assert_evicted_without_damage(result)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its stage has no confirmed input")
+def test_p4_forger_is_evicted_while_an_earlier_stage_refuses_every_attempt():
+    with create_harness(*TWO_STAGES) as harness:
+        harness.run_steps(10)
+        worker = find_fastest_worker(harness, 1)
+        worker.start_attack(parse_attack_spec(NOISY_UPLOADS), {})
+        run_until_strike(harness, worker)
+        for peer in harness.cluster.list_workers(0):
+            peer.alter_results(parse_attack_spec("non_finite,target=activation,reviewer=attack"))
+        restart_verifiers(harness)
+        result = run_case(harness, Case("", (), 22))
     assert_no_blame_or_stall(result)
     assert_evicted_without_damage(result)
 
