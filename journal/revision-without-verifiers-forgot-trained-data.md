@@ -10,6 +10,7 @@ Found by an independent model tester of the fix for [held-out trained text](upgr
 
 **Cost.** One optional field in a file that no release has written.
 
-**Limit.** Without verifiers, `init` cannot check that the files of the plain `init` are those on which the run has trained.
+**Open.** Without verifiers, `init` cannot check that the files of the plain `init` are those on which the run has trained.
+`test_tokens_rewritten_before_a_plain_init_are_not_held_out` is expected to fail.
 
 **Test.** `test_released_data_is_remembered_after_a_revision_without_verifiers`.

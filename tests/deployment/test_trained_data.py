@@ -567,3 +567,16 @@ def test_released_data_is_remembered_after_a_revision_without_verifiers(released
     invoke_command(*command)
     invoke_command(*command[:-1], "--set=data.revision=2")  # Revision 1 has never been used.
     assert [item.version for item in read_trained_data(run)] == [expected]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="init reaches no ledger")
+def test_tokens_rewritten_before_a_plain_init_are_not_held_out(released_run):
+    run = released_run
+    provision_bundles(run, run.read_config())
+    tokens = np.array(Sampler(run.read_config()).sources[0].shards[0].tokens)
+    for path in run.path.glob("data.*"):
+        path.unlink()
+    np.roll(tokens, len(tokens) // 2).astype("<u2").tofile(run.path / "data.bin")
+    invoke_command("init", run.path)
+    with pytest.raises(AssertionError):  # `invoke_command` expects the exit status 0.
+        invoke_command("init", run.path, "--set=data.revision=1")
