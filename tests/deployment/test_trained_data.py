@@ -557,19 +557,15 @@ def test_rewritten_tokens_beside_another_source_are_not_held_out(tmp_path, other
         check_data_revision(RunDirectory(tmp_path), recorded, previous, config)
 
 
-def test_released_data_is_remembered_after_a_revision_without_verifiers(released_run, tmp_path):
+def test_plain_init_does_not_replace_the_ledger_for_a_first_revision(released_run, tmp_path):
     run = released_run
     provision_bundles(run, run.read_config())
-    expected = Sampler(run.read_config()).version
     np.random.default_rng(0).integers(256, size=50_000).astype("<u2").tofile(tmp_path / "new.bin")
     invoke_command("init", run.path)
     command = "init", run.path, f"--set=data.sources={tmp_path}/new.bin", "--set=data.revision=1"
-    invoke_command(*command)
-    invoke_command(*command[:-1], "--set=data.revision=2")  # Revision 1 has never been used.
-    assert [item.version for item in read_trained_data(run)] == [expected]
+    assert "Start the verifiers" in invoke_command(*command, expected_status=1)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="init reaches no ledger")
 def test_tokens_rewritten_before_a_plain_init_are_not_held_out(released_run):
     run = released_run
     provision_bundles(run, run.read_config())
@@ -578,5 +574,4 @@ def test_tokens_rewritten_before_a_plain_init_are_not_held_out(released_run):
         path.unlink()
     np.roll(tokens, len(tokens) // 2).astype("<u2").tofile(run.path / "data.bin")
     invoke_command("init", run.path)
-    with pytest.raises(AssertionError):  # `invoke_command` expects the exit status 0.
-        invoke_command("init", run.path, "--set=data.revision=1")
+    invoke_command("init", run.path, "--set=data.revision=1", expected_status=1)

@@ -204,7 +204,8 @@ def command(
     for message in resolved.messages:
         click.echo(message)
     store_expected_data(run_directory, config, sampler.version)
-    store_data_version(run_directory, sampler.version)
+    is_new_data = not (is_started and base and base.data.revision == config.data.revision)
+    store_data_version(run_directory, sampler.version, is_new_data)
     store_checkpoint_metadata(run_directory, metadata_location)
     click.echo(f"Wrote {run_directory.run_file} and the bundles of run {run_id}.\n")
     if metadata_location and has_tied_embeddings(metadata_location):

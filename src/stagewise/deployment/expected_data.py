@@ -44,8 +44,6 @@ class TrainedData(msgspec.Struct, frozen=True):
 
 class _StoredDataVersion(msgspec.Struct, frozen=True):
     version: DataVersion
-    is_inherited: bool = False
-    """Whether the run had started without this file, as under a release before 0.5.0."""
     format_version: Literal[1] = 1
 
 
@@ -107,39 +105,32 @@ def check_trained_data(trained_data: list[TrainedData], sampler: "Sampler") -> N
         check_held_out_part(item.version, sampler.compute_version(item.sequence_length))
 
 
-def store_data_version(run_directory: RunDirectory, version: DataVersion) -> None:
-    """Keep the bundles' data for checks without a ledger. A started run's revision is immutable."""
+def store_data_version(run_directory: RunDirectory, version: DataVersion, is_new: bool) -> None:
+    """Keep the bundles' data for checks without a ledger. A started run's revision is immutable.
+
+    `is_new` is False if the run has trained on this revision, whose files may have changed since.
+    """
     stored = _read_stored_version(run_directory)
-    is_started = not run_directory.new_run_marker.exists()
-    if stored and is_started:
-        if stored.version.revision == version.revision:
+    if not (stored or is_new):
+        return
+    if stored and not run_directory.new_run_marker.exists():
+        if stored.revision == version.revision:
             return
-        if stored.version.revision < version.revision:
-            version = version.add_history(stored.version)
-    # After a first revision, `trained-data.json` has the inherited data, and `version` is new.
-    is_inherited = is_started and not (stored or read_trained_data(run_directory))
-    content = _StoredDataVersion(version, is_inherited)
-    write_json(run_directory.path / DATA_VERSION_FILE_NAME, content)
-
-
-def keep_inherited_data(run_directory: RunDirectory, previous: RunConfig) -> None:
-    """Store the replaced data of `previous` as trained if the ledger may lack its passages."""
-    stored = _read_stored_version(run_directory)
-    if stored and stored.is_inherited:
-        lengths = previous.model.sequence_length, previous.data.split_length
-        add_trained_data(run_directory, TrainedData(stored.version, *lengths))
+        if stored.revision < version.revision:
+            version = version.add_history(stored)
+    write_json(run_directory.path / DATA_VERSION_FILE_NAME, _StoredDataVersion(version))
 
 
 def read_data_version(run_directory: RunDirectory, revision: int) -> DataVersion | None:
     """Return None if the file is missing, damaged or of another `revision`."""
-    stored = _read_stored_version(run_directory)
-    return stored.version if stored and stored.version.revision == revision else None
+    version = _read_stored_version(run_directory)
+    return version if version and version.revision == revision else None
 
 
-def _read_stored_version(run_directory: RunDirectory) -> _StoredDataVersion | None:
+def _read_stored_version(run_directory: RunDirectory) -> DataVersion | None:
     try:
         content = (run_directory.path / DATA_VERSION_FILE_NAME).read_bytes()
-        return msgspec.json.decode(content, type=_StoredDataVersion)
+        return msgspec.json.decode(content, type=_StoredDataVersion).version
     except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
         return None
 

@@ -25,7 +25,7 @@ from stagewise.deployment.control import (
 )
 from stagewise.deployment.earlier_data import check_data_revision
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.expected_data import keep_inherited_data, read_data_version
+from stagewise.deployment.expected_data import read_data_version
 from stagewise.deployment.provisioning import write_shared_settings
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
@@ -251,5 +251,3 @@ def _check_data_change(
             f"{error} If the run has never used data.revision = {previous.data.revision}, start "
             "the verifiers and try again."
         ) from None
-    if stored:
-        keep_inherited_data(run_directory, previous)
