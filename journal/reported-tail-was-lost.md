@@ -13,6 +13,7 @@ coordinators are a witness, but these are only sure to have the entries that a l
 
 - The leader answers, and has confirmed the entry.
 - For each machine, every quorum includes a holder on another machine, or the log of each coordinator has the entry and is on another machine.
+- The operator's stored position or a worker's receipt names the entry. The first fix lacked this case, and `test_old_disks_conflicting_disks_and_lost_disks` then waited in vain.
 - The run has one verifier, whose disk it cannot lose anyway.
 
 Otherwise the command reports "at least", and stores no position. The entries after an `Epoch` that adds verifiers are now decided by the new quorum.
@@ -21,7 +22,7 @@ Otherwise the command reports "at least", and stores no position. The entries af
 and an election would also have to adopt the unconfirmed entries of the other coordinators.
 
 **Cost.** If the leader fails during an append that only a bare majority has stored, commands need `--allow-outdated` until a coordinator
-leads again. The same holds if such a majority has lost the confirmation in a power loss, and the coordinator's disk is old or unreachable.
+leads again. The same holds if such a majority has lost the confirmation in a power loss, the coordinator's disk is old or unreachable, and no `status` has seen the entry.
 `test_reported_record_is_never_missing` expected an answer in that state, which is identical to that of this bug, and now expects a refusal.
 
 **Tests.** `tests/deployment/test_unwitnessed_tail.py`.

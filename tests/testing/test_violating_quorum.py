@@ -9,6 +9,7 @@ from stagewise.protocol.trusted import Direction
 from stagewise.testing.attack import parse_attack_spec
 from stagewise.testing.harness.cases import Case
 from stagewise.testing.harness.matrix import run_case
+from stagewise.verifier.attempt.auditors import Auditors
 from stagewise.verifier.attempt.flow import MAX_MAGNITUDES
 from stagewise.verifier.attempt.shadow_shares import ShadowShares
 from stagewise.verifier.attempt.tasks import StageTasks
@@ -83,6 +84,21 @@ def test_hostile_majority_does_not_outvote_honest_violations(monkeypatch, stage_
     with create_harness("local.workers_per_stage=5", "local.emulate_links=false") as harness:
         target = "activation" if stage_index == 1 else "loss"
         harness.add_attacks([f"zeros,{target=!s},stage={stage_index},count=3,start_step=4"])
+        harness.run_steps(6, max_refusal_count=4)
+        assert harness.totals.step_count == 4
+        assert not any(record.false_strike for record in harness.get_worker_records())
+
+
+def test_violators_that_leave_after_their_reviews_outvote_no_honest_worker(monkeypatch):
+    find_violating_quorum = Auditors._find_violating_quorum
+
+    def find_after_disconnection(auditors, *arguments):
+        with mock.patch.dict(auditors._pool.links, clear=True):
+            return find_violating_quorum(auditors, *arguments)
+
+    monkeypatch.setattr(Auditors, "_find_violating_quorum", find_after_disconnection)
+    with create_harness("local.workers_per_stage=4", "local.emulate_links=false") as harness:
+        harness.add_attacks(["zeros,stage=0,count=3,start_step=4"])
         harness.run_steps(6, max_refusal_count=4)
         assert harness.totals.step_count == 4
         assert not any(record.false_strike for record in harness.get_worker_records())

@@ -71,8 +71,9 @@ class LedgerView:
         self.state = self._copies[0].state if copies else LedgerState()
         """Confirmed, but possibly old. See `get_current_state`."""
         self.conflict = self._find_conflict()
-        self.is_tail_decided = self.conflict is not None or self._apply_tail()
         receipts = [receipt for copy in copies for receipt in copy.receipts]
+        self._reported_hashes = {item.head_hash for item in (*receipts, reported_position) if item}
+        self.is_tail_decided = self.conflict is not None or self._apply_tail()
         if reported_position and not is_other_restore(reported_position, self.state):
             receipts.append(reported_position)
         self._lacks_receipt = any(map(self._lacks_position, receipts))
@@ -249,8 +250,9 @@ class LedgerView:
         quorum, holder_names = self._quorum, {copy.name for copy in holders}
         if not quorum.can_confirm(holder_names):
             return False
+        is_confirmed = entry.hash in self._reported_hashes or self._is_confirmed_by_leader(entry)
         # No run survives the loss of a sole verifier's disk.
-        if len(quorum.names) == 1 or self._is_confirmed_by_leader(entry):
+        if len(quorum.names) == 1 or is_confirmed:
             return True
         return all(
             self._include_leader(holders, domain)

@@ -209,7 +209,7 @@ class Auditors:
         if all((claim.worker_id, claim.result_name) in self._refuted for claim in disputed):
             return disputed
         outcomes = await self._run_dispute(case)
-        if len(case.reviews) == self.quorum.size - 1 and not self._find_violating_quorum():
+        if len(case.reviews) == self.quorum.size - 1 and not self._find_violating_quorum(case):
             claims = [
                 key for key, item in outcomes.items() if item.vote_count == 1 and not item.is_final
             ]
@@ -267,7 +267,7 @@ class Auditors:
                 if review_count >= quorum or not pending:
                     snapshot = dataclasses.replace(case, reviews=dict(case.reviews))
                     outcomes = await self._tasks.host.run_blocking(
-                        _evaluate_claims, snapshot, *self._describe_voters()
+                        _evaluate_claims, snapshot, *self._describe_voters(case)
                     )
                     if not pending or all(map(self._is_decided, outcomes.values())):
                         break
@@ -284,13 +284,17 @@ class Auditors:
         """Colluders can be a majority of the workers that answer, but not a quorum."""
         return outcome.is_confirmed and outcome.vote_count >= self.quorum.required_count
 
-    def _describe_voters(self) -> tuple[int, set[int], bool]:
+    def _describe_voters(self, case: AuditCase) -> tuple[int, set[int], bool]:
         """Return the last arguments of `evaluate_dispute`."""
-        return self.quorum.size, self._find_violating_quorum(), self.quorum.member_count <= 2
+        return self.quorum.size, self._find_violating_quorum(case), self.quorum.member_count <= 2
 
-    def _find_violating_quorum(self) -> set[int]:
-        """Return the connected workers that send violations, or none if they are no quorum."""
-        worker_ids = self._pool.detector.collect_violator_ids() & self._pool.links.keys()
+    def _find_violating_quorum(self, case: AuditCase) -> set[int]:
+        """Return the voters that send violations, or none if they are no quorum.
+
+        A review of `case` still counts after its worker has left, so its violations do too.
+        """
+        voter_ids = self._pool.links.keys() | case.reviews.keys()
+        worker_ids = self._pool.detector.collect_violator_ids() & voter_ids
         return worker_ids if len(worker_ids) >= self.quorum.size else set()
 
     def _are_all_suspects(self, worker_ids: Iterable[int]) -> bool:
@@ -314,7 +318,7 @@ class Auditors:
                 f"{outcome.outvoted[worker_id]:.2g} against a quorum of workers, and the tolerance "
                 f"is {TOLERANCE:g}"
             )
-            arguments = dict(case.reviews), *self._describe_voters()
+            arguments = dict(case.reviews), *self._describe_voters(case)
 
             def is_outvoted(work_items: Sequence[WorkItem]) -> bool:
                 part = restrict_claim(case, claim, work_items)
@@ -371,7 +375,7 @@ class Auditors:
         elif not is_last_resort:
             del tiers[1:]
         is_violation = any(claim.is_violation for claim in case.claims)
-        if is_violation and (violator_ids := self._find_violating_quorum()):
+        if is_violation and (violator_ids := self._find_violating_quorum(case)):
             # Their contradictions keep the other workers in backoff.
             tiers.insert(0, [link for link in live if link.worker_id not in violator_ids])
         tiers = [[link for link in tier if link.worker_id not in excluded] for tier in tiers]
