@@ -14,6 +14,9 @@ All ran on one busy machine with 32 AMD EPYC cores. Each names its commit, becau
 | The attack matrix, without `goodput/*`, `survivor/*` and three cases of `damage/*` | e247549 | See the [threat model](../docs/threat-model.md). |
 | 3,349 device faults | 738d5fd | No eviction. The highest strike score was 2.9. |
 | The fault matrix | e5a149a | 56 of 56, after [a correction of its scenario](fault-matrix-hid-an-outage.md) |
+| Goodput against 0.4.0, on another machine with 32 cores | 2bbbe22 | 61%; see [Performance](../docs/performance.md). At d1fc3f8 it was 56% (331, 321, 315 against 559, 580, 571), on a busy machine. |
+| 100 seeds each of `shared-hosts`, `hung-ledger` and `restore`, from 50000 | 91b2e21 | [Four failures](#the-restore-scenario), all in `restore` |
+| Default seeds from 50000, stopped after about 200 | 91b2e21 | In seed 50033, the repair of a damaged disk took 8.7 s, in which more than the checker's 40 attempts ended. |
 | The tests on 2 cores | 25020f2 | 67 minutes. Three failed for causes that did not depend on the cores, and are fixed. |
 
 ## The simulator
@@ -38,6 +41,13 @@ Only 25393 was read line by line, and no cause was confirmed by a fix.
 | 22225, 25703 | One of three workers is slow or absent, and the attacker forges or withholds its audits. |
 | 25393 | The attacker is on a dead connection, while 25 attempts commit in 3.5 s. |
 | 24737, 29421 | No strike for 7 or 8 attempts after the stage moved |
+
+### The restore scenario
+
+- **Seed 50069 reports a violation of P1, but the committed result was right.** After the restore, a `stale` attacker with a delay of 8 repeated its own result for the
+  same microbatch and weights from the lost history. A trace gave a relative error of exactly 0. The checker counts every altered row as corrupt, and is unchanged.
+- In 50041, the run stays paused. The leader changed about when the scenario sent its one `resume`, which it does not repeat. That cause is model-labelled from the log.
+- 50029 and 50068 are late evictions, of 25 and 23 attempts, and were not examined.
 
 ## A slow downlink after a reconnection
 

@@ -17,7 +17,7 @@ from tokenizers import Tokenizer, normalizers, pre_tokenizers, processors
 from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
 from stagewise.deployment.earlier_data import check_data_revision
-from stagewise.deployment.expected_data import read_trained_data
+from stagewise.deployment.expected_data import check_trained_data, read_trained_data
 from stagewise.deployment.provisioning import provision_bundles, provision_run
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_file import load_config
@@ -519,6 +519,18 @@ def test_released_run_can_drop_a_deleted_source(tmp_path):
     settings = ["data.revision=1", f"data.sources={tmp_path}/kept.bin"]
     config = load_config(overrides=settings, base=previous)
     check_data_revision(RunDirectory(tmp_path), recorded, previous, config)
+
+
+def test_remaining_source_of_a_released_run_is_remembered(tmp_path):
+    previous, recorded = create_released_sources(tmp_path, "other.bin")
+    (tmp_path / "other.bin").unlink()
+    settings = ["data.revision=1", f"data.sources={tmp_path}/other.txt"]
+    config = load_config(overrides=settings, base=previous)
+    check_data_revision(run := RunDirectory(tmp_path), recorded, previous, config)
+    settings = ["data.revision=2", f"data.sources={tmp_path}/kept.bin"]
+    config = load_config(overrides=[*settings, "data.validation_fraction=0.3"], base=previous)
+    with pytest.raises(DataError, match="may have trained"):
+        check_trained_data(read_trained_data(run), Sampler(config))
 
 
 def test_pending_revision_of_a_released_run_can_be_corrected(tmp_path):

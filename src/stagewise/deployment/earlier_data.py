@@ -75,8 +75,8 @@ def check_data_revision(
         version = find_recorded_version(recorded, previous, config.data.sources)
         if version is None and not _can_differ_without_rewrite(recorded, previous):
             check_changed_data(_select_token_sources(previous), config)
-        check_data_version(version or compute_remaining_version(previous), local)
-        if version:
+        check_data_version(version := version or compute_remaining_version(previous), local)
+        if version and version.revision == recorded.revision:
             lengths = previous.model.sequence_length, previous.data.split_length
             add_trained_data(run_directory, TrainedData(version, *lengths))
 
