@@ -587,3 +587,21 @@ def test_tokens_rewritten_before_a_plain_init_are_not_held_out(released_run):
     np.roll(tokens, len(tokens) // 2).astype("<u2").tofile(run.path / "data.bin")
     invoke_command("init", run.path)
     invoke_command("init", run.path, "--set=data.revision=1", expected_status=1)
+
+
+@pytest.mark.parametrize("is_edit", [False, True])
+def test_second_revision_after_an_upgrade_needs_no_verifiers(released_run, is_edit):
+    run = released_run
+    provision_bundles(run, run.read_config())
+    nodes = shutil.copytree(run.path / "nodes", run.get_bundle("coordinator-0").path / "nodes")
+    options = ["--set=data.revision=1"]
+    if is_edit:
+        settings, options = tomlkit.parse(run.run_file.read_text()), []
+        settings["data"].update(revision=1)
+        run.run_file.write_text(tomlkit.dumps(settings))
+    invoke_command("init", run.path, *options)
+    shutil.rmtree(nodes)
+    command = "init", run.path, "--set=data.revision=2"
+    option = "--set=data.validation_fraction=0.5"
+    assert "cannot rise" in invoke_command(*command, option, expected_status=1)
+    invoke_command(*command)

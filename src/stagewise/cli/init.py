@@ -197,6 +197,8 @@ def command(
         check_checkpoint_weights(config.model)
     sampler = check_data(replace_checkpoint(config, metadata_location))
     check_trained_data(trained_data, sampler)
+    previous = _read_provisioned_config(run_directory, base) if is_started and base else None
+    is_new_data = previous is None or previous.data.revision != config.data.revision
     run_id = provision_bundles(run_directory, config).run_id
     if trained_data:
         store_trained_data(run_directory, config, trained_data)
@@ -204,7 +206,6 @@ def command(
     for message in resolved.messages:
         click.echo(message)
     store_expected_data(run_directory, config, sampler.version)
-    is_new_data = not (is_started and base and base.data.revision == config.data.revision)
     store_data_version(run_directory, sampler.version, is_new_data)
     store_checkpoint_metadata(run_directory, metadata_location)
     click.echo(f"Wrote {run_directory.run_file} and the bundles of run {run_id}.\n")
@@ -230,10 +231,15 @@ def _read_base_config(run_directory: RunDirectory) -> RunConfig | None:
     return load_config(run_directory.run_file) if is_new else run_directory.read_config()
 
 
+def _read_provisioned_config(run_directory: RunDirectory, base: RunConfig) -> RunConfig:
+    """Return the bundles' settings, which lack the operator's edits of `base`, or else `base`."""
+    bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
+    return bundle.read_config() if bundle.run_file.exists() else base
+
+
 def _list_model_edits(run_directory: RunDirectory, base: RunConfig) -> list[str]:
     """Return the edits of [model] as overrides, which a checkpoint's shape does not replace."""
-    bundle = run_directory.get_bundle(FIRST_COORDINATOR_NAME)
-    previous = flatten_config(bundle.read_config() if bundle.run_file.exists() else base)
+    previous = flatten_config(_read_provisioned_config(run_directory, base))
     return [
         f"{key}={format_value(value)}"
         for key, value in flatten_config(base).items()
