@@ -28,6 +28,6 @@ The next tester found three gaps, in which the earlier data cannot be identified
 
 **Open.** Files that have both moved and changed look like new data, because the one hash matches neither. Refusing all new data after the old files are gone would refuse correct runs.
 `test_moved_and_changed_data_of_a_released_run_is_not_held_out` is expected to fail.
-So is `test_rewritten_text_of_a_released_run_is_not_held_out`. Refusing such text broke the upgrade of a run whose unchanged text a corrected reader encodes differently.
+Text that was rewritten in place has [its own fix](upgrade-took-rewrites-for-reader-fixes.md).
 
 **Tests.** `test_first_start_after_an_upgrade_cannot_hold_out_more`, `test_init_after_an_upgrade_cannot_hold_out_more` and `test_remaining_source_of_a_released_run_cannot_hold_out_more`.

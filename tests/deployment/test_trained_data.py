@@ -12,7 +12,8 @@ import numpy as np
 import pytest
 import tomlkit
 import transformers
-from tokenizers import Tokenizer, normalizers, pre_tokenizers, processors
+from msgspec.structs import replace
+from tokenizers import Tokenizer, models, normalizers, pre_tokenizers, processors
 
 from stagewise.data.errors import DataError
 from stagewise.data.sampler import Sampler
@@ -26,7 +27,7 @@ from stagewise.protocol.records import DataVersion
 from stagewise.transport.peers import get_node_addresses
 from tests.cluster import create_overrides, invoke_command, run_command, start_cluster
 from tests.compatibility.create_run import RELEASES_DIRECTORY
-from tests.data.corpora import write_tokenizer
+from tests.data.corpora import create_config, write_tokenizer
 
 TEXT = "The first document has two paragraphs. " * 50
 TEMPLATES = {"default": "chat", "tool_use": "tools"}
@@ -475,7 +476,6 @@ def test_edited_revision_of_a_released_run_is_not_compared_with_another_revision
     assert "--set" in run_command("local", "--run-dir", run.path, expected_status=1).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like a reader's fix")
 def test_rewritten_text_of_a_released_run_is_not_held_out(tmp_path):
     (path := tmp_path / "a.txt").write_text(text := random.Random(0).randbytes(50_000).hex())
     settings = [f"data.sources={path}", "data.reader_version=1"]
@@ -547,7 +547,7 @@ def test_pending_revision_of_a_released_run_can_be_corrected(tmp_path):
 
 
 UNIDENTIFIED_CHANGE = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the other source can explain the mismatch"
+    strict=True, raises=pytest.fail.Exception, reason="the deleted source can explain the mismatch"
 )
 
 
@@ -555,7 +555,7 @@ UNIDENTIFIED_CHANGE = pytest.mark.xfail(
     "other_name",
     [
         "other.txt",
-        pytest.param("other.txt.xz", marks=UNIDENTIFIED_CHANGE),
+        "other.txt.xz",
         pytest.param("other.bin", marks=UNIDENTIFIED_CHANGE),
     ],
 )
@@ -605,3 +605,71 @@ def test_second_revision_after_an_upgrade_needs_no_verifiers(released_run, is_ed
     option = "--set=data.validation_fraction=0.5"
     assert "cannot rise" in invoke_command(*command, option, expected_status=1)
     invoke_command(*command)
+
+
+def test_released_run_accepts_an_edited_weight_with_the_revision_as_an_option(released_run):
+    run = released_run
+    run.run_file.write_text(run.run_file.read_text().replace("weight = 1.0", "weight = 2.0"))
+    run_command("local", "--run-dir", run.path, "--steps=10", "--set=data.revision=1")
+    (trained_data,) = read_trained_data(run)
+    assert [weight for _, weight in trained_data.version.sources] == [1.0]
+
+
+def write_padded_archive(directory):
+    streams = (random.Random(seed).randbytes(25_000).hex().encode() for seed in (0, 1))
+    (directory / "a.txt.xz").write_bytes(bytes(4).join(map(lzma.compress, streams)))
+    return create_config(directory / "a.txt.xz")
+
+
+def write_text_with_special_pieces(directory):
+    pieces = [("<unk>", 0.0), ("</s>", 0.0), *((letter, -5.0) for letter in "0123456789abcdef</s>")]
+    tokenizer = Tokenizer(models.Unigram(pieces, 0))
+    tokenizer.add_special_tokens(["<unk>", "</s>"])
+    tokenizer.save(str(directory / "tokenizer.json"))
+    (directory / "tokenizer_config.json").write_text('{"eos_token": "</s>"}')
+    (directory / "a.txt").write_text("</s>" + random.Random(0).randbytes(25_000).hex())
+    return create_config(directory / "a.txt", checkpoint=str(directory))
+
+
+def write_link_without_index(directory):
+    (directory / "a.txt").write_text(
+        random.Random(0).randbytes(25_000).hex().replace("a", "\1") + "0"
+    )
+    invoke_command("prepare-data", directory / "a.txt", "-o", directory / "a.bin")
+    (directory / "link.bin").symlink_to("a.bin")
+    return create_config(directory / "link.bin", vocabulary_size=1 << 16)
+
+
+@pytest.mark.parametrize(
+    ("write_source", "fingerprint", "token_count"),
+    [
+        (
+            write_padded_archive,
+            "95a0b15635216c2e06d16be0fbfb4c65b26c3aeba611284d04f939cabf291993",
+            50_001,
+        ),
+        (
+            write_text_with_special_pieces,
+            "e947b5449c04024c50311199e4f123c89e730769583be11e7de799b91ae3e33f",
+            50_002,
+        ),
+        (
+            write_link_without_index,
+            "1257a92773c263c070b424e6469493aafa1a434ff650372d3c90991dc0486bb9",
+            25_001,
+        ),
+    ],
+    ids=["archive", "unigram", "link"],
+)
+def test_unchanged_source_that_a_release_misread_is_identified(
+    tmp_path, write_source, fingerprint, token_count
+):
+    """Release 0.4.0 computed each `fingerprint` and `token_count`."""
+    previous = write_source(tmp_path)
+    previous = replace(previous, data=replace(previous.data, reader_version=1))
+    recorded = DataVersion(0, fingerprint, token_count)
+    assert not Sampler(previous).version.is_same_data(recorded)
+    config = replace(previous, data=replace(previous.data, revision=1))
+    check_data_revision(run := RunDirectory(tmp_path), recorded, previous, config)
+    (trained_data,) = read_trained_data(run)
+    assert trained_data.version.is_same_data(recorded)

@@ -62,6 +62,8 @@ class ReadOptions:
     encoding: str = "utf-8-sig"
     reader_version: int = 2
     """See `data.reader_version`. With 1, rows keep byte-order marks and carriage returns."""
+    emulates_release_0_4: bool = False
+    """Whether an archive ends at padding or damage after a stream. See `open_sources`."""
 
 
 def find_document_files(path: str, options: ReadOptions) -> tuple[list[Path], list[Path]]:
@@ -162,6 +164,8 @@ def _open_text(path: Path, options: ReadOptions) -> IO[str]:
         stream = _import_pyarrow(path).input_stream(str(path), compression="zstd")
         return io.TextIOWrapper(stream, encoding=encoding)
     if suffix in DECOMPRESSORS:
+        if options.emulates_release_0_4:
+            return (bz2 if suffix == ".bz2" else lzma).open(path, "rt", encoding=encoding)
         reader = io.BufferedReader(MultiStreamReader(path, DECOMPRESSORS[suffix]))
         return io.TextIOWrapper(reader, encoding=encoding)
     if suffix == ".gz":

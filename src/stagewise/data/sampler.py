@@ -36,9 +36,9 @@ MAX_UNUSED_FRACTION = 0.1
 class Sampler:
     """The training and held-out samples of a run. Raises `DataError` for unusable data."""
 
-    def __init__(self, config: RunConfig) -> None:
+    def __init__(self, config: RunConfig, emulates_release_0_4: bool = False) -> None:
         self._config = config
-        self.sources = open_sources(config)
+        self.sources = open_sources(config, emulates_release_0_4)
         self._splits: dict[tuple[int, float], _SourceSplit] = {}
         fraction = config.data.validation_fraction
         splits = [self._split_source(index, fraction) for index in range(len(self.sources))]

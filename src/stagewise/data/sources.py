@@ -95,18 +95,23 @@ class Source:
     shards: list[Shard]
 
 
-def open_sources(config: RunConfig) -> list[Source]:
-    """Returns the configured sources, or the default corpus if there are none."""
+def open_sources(config: RunConfig, emulates_release_0_4: bool = False) -> list[Source]:
+    """Returns the configured sources, or the default corpus if there are none.
+
+    `emulates_release_0_4` repeats that release's misreadings of archives, special tokens and links
+    to token files. It serves only to recompute the fingerprint in a ledger of that release.
+    """
     checkpoint = config.model.checkpoint
     if not config.data.sources:
         return [Source("the default corpus", 1.0, [_load_default_corpus(checkpoint)])]
-    get_tokenizer = functools.cache(lambda: load_checkpoint_tokenizer(checkpoint))
+    get_tokenizer = functools.cache(
+        lambda: load_checkpoint_tokenizer(checkpoint, keep_special_pieces=emulates_release_0_4)
+    )
+    options = ReadOptions(
+        reader_version=config.data.reader_version, emulates_release_0_4=emulates_release_0_4
+    )
     return [
-        Source(
-            source.path,
-            source.weight,
-            _open_shards(source.path, get_tokenizer, config.data.reader_version),
-        )
+        Source(source.path, source.weight, _open_shards(source.path, get_tokenizer, options))
         for source in config.data.sources
     ]
 
@@ -140,10 +145,10 @@ def _select_token_files(path: str, files: list[Path], reader_version: int) -> li
 
 
 def _open_shards(
-    path: str, get_tokenizer: Callable[[], Tokenizer | None], reader_version: int
+    path: str, get_tokenizer: Callable[[], Tokenizer | None], options: ReadOptions
 ) -> list[Shard]:
+    reader_version = options.reader_version
     token_files = find_token_files(path, reader_version)
-    options = ReadOptions(reader_version=reader_version)
     files = token_files or find_document_files(path, options)[0]
     if reader_version > 1:
         check_evaluation_data(path, files)
@@ -153,14 +158,14 @@ def _open_shards(
         )
     if token_files:
         raise_open_file_limit()  # Each memory map holds a file descriptor.
-        return list(map(_open_token_shard, token_files))
+        return [_open_token_shard(file, options) for file in token_files]
     shard = _tokenize_files(path, files, get_tokenizer() or ByteTokenizer(), options)
     return [replace(shard, is_text=reader_version > 1)]
 
 
-def _open_token_shard(file: Path) -> Shard:
+def _open_token_shard(file: Path, options: ReadOptions) -> Shard:
     # Without the index of a link's target, no reader knows the size of its tokens.
-    tokens = open_token_file(select_link_name(file))
+    tokens = open_token_file(file if options.emulates_release_0_4 else select_link_name(file))
     return Shard(str(file), tokens, read_metadata(file), MappedFile(file, tokens))
 
 

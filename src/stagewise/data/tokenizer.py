@@ -77,11 +77,15 @@ class Tokenizer(Protocol):
 
 
 def load_tokenizer(
-    name: str, end_token: str | int | None = None, parse_special_tokens: bool = False
+    name: str,
+    end_token: str | int | None = None,
+    parse_special_tokens: bool = False,
+    keep_special_pieces: bool = False,
 ) -> Tokenizer:
     """Loads `bytes`, a model directory, the `tokenizer.json` in one, or a hub model.
 
     `end_token` is a token or its ID, and defaults to the tokenizer's end-of-sequence token.
+    With `keep_special_pieces`, a Unigram model matches special tokens in text, as in release 0.4.0.
     """
     if name.lower() == BYTES_NAME:
         if end_token not in (None, ByteTokenizer.end_token_id):
@@ -91,14 +95,16 @@ def load_tokenizer(
     if path.name == TOKENIZER_FILE_NAME:
         path = path.parent
     location = str(path.resolve()) if path.is_dir() else name
-    return HuggingFaceTokenizer(location, end_token, parse_special_tokens)
+    return HuggingFaceTokenizer(location, end_token, parse_special_tokens, keep_special_pieces)
 
 
-def load_checkpoint_tokenizer(checkpoint: str | None) -> Tokenizer | None:
+def load_checkpoint_tokenizer(
+    checkpoint: str | None, keep_special_pieces: bool = False
+) -> Tokenizer | None:
     """Returns the tokenizer that is stored with a checkpoint, if there is one."""
     if checkpoint is None or find_model_file(checkpoint, TOKENIZER_FILE_NAME) is None:
         return None
-    return load_tokenizer(checkpoint)
+    return load_tokenizer(checkpoint, keep_special_pieces=keep_special_pieces)
 
 
 def hash_encoding(tokenizer: Tokenizer) -> str:
@@ -155,7 +161,11 @@ class HuggingFaceTokenizer:
     """Encodes a document as `transformers` does, and appends the end token if that adds none."""
 
     def __init__(
-        self, location: str, end_token: str | int | None, parse_special_tokens: bool
+        self,
+        location: str,
+        end_token: str | int | None,
+        parse_special_tokens: bool,
+        keep_special_pieces: bool,
     ) -> None:
         self.name = location
         self._tokenizer = _open_tokenizer_file(location)
@@ -179,9 +189,9 @@ class HuggingFaceTokenizer:
         )
         added = self._tokenizer.get_added_tokens_decoder()
         self.added_tokens = {token_id: token.content for token_id, token in added.items()}
-        self._encoder = (
-            self._tokenizer if parse_special_tokens else _hide_special_pieces(self._tokenizer)
-        )
+        self._encoder = self._tokenizer
+        if not (parse_special_tokens or keep_special_pieces):
+            self._encoder = _hide_special_pieces(self._tokenizer)
 
     def encode_fragments(self, fragments: Sequence[Fragment]) -> EncodedBatch:
         # SentencePiece vocabularies insert a space at the start of each input. A word before a

@@ -1,7 +1,8 @@
 """The files of a run supply what the ledger of a release before 0.5.0 lacks about its data."""
 
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from itertools import chain, combinations, islice, permutations
 
 from msgspec.structs import replace
@@ -26,14 +27,28 @@ def find_recorded_version(
 
     `previous` is the configuration with which the run has trained.
     """
-    version = _compute_version(previous, previous.data.sources)
+    for emulates_release_0_4 in (False, True):
+        compute_version = partial(
+            _compute_version, previous, emulates_release_0_4=emulates_release_0_4
+        )
+        if version := _search_sources(recorded, previous.data.sources, candidates, compute_version):
+            return version
+    return None
+
+
+def _search_sources(
+    recorded: DataVersion | None,
+    sources: Sequence[DataSource],
+    candidates: Sequence[DataSource],
+    compute_version: Callable[[Sequence[DataSource]], DataVersion | None],
+) -> DataVersion | None:
+    version = compute_version(sources)
     if recorded is None or (version and version.is_same_data(recorded)):
         return version
-    sources = previous.data.sources
     token_counts = {
         path: version.token_count
         for path in dict.fromkeys(item.path for item in (*candidates, *sources))
-        if (version := _compute_version(previous, [DataSource(path=path)]))
+        if (version := compute_version([DataSource(path=path)]))
     }
     count = len(sources)
     assignments = chain(combinations(token_counts, count), permutations(token_counts, count))
@@ -44,7 +59,7 @@ def find_recorded_version(
     )
     for paths in islice(matches, MAX_FINGERPRINT_COUNT):
         moved = [replace(item, path=path) for item, path in zip(sources, paths, strict=True)]
-        if (version := _compute_version(previous, moved)) and version.is_same_data(recorded):
+        if (version := compute_version(moved)) and version.is_same_data(recorded):
             return version
     return None
 
@@ -74,7 +89,7 @@ def check_data_revision(
                 return check_data_version(item.version, local)
         version = find_recorded_version(recorded, previous, config.data.sources)
         if version is None and not _can_differ_without_rewrite(recorded, previous):
-            check_changed_data(_select_token_sources(previous), config)
+            check_changed_data(previous, config)
         check_data_version(version := version or compute_remaining_version(previous), local)
         if version and version.revision == recorded.revision:
             lengths = previous.model.sequence_length, previous.data.split_length
@@ -94,48 +109,28 @@ def check_changed_data(source: RunConfig, config: RunConfig) -> None:
     if not hashes.isdisjoint(Sampler(config).version.prefix_hashes):
         raise DataError(
             "the data has changed since that run trained on it, and its release did not record "
-            "the training text, so the held-out part may include it. Restore those files and give "
-            "new text another path, or set data.validation_fraction = 0."
+            "the training text, so the held-out part may include it. Restore those files and "
+            "their [data] settings, and add new text as another source, or set "
+            "data.validation_fraction = 0."
         )
 
 
 def _can_differ_without_rewrite(recorded: DataVersion, previous: RunConfig) -> bool:
     """Return whether `previous` can differ from `recorded` although no file was rewritten.
 
-    `recorded` has one hash of all sources. It cannot match another revision or a deleted source,
-    or a padded multi-stream archive, of which earlier releases read only the first stream.
+    `recorded` has one hash of all sources. It cannot match another revision or a deleted source.
     """
-    from stagewise.data.documents import DECOMPRESSORS
-    from stagewise.data.paths import expand_path
-
-    if previous.data.revision != recorded.revision:
-        return True
-    if not all(_compute_version(previous, [source]) for source in previous.data.sources):
-        return True
-    token_sources = _select_token_sources(previous).data.sources
-    return any(
-        file.suffix.lower() in DECOMPRESSORS
-        for source in previous.data.sources
-        if source not in token_sources
-        for file in expand_path(source.path, previous.data.reader_version)
+    return previous.data.revision != recorded.revision or not all(
+        _compute_version(previous, [source]) for source in previous.data.sources
     )
 
 
-def _select_token_sources(config: RunConfig) -> RunConfig:
-    """Unchanged text can differ from the ledger too, because 0.5.0 has corrected its readers."""
-    from stagewise.data.sources import find_token_files
-
-    sources = []
-    for source in config.data.sources:
-        with contextlib.suppress(DataError):
-            if find_token_files(source.path, config.data.reader_version):
-                sources.append(source)
-    return replace(config, data=replace(config.data, sources=tuple(sources)))
-
-
-def _compute_version(config: RunConfig, sources: Sequence[DataSource]) -> DataVersion | None:
+def _compute_version(
+    config: RunConfig, sources: Sequence[DataSource], emulates_release_0_4: bool = False
+) -> DataVersion | None:
     from stagewise.data.sampler import Sampler
 
+    config = replace(config, data=replace(config.data, sources=tuple(sources)))
     with contextlib.suppress(CheckpointError, DataError):
-        return Sampler(replace(config, data=replace(config.data, sources=tuple(sources)))).version
+        return Sampler(config, emulates_release_0_4).version
     return None

@@ -31,7 +31,7 @@ from stagewise.deployment.checkpoint_metadata import (
 )
 from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import NoLeaderError, call_leader
-from stagewise.deployment.earlier_data import check_data_revision
+from stagewise.deployment.earlier_data import check_data_revision, find_recorded_version
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import check_trained_data, read_trained_data
 from stagewise.deployment.launch_settings import (
@@ -236,6 +236,13 @@ class LocalCluster:
                         f"{state.data.revision}, against which an edit must be checked. Put it "
                         f"back in {run_directory.run_file}, and give the changes with --set."
                     )
+            elif (
+                state.data and not state.data.sources and config.data.revision > state.data.revision
+            ):
+                # The file may have edits of [data], although only --set raises the revision.
+                first = read_first_data_config(run_directory, trained)
+                if find_recorded_version(state.data, first, config.data.sources):
+                    trained = first
             check_data_revision(run_directory, state.data, trained, data_config)
             if len(cluster.verifiers) > len(existing.cluster.verifiers):
                 check_verifier_addition(state, len(existing.cluster.verifiers))
