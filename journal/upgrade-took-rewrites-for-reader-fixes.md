@@ -7,14 +7,16 @@ Found by independent model testers of the fixes for [held-out trained text](upgr
 **Cause.** Release 0.5.0 reads three kinds of unchanged files differently: padded archives, special tokens under a Unigram tokenizer, and links without their target's index.
 A mismatch with the ledger's hash was therefore excused wherever a reader might explain it. The link had no such exception, and was wrongly refused.
 
-**Fix.** If no files have the ledger's hash, the search is repeated with the behaviour of 0.4.0's readers. That identifies unchanged files, and gives the passages
+**Fix.** If no files have the ledger's hash, the search is repeated with the behaviour of the readers of 0.4.0, and then of 0.3.0. That identifies unchanged files, and gives the passages
 on which the run trained. Any other mismatch of readable sources is a change, whatever their format. Training never uses the old behaviour.
 
 The hash also covers the weights and `validation_fraction`. `local` compared it with an edited `run.toml` if only `--set` raised the revision, and so refused unchanged files.
 It prefers the settings in `origin.json` if these have the ledger's hash.
 
-**Cost.** A failed search reads the sources twice as often. Text that was only extended in place is refused too, as token files are, until the run has started once with its data.
-So is a 0.3.0 run's unchanged text if 0.4.0 already tokenized it differently, because the readers of 0.3.0 are not emulated.
+**Cost.** A failed search reads the sources three times as often. Text that was only extended in place is refused too, as token files are, until the run has started once with its data.
+
+**Wrong guess.** Emulating 0.4.0 alone refused the unchanged text of a 0.3.0 run, which had cut a document inside a token
+(`test_run_whose_text_was_cut_inside_a_token_resumes_only_with_a_new_revision`).
 
 **Tests.** `test_rewritten_text_of_a_released_run_is_not_held_out`, `test_rewritten_tokens_beside_another_source_are_not_held_out`,
 `test_unchanged_source_that_a_release_misread_is_identified` and `test_released_run_accepts_an_edited_weight_with_the_revision_as_an_option`.

@@ -12,12 +12,13 @@ import io
 import json
 import lzma
 import os
+import re
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from types import ModuleType
-from typing import IO, NamedTuple
+from typing import IO, Literal, NamedTuple
 
 from stagewise.data.errors import DataError
 from stagewise.data.multi_stream import DecompressorFactory, MultiStreamReader
@@ -39,7 +40,14 @@ DECOMPRESSORS: dict[str, DecompressorFactory] = {
     ".bz2": bz2.BZ2Decompressor,
     ".xz": lzma.LZMADecompressor,
 }
+RELEASE_0_3_WORD_END = re.compile(r"[^\W_](?=[ \n])")
 
+EmulatedRelease = Literal["0.3.0", "0.4.0"] | None
+"""The release whose misreadings the readers repeat, or None for the correct behaviour.
+
+Both end an archive at padding, match a Unigram model's special tokens in text, and ignore the
+index of a link's target. Release 0.3.0 can also cut a document inside a token.
+"""
 BoundaryFinder = Callable[[str, int, int], int | None]
 """See `Tokenizer.find_boundary`."""
 
@@ -62,8 +70,7 @@ class ReadOptions:
     encoding: str = "utf-8-sig"
     reader_version: int = 2
     """See `data.reader_version`. With 1, rows keep byte-order marks and carriage returns."""
-    emulates_release_0_4: bool = False
-    """Whether an archive ends at padding or damage after a stream. See `open_sources`."""
+    emulated_release: EmulatedRelease = None
 
 
 def find_document_files(path: str, options: ReadOptions) -> tuple[list[Path], list[Path]]:
@@ -96,17 +103,23 @@ def read_fragments(
             ".npy file in data.sources."
         )
     format_name = options.format_name or FORMATS_BY_SUFFIX.get(suffix, "text")
+
+    def split_document(blocks: Iterable[str]) -> Iterator[Fragment]:
+        if options.emulated_release == "0.3.0":
+            return _split_document_as_release_0_3(blocks)
+        return _split_document(blocks, find_boundary, path)
+
     try:
         if format_name == "text":
             is_unknown = options.format_name is None and suffix not in FORMATS_BY_SUFFIX
             if is_unknown and options.reader_version > 1:
                 _check_plain_text(path, options)
-            yield from _split_document(_read_text_blocks(path, options), find_boundary, path)
+            yield from split_document(_read_text_blocks(path, options))
             return
         read_documents = _read_parquet if format_name == "parquet" else _read_json_lines
         for text in read_documents(path, options):
             text = _normalize_document(text) if options.reader_version > 1 else text
-            yield from _split_document([text], find_boundary, path)
+            yield from split_document([text])
     except UnicodeError as error:
         raise DataError(
             f"{path} is not valid {options.encoding.removesuffix('-sig')} text ({error}). Give "
@@ -156,6 +169,21 @@ def _split_document(
         yield Fragment(text, is_first, True)
 
 
+def _split_document_as_release_0_3(blocks: Iterable[str]) -> Iterator[Fragment]:
+    """Ends a fragment at a word's end or at its length limit, whatever the token boundaries."""
+    text, is_first = "", True
+    for block in blocks:
+        text, start = text + block, 0
+        while (limit := start + 2 * FRAGMENT_LENGTH) < len(text):
+            word_end = RELEASE_0_3_WORD_END.search(text, start + FRAGMENT_LENGTH, limit)
+            end = word_end.end() if word_end else limit
+            yield Fragment(text[start:end], is_first, False)
+            start, is_first = end, False
+        text = text[start:]
+    if text:
+        yield Fragment(text, is_first, True)
+
+
 def _open_text(path: Path, options: ReadOptions) -> IO[str]:
     suffix, encoding = path.suffix.lower(), options.encoding
     if options.reader_version > 1 and suffix in COMPRESSION_SUFFIXES and path.stat().st_size == 0:
@@ -164,7 +192,7 @@ def _open_text(path: Path, options: ReadOptions) -> IO[str]:
         stream = _import_pyarrow(path).input_stream(str(path), compression="zstd")
         return io.TextIOWrapper(stream, encoding=encoding)
     if suffix in DECOMPRESSORS:
-        if options.emulates_release_0_4:
+        if options.emulated_release:
             return (bz2 if suffix == ".bz2" else lzma).open(path, "rt", encoding=encoding)
         reader = io.BufferedReader(MultiStreamReader(path, DECOMPRESSORS[suffix]))
         return io.TextIOWrapper(reader, encoding=encoding)

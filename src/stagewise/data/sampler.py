@@ -18,6 +18,7 @@ import msgspec
 import numpy as np
 
 from stagewise.config import RunConfig
+from stagewise.data.documents import EmulatedRelease
 from stagewise.data.errors import DataError
 from stagewise.data.fingerprint import compute_data_version
 from stagewise.data.held_out import split_shards
@@ -36,9 +37,9 @@ MAX_UNUSED_FRACTION = 0.1
 class Sampler:
     """The training and held-out samples of a run. Raises `DataError` for unusable data."""
 
-    def __init__(self, config: RunConfig, emulates_release_0_4: bool = False) -> None:
+    def __init__(self, config: RunConfig, emulated_release: EmulatedRelease = None) -> None:
         self._config = config
-        self.sources = open_sources(config, emulates_release_0_4)
+        self.sources = open_sources(config, emulated_release)
         self._splits: dict[tuple[int, float], _SourceSplit] = {}
         fraction = config.data.validation_fraction
         splits = [self._split_source(index, fraction) for index in range(len(self.sources))]

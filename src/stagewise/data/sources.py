@@ -19,7 +19,12 @@ from blake3 import blake3
 from stagewise.config import RunConfig
 from stagewise.data.content_hash import compute_cached, get_change_marker, hash_tokens
 from stagewise.data.directory_contents import check_evaluation_data
-from stagewise.data.documents import ReadOptions, find_document_files, is_document_file
+from stagewise.data.documents import (
+    EmulatedRelease,
+    ReadOptions,
+    find_document_files,
+    is_document_file,
+)
 from stagewise.data.errors import DataError
 from stagewise.data.paths import expand_path, select_link_name
 from stagewise.data.preparation import TokenFileMetadata, encode_files, read_metadata
@@ -95,20 +100,17 @@ class Source:
     shards: list[Shard]
 
 
-def open_sources(config: RunConfig, emulates_release_0_4: bool = False) -> list[Source]:
+def open_sources(config: RunConfig, emulated_release: EmulatedRelease = None) -> list[Source]:
     """Returns the configured sources, or the default corpus if there are none.
 
-    `emulates_release_0_4` repeats that release's misreadings of archives, special tokens and links
-    to token files. It serves only to recompute the fingerprint in a ledger of that release.
+    `emulated_release` serves only to recompute the fingerprint in a ledger of that release.
     """
     checkpoint = config.model.checkpoint
     if not config.data.sources:
         return [Source("the default corpus", 1.0, [_load_default_corpus(checkpoint)])]
-    get_tokenizer = functools.cache(
-        lambda: load_checkpoint_tokenizer(checkpoint, keep_special_pieces=emulates_release_0_4)
-    )
+    get_tokenizer = functools.cache(lambda: load_checkpoint_tokenizer(checkpoint, emulated_release))
     options = ReadOptions(
-        reader_version=config.data.reader_version, emulates_release_0_4=emulates_release_0_4
+        reader_version=config.data.reader_version, emulated_release=emulated_release
     )
     return [
         Source(source.path, source.weight, _open_shards(source.path, get_tokenizer, options))
@@ -165,7 +167,7 @@ def _open_shards(
 
 def _open_token_shard(file: Path, options: ReadOptions) -> Shard:
     # Without the index of a link's target, no reader knows the size of its tokens.
-    tokens = open_token_file(file if options.emulates_release_0_4 else select_link_name(file))
+    tokens = open_token_file(file if options.emulated_release else select_link_name(file))
     return Shard(str(file), tokens, read_metadata(file), MappedFile(file, tokens))
 
 

@@ -18,7 +18,7 @@ from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
-from stagewise.data.documents import Fragment
+from stagewise.data.documents import EmulatedRelease, Fragment
 from stagewise.data.errors import DataError
 from stagewise.files import replace_file
 from stagewise.model.errors import HubUnreachableError
@@ -80,12 +80,11 @@ def load_tokenizer(
     name: str,
     end_token: str | int | None = None,
     parse_special_tokens: bool = False,
-    keep_special_pieces: bool = False,
+    emulated_release: EmulatedRelease = None,
 ) -> Tokenizer:
     """Loads `bytes`, a model directory, the `tokenizer.json` in one, or a hub model.
 
     `end_token` is a token or its ID, and defaults to the tokenizer's end-of-sequence token.
-    With `keep_special_pieces`, a Unigram model matches special tokens in text, as in release 0.4.0.
     """
     if name.lower() == BYTES_NAME:
         if end_token not in (None, ByteTokenizer.end_token_id):
@@ -95,16 +94,16 @@ def load_tokenizer(
     if path.name == TOKENIZER_FILE_NAME:
         path = path.parent
     location = str(path.resolve()) if path.is_dir() else name
-    return HuggingFaceTokenizer(location, end_token, parse_special_tokens, keep_special_pieces)
+    return HuggingFaceTokenizer(location, end_token, parse_special_tokens, emulated_release)
 
 
 def load_checkpoint_tokenizer(
-    checkpoint: str | None, keep_special_pieces: bool = False
+    checkpoint: str | None, emulated_release: EmulatedRelease = None
 ) -> Tokenizer | None:
     """Returns the tokenizer that is stored with a checkpoint, if there is one."""
     if checkpoint is None or find_model_file(checkpoint, TOKENIZER_FILE_NAME) is None:
         return None
-    return load_tokenizer(checkpoint, keep_special_pieces=keep_special_pieces)
+    return load_tokenizer(checkpoint, emulated_release=emulated_release)
 
 
 def hash_encoding(tokenizer: Tokenizer) -> str:
@@ -165,9 +164,10 @@ class HuggingFaceTokenizer:
         location: str,
         end_token: str | int | None,
         parse_special_tokens: bool,
-        keep_special_pieces: bool,
+        emulated_release: EmulatedRelease,
     ) -> None:
         self.name = location
+        self._emulated_release = emulated_release
         self._tokenizer = _open_tokenizer_file(location)
         # A stored truncation length would silently discard the rest of each document.
         self._tokenizer.no_truncation()
@@ -190,20 +190,30 @@ class HuggingFaceTokenizer:
         added = self._tokenizer.get_added_tokens_decoder()
         self.added_tokens = {token_id: token.content for token_id, token in added.items()}
         self._encoder = self._tokenizer
-        if not (parse_special_tokens or keep_special_pieces):
+        if not (parse_special_tokens or emulated_release):
             self._encoder = _hide_special_pieces(self._tokenizer)
 
     def encode_fragments(self, fragments: Sequence[Fragment]) -> EncodedBatch:
         # SentencePiece vocabularies insert a space at the start of each input. A word before a
         # continuation absorbs that space, and its tokens are then removed.
+        context_flags = [
+            not is_first and (self._emulated_release != "0.3.0" or text[0].isspace())
+            for text, is_first, _ in fragments
+        ]
         encodings = self._encoder.encode_batch_fast(
-            [text if is_first else CONTEXT_WORD + text for text, is_first, _ in fragments],
+            [
+                CONTEXT_WORD * has_context + fragment.text
+                for fragment, has_context in zip(fragments, context_flags, strict=True)
+            ],
             add_special_tokens=False,
         )
         parts = [
-            (self._prefix + encoding.ids if is_first else encoding.ids[self._context_length :])
-            + [self.end_token_id] * is_last
-            for (_, is_first, is_last), encoding in zip(fragments, encodings, strict=True)
+            self._prefix * fragment.is_first
+            + encoding.ids[self._context_length * has_context :]
+            + [self.end_token_id] * fragment.is_last
+            for fragment, encoding, has_context in zip(
+                fragments, encodings, context_flags, strict=True
+            )
         ]
         tokens = np.fromiter(itertools.chain.from_iterable(parts), self.dtype)
         return EncodedBatch(tokens, list(map(len, parts)))

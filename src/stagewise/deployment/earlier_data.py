@@ -8,6 +8,7 @@ from itertools import chain, combinations, islice, permutations
 from msgspec.structs import replace
 
 from stagewise.config import DataSource, RunConfig
+from stagewise.data.documents import EmulatedRelease
 from stagewise.data.errors import DataError
 from stagewise.data.version import check_data_version
 from stagewise.deployment.expected_data import TrainedData, add_trained_data, read_trained_data
@@ -18,6 +19,7 @@ from stagewise.protocol.records import DataVersion
 MAX_ASSIGNMENT_COUNT = 1_000_000
 MAX_FINGERPRINT_COUNT = 120
 """Both limit the search for moved sources: the sums of token counts, and the comparisons."""
+EMULATED_RELEASES: tuple[EmulatedRelease, ...] = (None, "0.4.0", "0.3.0")
 
 
 def find_recorded_version(
@@ -27,10 +29,8 @@ def find_recorded_version(
 
     `previous` is the configuration with which the run has trained.
     """
-    for emulates_release_0_4 in (False, True):
-        compute_version = partial(
-            _compute_version, previous, emulates_release_0_4=emulates_release_0_4
-        )
+    for emulated_release in EMULATED_RELEASES:
+        compute_version = partial(_compute_version, previous, emulated_release=emulated_release)
         if version := _search_sources(recorded, previous.data.sources, candidates, compute_version):
             return version
     return None
@@ -126,11 +126,11 @@ def _can_differ_without_rewrite(recorded: DataVersion, previous: RunConfig) -> b
 
 
 def _compute_version(
-    config: RunConfig, sources: Sequence[DataSource], emulates_release_0_4: bool = False
+    config: RunConfig, sources: Sequence[DataSource], emulated_release: EmulatedRelease = None
 ) -> DataVersion | None:
     from stagewise.data.sampler import Sampler
 
     config = replace(config, data=replace(config.data, sources=tuple(sources)))
     with contextlib.suppress(CheckpointError, DataError):
-        return Sampler(config, emulates_release_0_4).version
+        return Sampler(config, emulated_release).version
     return None
