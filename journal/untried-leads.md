@@ -41,7 +41,6 @@ None has a reproduction or a test, and a later fix may cover some.
 - A verifier in a container that keeps restarting starts a new epoch each time, which could end every long step.
 - One verifier with a disk from before a restore may block the next election, although a majority is up.
 - Once, just after a restore, `status` warned that workers cannot reach a running verifier.
-- After a restore of a 0.4.0 backup under a later data revision, only the operator's `data-version.json` has the passages of the restored data.
 - A later ledger on a coordinator, whose blobs no verifier has, makes old disks delete their weights. Only [etcd's is checked](etcd-ledger-deleted-the-only-weights.md).
 - `chown -R` on a local run gives it new etcd keys, so old mirrors would then go unnoticed.
 - If the coordinator cannot resolve an etcd member's URL, etcd is never a witness.

@@ -34,7 +34,7 @@ class _ExpectedData(msgspec.Struct, frozen=True):
 
 
 class TrainedData(msgspec.Struct, frozen=True):
-    """The data of a run that has trained the initial weights, or of this run before 0.5.0."""
+    """Data that the weights were trained on, and that a ledger or `data-version.json` may lack."""
 
     version: DataVersion
     sequence_length: int
@@ -93,6 +93,15 @@ def add_trained_data(run_directory: RunDirectory, item: TrainedData) -> None:
         write_json(run_directory.path / TRAINED_DATA_FILE_NAME, [*stored, item])
 
 
+def keep_recorded_data(
+    run_directory: RunDirectory, recorded: DataVersion, previous: RunConfig
+) -> None:
+    """Store the ledger's data and history as trained, unless `data-version.json` has them."""
+    if recorded.sources and not read_data_version(run_directory, recorded.revision):
+        lengths = previous.model.sequence_length, previous.data.split_length
+        add_trained_data(run_directory, TrainedData(recorded, *lengths))
+
+
 def read_trained_data(run_directory: RunDirectory) -> list[TrainedData]:
     path = run_directory.path / TRAINED_DATA_FILE_NAME
     return msgspec.json.decode(path.read_bytes(), type=list[TrainedData]) if path.exists() else []
@@ -101,8 +110,12 @@ def read_trained_data(run_directory: RunDirectory) -> list[TrainedData]:
 def check_trained_data(trained_data: list[TrainedData], sampler: "Sampler") -> None:
     """Raise `DataError` if `sampler` has another tokenizer, or holds out `trained_data`."""
     for item in trained_data:
-        check_tokenizer(item.version, sampler.version)
-        check_held_out_part(item.version, sampler.compute_version(item.sequence_length))
+        local = sampler.compute_version(item.sequence_length)
+        has_same_split = local.held_out_passages == item.version.held_out_passages
+        if has_same_split and local.is_same_data(item.version):
+            continue  # The ledger has accepted it, with another sample of the history's passages.
+        check_tokenizer(item.version, local)
+        check_held_out_part(item.version, local)
 
 
 def store_data_version(run_directory: RunDirectory, version: DataVersion, is_new: bool) -> None:

@@ -25,7 +25,7 @@ from stagewise.deployment.control import (
 )
 from stagewise.deployment.earlier_data import check_data_revision
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.expected_data import read_data_version
+from stagewise.deployment.expected_data import keep_recorded_data, read_data_version
 from stagewise.deployment.provisioning import write_shared_settings
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
@@ -219,7 +219,8 @@ def _check_data_change(
     if config.data.revision != previous.data.revision:
         with open_ledger(bundle) as ledger:
             if ledger.state.data:
-                return check_data_revision(run_directory, ledger.state.data, previous, config)
+                check_data_revision(run_directory, ledger.state.data, previous, config)
+                return keep_recorded_data(run_directory, ledger.state.data, previous)
         is_unknown = not (
             ledger.state.length or read_data_version(run_directory, previous.data.revision)
         )
