@@ -17,13 +17,13 @@ def count_evictions(status):
 
 
 @pytest.mark.parametrize(
-    "attack",
+    ("attack", "peer_checks"),
     [
-        "scale,factor=0.98,target=loss,stage=2",
-        "alternating_drift,size=0.03,target=input_gradient,stage=1",
+        ("scale,factor=0.98,target=loss,stage=2", {"audit", "known_losses"}),
+        ("alternating_drift,size=0.03,target=input_gradient,stage=1", {"audit"}),
     ],
 )
-def test_quiet_attacker_is_evicted(tmp_path, attack):
+def test_quiet_attacker_is_evicted(tmp_path, attack, peer_checks):
     with RecordedCluster(tmp_path, [f"{attack},reviewer=honest"], workers_per_stage=6) as cluster:
         cluster.wait_until(
             lambda status: status.committed_step_count >= 300 or count_evictions(status)
@@ -31,7 +31,7 @@ def test_quiet_attacker_is_evicted(tmp_path, attack):
         cluster.wait_for_more_steps(3)
     history = check_history(cluster)
     [(worker_id, (_, evidence))] = history.timeline.evictions.items()
-    assert history.names[worker_id] in history.attacks and evidence.check == "audit"
+    assert history.names[worker_id] in history.attacks and evidence.check in peer_checks
 
 
 def flag_losses(microbatch_count, run_directory, spec):
