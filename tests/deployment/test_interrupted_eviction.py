@@ -23,5 +23,5 @@ def test_evict_asks_for_a_repetition_if_the_leader_ends_after_the_eviction(tmp_p
         assert "Repeat the command" in output
 
         machines.start_nodes("coordinator-0")
-        machines.wait_for_status(lambda status: status["is_current"] and status["leader"])
+        machines.wait_for_status(lambda status: status["is_current"] and status["leader_unix_time"])
         assert "its invitation" in invoke_command("evict", 0, machines.operator)
