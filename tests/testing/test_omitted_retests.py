@@ -59,6 +59,13 @@ def restart_verifiers_with_a_failing_last_stage(harness):
     restart_verifiers(harness)
 
 
+def restart_verifiers_with_a_failing_first_stage(harness):
+    """The verifiers lose their shadow sources, and no later stage gets a confirmed input."""
+    for worker in harness.cluster.list_workers(0):
+        worker.alter_results(parse_attack_spec("non_finite,target=activation,reviewer=attack"))
+    restart_verifiers(harness)
+
+
 def restart_verifiers(harness):
     for machine in harness.cluster.verifiers:
         machine.kill_process()
@@ -78,16 +85,13 @@ def test_p4_forger_is_evicted_while_the_next_stage_refuses_every_attempt():
     assert_evicted_without_damage(result)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its stage has no confirmed input")
 def test_p4_forger_is_evicted_while_an_earlier_stage_refuses_every_attempt():
     with create_harness(*TWO_STAGES) as harness:
         harness.run_steps(10)
         worker = find_fastest_worker(harness, 1)
         worker.start_attack(parse_attack_spec(NOISY_UPLOADS), {})
         run_until_strike(harness, worker)
-        for peer in harness.cluster.list_workers(0):
-            peer.alter_results(parse_attack_spec("non_finite,target=activation,reviewer=attack"))
-        restart_verifiers(harness)
+        restart_verifiers_with_a_failing_first_stage(harness)
         result = run_case(harness, Case("", (), 22))
     assert_no_blame_or_stall(result)
     assert_evicted_without_damage(result)
@@ -107,7 +111,39 @@ def test_p9_repaired_worker_passes_its_retest_while_the_next_stage_refuses_every
     assert (record.total_strike_count, record.needs_shadow_share) == (1, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no step waits for a download")
+@pytest.mark.parametrize(
+    ("stage_index", "attack"),
+    [(1, "scale,target=activation"), (1, "noise,target=input_gradient"), (2, "zeros,target=loss")],
+)
+def test_p4_random_inputs_expose_wrong_hand_offs(stage_index, attack):
+    with create_harness() as harness:
+        harness.run_steps(4)
+        worker = find_fastest_worker(harness, stage_index)
+        worker.start_attack(parse_attack_spec(f"{attack},suspends=true,reviewer=honest"), {})
+        run_until_strike(harness, worker)
+        restart_verifiers_with_a_failing_first_stage(harness)
+        result = run_case(harness, Case("", (), 22))
+    assert result.step_count == 0
+    assert_no_blame_or_stall(result)
+    assert_evicted_without_damage(result)
+
+
+@pytest.mark.parametrize("stage_index", [1, 2])
+def test_p9_repaired_worker_passes_its_retest_on_random_inputs(stage_index):
+    with create_harness() as harness:
+        harness.run_steps(4)
+        worker = find_fastest_worker(harness, stage_index)
+        worker.alter_results(parse_attack_spec(NOISY_UPLOADS))
+        worker_id = run_until_strike(harness, worker)
+        worker.restore_results()
+        restart_verifiers_with_a_failing_first_stage(harness)
+        assert not any(harness.run_attempt() for _ in range(12))
+        blob_id = harness.totals.state.detectors[stage_index]
+        records = decode_state(harness.cluster.read_blob(blob_id)).records
+    assert sum(record.total_strike_count for record in records.values()) == 1
+    assert not records[worker_id].needs_shadow_share
+
+
 def test_p4_attacker_is_evicted_in_time_although_it_downloads_the_weights():
     with create_harness(*TWO_STAGES) as harness:
         harness.run_steps(10)
@@ -120,5 +156,31 @@ def test_p4_attacker_is_evicted_in_time_although_it_downloads_the_weights():
         harness.run_steps(harness.totals.step_count + 20)
         worker.link.profile = profile
         result = run_case(harness, Case("", (), 20))
+    assert_no_blame_or_stall(result)
+    assert_evicted_without_damage(result)
+
+
+@pytest.mark.parametrize(
+    "absence_seconds",
+    [
+        pytest.param(8.0, id="within_one_wait"),
+        pytest.param(
+            20.0,
+            id="absence_outlasts_the_wait",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="an honest worker may never return"
+            ),
+        ),
+    ],
+)
+def test_p4_attacker_is_evicted_in_time_although_it_disconnects(absence_seconds):
+    with create_harness(*TWO_STAGES) as harness:
+        harness.run_steps(10)
+        worker = find_fastest_worker(harness)
+        worker.start_attack(parse_attack_spec(NOISY_UPLOADS), {})
+        run_until_strike(harness, worker)
+        worker.machine.kill_process()
+        worker.machine.schedule_start(absence_seconds)
+        result = run_case(harness, Case("", (), 24))
     assert_no_blame_or_stall(result)
     assert_evicted_without_damage(result)

@@ -95,6 +95,10 @@ class StageDetector:
     def is_suspect(self, worker_id: int) -> bool:
         return eviction_policy.is_suspect(self.get_record(worker_id), self.attempt_number)
 
+    def has_open_strike(self, worker_id: int) -> bool:
+        """A worker can delay its retest until its score has decayed."""
+        return self.is_suspect(worker_id) or self.get_record(worker_id).consecutive_strike_count > 0
+
     def count_extra_auditors(self, worker_id: int) -> int:
         return eviction_policy.count_extra_auditors(self.get_record(worker_id), self.attempt_number)
 

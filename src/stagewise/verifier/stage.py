@@ -129,6 +129,10 @@ class Stage:
         if not self._shadow_sources.has_whole_paths:
             sources = attempt.create_shadow_sources(attempt.passed)
             self._set_shadow_sources(sources or attempt.create_fallback_sources())
+        if self._needs_random_sources():
+            sources = await attempt.create_random_sources()
+            if self._needs_random_sources():  # Another attempt may have supplied real ones.
+                self._set_shadow_sources(sources)
         return Settled(self._detector.get_eviction_decisions(), attempt.list_excused_violations())
 
     async def prepare_step(self, request: Prepare, ledger: LedgerState) -> Prepared:
@@ -212,20 +216,19 @@ class Stage:
             self._attempts.popitem()[1].close()
 
     def create_report(self, ledger: LedgerState) -> StageReport:
-        workers = self.workers
+        workers, enrolled_ids = self.workers, ledger.eligible_worker_ids[self._layout.stage_index]
         workers.maintenance.update_replicas()
         if self._attempts:
             causes = [attempt.flow.find_stall_cause() for attempt in self._attempts.values()]
             cause = workers.deadlines.find_stall_cause() or next(filter(None, causes), None)
         else:
-            enrolled_count = len(ledger.eligible_worker_ids[self._layout.stage_index])
-            cause = workers.find_stall_cause(enrolled_count, self._compute_start_count(ledger))
+            cause = workers.find_stall_cause(len(enrolled_ids), self._compute_start_count(ledger))
         return StageReport(
             cause,
             workers.report_workers(),
             is_loaded=True,
             required_worker_count=workers.pool.quorum.required_count,
-            max_attempt_number=workers.maintenance.compute_max_attempt_number(),
+            max_attempt_number=workers.maintenance.compute_max_attempt_number(enrolled_ids),
         )
 
     def _compute_start_count(self, ledger: LedgerState) -> int:
@@ -248,6 +251,10 @@ class Stage:
             detector.attempt_number >= sources.attempt_number + MAX_SOURCE_AGE_ATTEMPTS
             or (not is_recent and any(map(detector.is_suspect, pool.links)))
         )
+
+    def _needs_random_sources(self) -> bool:
+        has_open_strike = any(map(self._detector.has_open_strike, self.workers.pool.links))
+        return has_open_strike and not self._shadow_sources.work_items
 
     def _set_shadow_sources(self, sources: ShadowSources | None) -> None:
         if sources is not None and sources.work_items:

@@ -84,8 +84,7 @@ class OpenAttempt:
         source_count = 0
         if not self._has_requested_sources and needs_sources():
             self._has_requested_sources = True
-            max_share_size = math.ceil(MAX_SHARE_RATIO * self._compute_mean_share_size())
-            source_count = min(MAX_SOURCE_COUNT, max_share_size)
+            source_count = self._compute_source_count()
         report = await self.reduction.create_report(not (prefix_lengths or source_count))
         return msgspec.structs.replace(
             report,
@@ -220,6 +219,15 @@ class OpenAttempt:
         ]
         return self._sample_sources(sources, [], False)
 
+    async def create_random_sources(self) -> ShadowSources:
+        """They test a suspect while no confirmed input reaches this stage."""
+        links = self.shares.active.initial_links
+        work_items = [
+            await self.tasks.create_random_work(index, links[index % len(links)])
+            for index in range(self._compute_source_count())
+        ]
+        return dataclasses.replace(self._sample_sources(work_items, [], False), is_random=True)
+
     def _sample_sources(
         self, work_items: list[WorkItem], cases: list[AuditCase], has_whole_paths: bool
     ) -> ShadowSources:
@@ -231,6 +239,10 @@ class OpenAttempt:
             has_whole_paths,
             self._plan.attempt.number,
         )
+
+    def _compute_source_count(self) -> int:
+        """Return the size of the largest shadow share."""
+        return min(MAX_SOURCE_COUNT, math.ceil(MAX_SHARE_RATIO * self._compute_mean_share_size()))
 
     def _compute_mean_share_size(self) -> float:
         return len(self._plan.sample_ids) / len(self.shares.active.initial_links)

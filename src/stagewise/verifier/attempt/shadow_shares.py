@@ -41,10 +41,15 @@ class ShadowSources:
     has_whole_paths: bool = False
     """Whether the results of this stage and of all later ones are confirmed too."""
     attempt_number: int = 0
+    is_random: bool = False
+    """Whether the verifier has drawn the inputs."""
 
     @property
     def has_output_gradients(self) -> bool:
         return all(Direction.BACKWARD in work.confirmed_operands for work in self.work_items)
+
+    def has_real_operands(self, direction: Direction) -> bool:
+        return self.has_output_gradients if direction is Direction.BACKWARD else not self.is_random
 
 
 class ShadowShares:
@@ -59,8 +64,7 @@ class ShadowShares:
         tasks, detector = self._tasks, self._tasks.pool.detector
         record = detector.get_record(link.worker_id)
         is_suspect = detector.is_suspect(link.worker_id)
-        # A delay can outlast the score.
-        has_open_strike = is_suspect or record.consecutive_strike_count > 0
+        has_open_strike = detector.has_open_strike(link.worker_id)
 
         def has_new_strike() -> bool:
             return detector.get_record(link.worker_id).evidence is not record.evidence
@@ -171,8 +175,8 @@ class ShadowShares:
         for direction in Direction:
             if returned := [work for work in share if direction in work.results]:
                 await self._tasks.inspect_results(direction, returned)
-                if direction is Direction.BACKWARD and not self._sources.has_output_gradients:
-                    _flag_impossible_gradients(returned)
+                if not self._sources.has_real_operands(direction):
+                    _flag_impossible_results(returned, direction)
                     continue
                 indices = {work.microbatch for work in returned}
                 sources = self._sources.work_items if self._sources.has_whole_paths else []
@@ -186,9 +190,9 @@ def _get_peak_seconds(link: WorkerLink) -> float:
     return max(MIN_LATENCY_SECONDS, peak.seconds / peak.microbatch_count if peak else 0.0)
 
 
-def _flag_impossible_gradients(work_items: list[WorkItem]) -> None:
-    """Apply only the gate, because no baseline describes random output gradients."""
-    for result in (work.results[Direction.BACKWARD] for work in work_items):
+def _flag_impossible_results(work_items: list[WorkItem], direction: Direction) -> None:
+    """Apply only the gate, because no baseline describes the results of random operands."""
+    for result in (work.results[direction] for work in work_items):
         if result.observation and result.observation.violation:
             result.flag = Flag(True, result.observation.violation)
 

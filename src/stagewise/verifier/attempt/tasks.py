@@ -14,6 +14,7 @@ from torch import Tensor
 from stagewise.codecs.errors import CodecError
 from stagewise.codecs.gradient_decoder import GradientDecoder
 from stagewise.codecs.stage import StageCodecs
+from stagewise.codecs.tokens import encode_tokens
 from stagewise.config import VerificationConfig
 from stagewise.detection.hand_offs.observation import Flag, Observation
 from stagewise.detection.uploads.checksum import UploadChecksum
@@ -204,18 +205,33 @@ class StageTasks:
 
     async def assign_random_gradients(self, work_items: Sequence[WorkItem]) -> None:
         """Supply output gradients that no worker has chosen, and that cover every token."""
-        layout = self.codecs.layout
-        shape = 1, layout.model.sequence_length, layout.model.hidden_size
-
-        def draw_gradient(seed: int) -> bytes:
-            generator = torch.Generator().manual_seed(seed)
-            return self.codecs.hand_off.encode(torch.randn(shape, generator=generator))[0]
-
         for work in work_items:
-            if not layout.is_last:
-                seed = self.host.random.getrandbits(63)
-                work.output_gradient = await self.hand_off_host.run_blocking(draw_gradient, seed)
+            if not self.codecs.layout.is_last:
+                work.output_gradient = await self._draw_hand_off()
             work.confirmed_operands.add(Direction.BACKWARD)
+
+    async def create_random_work(self, microbatch: int, link: WorkerLink) -> WorkItem:
+        """Its input and labels count as confirmed, because no worker has chosen them."""
+        layout = self.codecs.layout
+        payload = self._draw_tokens() if layout.is_first else await self._draw_hand_off()
+        labels = self._draw_tokens() if layout.is_last else b""
+        return WorkItem(microbatch, payload, labels, link, confirmed_operands={Direction.FORWARD})
+
+    async def _draw_hand_off(self) -> bytes:
+        model, generator = self.codecs.layout.model, self._create_generator()
+        shape = 1, model.sequence_length, model.hidden_size
+        return await self.hand_off_host.run_blocking(
+            lambda: self.codecs.hand_off.encode(torch.randn(shape, generator=generator))[0]
+        )
+
+    def _draw_tokens(self) -> bytes:
+        model, generator = self.codecs.layout.model, self._create_generator()
+        shape = 1, model.sequence_length
+        tokens = torch.randint(model.vocabulary_size, shape, generator=generator)
+        return encode_tokens(tokens.numpy())[0]
+
+    def _create_generator(self) -> torch.Generator:
+        return torch.Generator().manual_seed(self.host.random.getrandbits(63))
 
     def has_excluded_work(self, share: Sequence[WorkItem]) -> bool:
         """Return whether the worker can add the gradient of a microbatch that `share` lacks."""
