@@ -70,7 +70,6 @@ def delay_audits(harness, worker, seconds_per_microbatch):
     worker.link.on_request = delay_reply
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an honest device may be as slow")
 def test_hostile_tenth_that_delays_its_audits_takes_at_most_a_fifth_of_the_goodput():
     """All links are equal, and one of each stage's ten workers delays its audits."""
     overrides = ("training.microbatch_count=30", "training.max_steps_in_flight=1")

@@ -2,8 +2,10 @@
 
 from unittest import mock
 
+import pytest
+
 from stagewise.verifier.attempt.auditors import Auditors
-from stagewise.verifier.scheduling.link import PendingRequest, RequestCost, RequestKind
+from stagewise.verifier.scheduling.link import PendingRequest, RequestCost, RequestKind, WorkerLink
 from tests.verifier.test_pool import OpenPool
 
 
@@ -23,6 +25,23 @@ def test_auditor_with_queued_replies_is_rarely_drawn():
     pool.links[0].pending.append(PendingRequest(cost, mock.Mock(), None))
     weights = Auditors(mock.Mock(pool=pool))._weigh_auditors(list(pool.links.values()), cost)
     assert 0 < weights[pool.links[0]] < weights[pool.links[1]] / 30
+
+
+def test_delayed_audits_lower_the_weight_across_a_reconnection_until_they_drain():
+    pool, cost = OpenPool(worker_count=10), RequestCost(RequestKind.AUDIT)
+
+    def compute_weight_ratio():
+        weights = Auditors(mock.Mock(pool=pool))._weigh_auditors(list(pool.links.values()), cost)
+        return weights[pool.links[0]] / weights[pool.links[1]]
+
+    previous, pool.flow_seconds = pool.links[0], 1.0
+    previous.audit_delay_seconds = 0.1
+    pool.add_link(WorkerLink(0, previous.connection, previous.declared))
+    pool.selected = {}
+    assert 0 < compute_weight_ratio() < 0.01
+    for _ in range(70):  # With two open attempts, each drains 1.5 ms.
+        pool.end_attempt(pool.begin_attempt())
+    assert compute_weight_ratio() == pytest.approx(1)
 
 
 def test_worker_can_fail_only_twice_in_250_attempts():

@@ -263,7 +263,7 @@ def test_inflated_round_trip_excuses_no_delay_of_a_task():
         link.record_download(32768, asyncio.get_running_loop().time() - 0.3)
         cost = RequestCost(RequestKind.HAND_OFF, request_size=16384)
         link.send_request(Done(), Done, cost)
-        return link._compute_delay(link.pending[0], 0.2)
+        return link._compute_delay(link.pending[0], 0.2, link.allowed_overheads)
 
     assert run_in_virtual_time(measure_delay()) > 0.15
 

@@ -406,6 +406,7 @@ class Auditors:
             link: MIN_AUDIT_SECONDS
             + link.compute_transfer_seconds(cost)
             + link.compute_backlog_seconds()
+            + link.audit_delay_seconds
             for link in links
         }
         ascending = sorted(seconds.values()) or [0]

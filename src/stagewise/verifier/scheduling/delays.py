@@ -2,6 +2,9 @@
 
 Each worker has a token bucket. A reply fills it by the time that neither its size nor the peers'
 speed explains, and each attempt drains a little of it, plus whatever most workers were delayed.
+
+A step waits for its slowest audit, so a second bucket counts the delays of audits without
+`MAX_COMPUTE_RATIO`. An honest slow device fills it too. It gives fewer audits, and no failure.
 """
 
 import math
@@ -113,15 +116,21 @@ def drain_delays(
     links: Collection[WorkerLink], active: Collection[WorkerLink], step_seconds: float
 ) -> None:
     """Start a new attempt: drain each bucket, and set how long each kind of request may take."""
-    drained_seconds = DRAIN_STEP_FRACTION * step_seconds + _compute_shared_delay(active)
-    allowances = {
-        kind: MAX_COMPUTE_RATIO * _select_upper_tercile(seconds)
+    free_seconds = DRAIN_STEP_FRACTION * step_seconds
+    drained_seconds = free_seconds + _compute_shared_delay(active)
+    audit_seconds = free_seconds + _select_upper_tercile(link.audit_delay_seconds for link in links)
+    round_trip_seconds = _select_upper_tercile(link.round_trip_seconds for link in links)
+    overheads = {
+        kind: _select_upper_tercile(seconds)
         for kind in RequestKind
         if (seconds := [link.overheads[kind] for link in links if kind in link.overheads])
     }
+    allowances = {kind: MAX_COMPUTE_RATIO * seconds for kind, seconds in overheads.items()}
     for link in links:
         link.delay_seconds = max(0.0, link.delay_seconds - drained_seconds)
-        link.allowed_overheads = allowances
+        link.audit_delay_seconds = max(0.0, link.audit_delay_seconds - audit_seconds)
+        link.allowed_overheads, link.peer_overheads = allowances, overheads
+        link.peer_round_trip_seconds = round_trip_seconds
 
 
 def _compute_shared_delay(active: Collection[WorkerLink]) -> float:

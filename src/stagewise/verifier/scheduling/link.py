@@ -165,6 +165,10 @@ class WorkerLink:
         self.allowed_overheads: dict[RequestKind, float] = {}
         self.delay_seconds = 0.0
         """The token bucket of `delays.py`."""
+        self.audit_delay_seconds = 0.0
+        """Its second bucket, which only lowers the worker's weight in the draw of auditors."""
+        self.peer_overheads: dict[RequestKind, float] = {}
+        self.peer_round_trip_seconds = 0.0
         self.allowance_seconds = 0.0
         """What remains of a `DeviceBudget` grant. Delays use it up before `delay_seconds` rises."""
         self.downlink = MAX_BYTES_PER_SECOND
@@ -402,8 +406,9 @@ class WorkerLink:
             # Each reply restarts the deadline, which would then never expire for the oldest.
             self.connection.close("a reply is out of order")
         is_delay = self.can_delay_step or (pending.is_task and not self._ignores_delays)
-        self.pending.remove(pending)
         seconds = asyncio.get_running_loop().time() - self._head_start_time
+        self.audit_delay_seconds += self._compute_audit_delay(pending, seconds)
+        self.pending.remove(pending)
         self._restart_timers()
         error = call.exception()
         self.last_error_code = error.code if isinstance(error, RequestError) else None
@@ -416,7 +421,7 @@ class WorkerLink:
         if not pending.is_abandoned:
             self.is_pause_excused &= error is None
             if is_delay:
-                delay_seconds = self._compute_delay(pending, seconds)
+                delay_seconds = self._compute_delay(pending, seconds, self.allowed_overheads)
                 allowed_seconds = min(delay_seconds, self.allowance_seconds)
                 self.allowance_seconds -= allowed_seconds
                 self.delay_seconds += delay_seconds - allowed_seconds
@@ -460,12 +465,25 @@ class WorkerLink:
         allowed_seconds = MAX_TRANSFER_RATIO * size / max(self.uplink, self.planned_uplink)
         return self.delay_seconds + max(0.0, size / self.uplink - allowed_seconds)
 
-    def _compute_delay(self, pending: PendingRequest, seconds: float) -> float:
-        """Return the part of `seconds` that neither the transfer nor the peers' speed explains."""
+    def _compute_audit_delay(self, pending: PendingRequest, seconds: float) -> float:
+        """Replies come in order, so any late one delays the audits that the worker owes."""
+        queue_seconds = self._head_start_time - pending.send_time
+        seconds -= max(0.0, self.peer_round_trip_seconds - queue_seconds)
+        delay_seconds = self._compute_delay(pending, seconds, self.peer_overheads)
+        delays_audit = delay_seconds > 0 and any(
+            task.cost.kind is RequestKind.AUDIT and not task.result.done()
+            for task in self._list_tasks()
+        )
+        return delay_seconds if delays_audit and not pending.is_abandoned else 0.0
+
+    def _compute_delay(
+        self, pending: PendingRequest, seconds: float, overheads: dict[RequestKind, float]
+    ) -> float:
+        """Return the part of `seconds` that neither the transfer nor `overheads` explains."""
         cost, rates = pending.cost, pending.rates.apply_minimum(self.min_rates)
         uplink = max(self.uplink, self.planned_uplink or rates.uplink)
         # An estimate that no download has confirmed can be far too high.
         downlink = min(rates.downlink, self._peak_download_rate or math.inf)
         transfer_seconds = LinkRates(uplink, downlink).compute_transfer_seconds(cost)
-        overhead = self.allowed_overheads.get(cost.kind, math.inf) * cost.microbatch_count
+        overhead = overheads.get(cost.kind, math.inf) * cost.microbatch_count
         return max(0.0, seconds - MAX_TRANSFER_RATIO * transfer_seconds - overhead)

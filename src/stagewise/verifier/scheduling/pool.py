@@ -115,8 +115,8 @@ class WorkerPool:
         """Of the next attempt."""
         self.flow_seconds = 0.0
         self._min_rates = MIN_RATES
-        self._departed_delays: dict[int, float] = {}
-        """By worker ID, the `delay_seconds` of the last connection."""
+        self._departed_delays: dict[int, tuple[float, float]] = {}
+        """By worker ID, the `delay_seconds` and `audit_delay_seconds` of the last connection."""
         self._departed_share_attempts: dict[int, int | None] = {}
         self._attempts: list[ActiveWorkers] = []
         self.on_strike: Callable[[], None] = lambda: None
@@ -134,14 +134,15 @@ class WorkerPool:
             self.remove_link(previous)
         self.links[link.worker_id] = link
         link.min_rates = self._min_rates
-        link.delay_seconds = self._departed_delays.pop(link.worker_id, 0.0)
+        delays = self._departed_delays.pop(link.worker_id, (0.0, 0.0))
+        link.delay_seconds, link.audit_delay_seconds = delays
         link.last_share_attempt = self._departed_share_attempts.pop(link.worker_id, None)
         link.last_task_attempt = self.detector.attempt_number
 
     def remove_link(self, link: WorkerLink) -> None:
         if self.is_active(link) or (link.is_pause_excused and link.is_overdue):
             self.deactivate_link(link)
-        self._departed_delays[link.worker_id] = link.delay_seconds
+        self._departed_delays[link.worker_id] = link.delay_seconds, link.audit_delay_seconds
         self._departed_share_attempts[link.worker_id] = link.last_share_attempt
         for links in (self.links, self.selected):
             if links.get(link.worker_id) is link:
