@@ -24,10 +24,11 @@ NOISY_UPLOADS = "noise,target=weight_gradient,suspends=true,reviewer=honest"
 RESTART_SECONDS = 0.1
 
 
-def test_p4_selected_worker_that_needs_an_admitted_retest_gets_a_microbatch():
+@pytest.mark.parametrize("is_admitted", [True, False])
+def test_p4_selected_worker_that_needs_an_admitted_retest_gets_a_microbatch(is_admitted):
     """With 10 workers and one microbatch, a draw by capacity omits it in 9 of 10 attempts."""
     pool = OpenPool(worker_count=10)
-    pool.detector.add_strike(0, AttemptId(1, 0, 0), "audit", "zeros", is_admitted=True)
+    pool.detector.add_strike(0, AttemptId(1, 0, 0), "audit", "zeros", is_admitted=is_admitted)
     pool.detector.pass_shadow_share(0)
     covered_attempt = pool.detector.get_record(0).last_strike_attempt
 

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from stagewise.detection.eviction_policy import needs_admitted_share
+from stagewise.detection.eviction_policy import is_suspect, needs_admitted_share
 from stagewise.protocol.base import RequestError
 from stagewise.protocol.status import DIVERGENCE_PREFIX
 from stagewise.verifier.attempt.tasks import StageTasks
@@ -82,7 +82,8 @@ class Shares:
     def _needs_retest(self, worker_id: int) -> bool:
         """An attempt that the last strike covers cannot give another, so it is no retest."""
         record, number = self.pool.detector.get_record(worker_id), self.tasks.attempt.number
-        return needs_admitted_share(record, number) and number > record.last_strike_attempt
+        is_tested = is_suspect(record, number) or needs_admitted_share(record, number)
+        return is_tested and number > record.last_strike_attempt
 
     def _should_skip_link(self, link: WorkerLink, microbatch_count: int) -> bool:
         """A slow device's allowance is for one microbatch, so others take the rest if they can."""
