@@ -6,6 +6,7 @@ from unittest import mock
 from stagewise.codecs.stage import StageCodecs
 from stagewise.config import ModelConfig, RunConfig
 from stagewise.detection.detector import StageDetector
+from stagewise.detection.eviction_policy import needs_admitted_share
 from stagewise.model.layout import create_layout
 from stagewise.protocol.base import Done
 from stagewise.protocol.records import AttemptId
@@ -277,3 +278,16 @@ def test_worker_with_an_admitted_strike_is_selected_although_faster_workers_suff
         pool.detector.pass_shadow_share(worker_id)
     pool.select_workers("replica")
     assert pool.selected.keys() & {0, 1, 2} == {1}
+
+
+def test_strike_for_a_review_that_covers_an_admitted_share_requires_an_admitted_retest():
+    pool, attempt = OpenPool(worker_count=4), AttemptId(1, 1, 1)
+    del pool.selected[1]
+    pool.begin_attempt().attempt, pool.detector.attempt_number = attempt, attempt.number
+    for worker_id in (0, 1):
+        pool.add_strike(worker_id, AttemptId(1, 0, 0), "review", "a false review")
+    pool.add_strike(0, attempt, "audit", "a scaled upload")
+    selected, unselected = map(pool.detector.get_record, (0, 1))
+    assert selected.total_strike_count == 1
+    assert needs_admitted_share(selected, 3)
+    assert not needs_admitted_share(unselected, 3)

@@ -381,9 +381,11 @@ class WorkerPool:
             return
         link = self.links.get(worker_id)
         last_task_attempt = link.last_task_attempt if link else None
-        is_admitted = check != "review" and attempt in self.list_admitted_attempts(worker_id)
-        next_attempt = None
-        if link and is_admitted:
+        admitted, next_attempt = self.list_admitted_attempts(worker_id), None
+        # Whatever its cause, the strike covers these shares, and so replaces their verdicts.
+        last_strike_attempt = self.detector.get_record(worker_id).last_strike_attempt
+        is_admitted = any(item.number > last_strike_attempt for item in admitted)
+        if link and check != "review" and attempt in admitted:
             step_seconds = self.flow_seconds / len(self._attempts)
             next_attempt = link.share_times.find_independent_attempt(attempt.number, step_seconds)
             if next_attempt and not self.detector.get_record(worker_id).consecutive_strike_count:
