@@ -80,7 +80,7 @@ class Flow:
         self._flags: dict[int, int] = {}
         self._drop_count = 0
         self.problem: str | None = None
-        """Set if a worker declined tasks, although the model is finite for its peers."""
+        """Set if a worker declined tasks, and its peers have not confirmed a divergence."""
         self.held_out: list[WorkItem] = []
         """The held-out microbatches that passed the forward seal."""
         self.first_arrival_time: float | None = None
@@ -132,16 +132,28 @@ class Flow:
         work_items = [work for index in untainted if (work := self._shares.work_items.get(index))]
         cohort = [work for work in work_items if direction in work.results]
         declined = [work for work in work_items if direction not in work.results]
-        declining_ids = {work.link.worker_id for work in declined}
-        if any(work.link.worker_id not in declining_ids for work in cohort):
-            # The model does not explain it, so declining must not pay.
-            for work in declined:
-                self._tasks.blame.add_failure(work.link.worker_id, [work], direction)
-                self.problem = f"worker {work.link.worker_id} computed values that are not finite"
+        if declined:
+            self._blame_declined_tasks(direction, declined, cohort)
         passed = self._seal_cohort(direction, cohort)
         dropped = set(untainted).difference(passed)
         self._drop_count += sum(not self._is_held_out(index) for index in dropped)
         return passed
+
+    def _blame_declined_tasks(
+        self, direction: Direction, declined: list[WorkItem], cohort: list[WorkItem]
+    ) -> None:
+        """Give failures, unless all contributors have declined and cannot all be hostile."""
+        pool, declining_ids = self._tasks.pool, {work.link.worker_id for work in declined}
+        pool.declining_ids |= declining_ids
+        min_count = min(pool.quorum.size, len(pool.list_live_links(self._tasks.replica_hash)))
+        is_unanimous = all(work.link.worker_id in declining_ids for work in cohort)
+        if is_unanimous and len(declining_ids) >= min_count:
+            return
+        for work in declined:
+            self._tasks.blame.add_failure(work.link.worker_id, [work], direction)
+        if not is_unanimous or len(pool.declining_ids) < min_count:
+            worker_id = declined[-1].link.worker_id
+            self.problem = f"worker {worker_id} computed values that are not finite"
 
     async def _relay_results(self, direction: Direction) -> list[int]:
         """Return the microbatches in the neighbour's `Seal`, once their results are inspected."""

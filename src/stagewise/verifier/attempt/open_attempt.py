@@ -108,7 +108,11 @@ class OpenAttempt:
             # These are the candidates of the baseline probe, and of `create_fallback_sources`.
             work_items = list_violations(self.shares, direction)
             if not has_sources:
-                work_items += [w for w in self.shares.work_items.values() if direction in w.results]
+                work_items += [
+                    work
+                    for work in self.shares.work_items.values()
+                    if direction is Direction.FORWARD or direction in work.results
+                ]
             passes += [(work, direction) for work in work_items[:MAX_GROUP_SIZE]]
         prefix_lengths = self.path_audit.compute_prefix_lengths(passes)
         return PathReport(self.path_audit.list_confirmed(), prefix_lengths)

@@ -113,6 +113,8 @@ class WorkerPool:
         """As of the last commit."""
         self.quorum = compute_quorum(0, 0, config.verification)
         """Of the next attempt."""
+        self.declining_ids: set[int] = set()
+        """The workers that have declined an admitted task since the last commit."""
         self.flow_seconds = 0.0
         self._min_rates = MIN_RATES
         self._departed_delays: dict[int, tuple[float, float]] = {}

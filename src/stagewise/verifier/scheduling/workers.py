@@ -109,6 +109,7 @@ class StageWorkers:
 
     def publish_step(self, state: StageState, delta: memoryview) -> None:
         self._version = state.version
+        self.pool.declining_ids.clear()
         self.feed.publish_state(state, delta, self.maintenance.get_pinned_hashes())
 
     def prepare_attempt(self, version: int) -> Replica:

@@ -1,0 +1,71 @@
+"""A stage whose only selected worker returns no results."""
+
+import pytest
+
+from stagewise.protocol.status import DIVERGENCE_PREFIX
+from stagewise.testing.attack import parse_attack_spec
+from stagewise.transport.link import LinkProfile
+from stagewise.worker.health import DeviceHealth
+from tests.testing.harness_runs import create_harness
+from tests.testing.test_omitted_retests import restart_verifiers
+from tests.testing.test_probation import TWO_STAGES
+
+
+class Decliner:
+    """Its engine replies with empty payloads, as for any result that is not finite."""
+
+    reviewer, checks_results = "honest", True
+
+    def __init__(self, seed):
+        pass
+
+    def corrupt_loss(self, losses, context):
+        return losses * float("nan")
+
+
+@pytest.fixture
+def harness(monkeypatch):
+    """The first worker of the last stage gets all admitted work."""
+    monkeypatch.setattr(DeviceHealth, "test_device", lambda health: None)
+    overrides = ("scheduling.participation=0.1", "training.max_steps_in_flight=1")
+    with create_harness(*TWO_STAGES, *overrides) as harness:
+        for slot, worker in enumerate(harness.cluster.list_workers(1)):
+            worker.link.profile = LinkProfile(4e5 * 0.9**slot if slot else 2e6, 1e8, 0.001)
+        harness.run_steps(6)
+        yield harness
+
+
+def start_declining(workers):
+    for worker in workers:
+        worker.alter_results(parse_attack_spec(f"{__name__}:Decliner"))
+
+
+def test_p9_sole_contributor_that_declines_its_tasks_refuses_one_attempt(harness):
+    start_declining(harness.cluster.list_workers(1)[:1])
+    assert sum(not harness.run_attempt() for _ in range(10)) == 1
+    assert not any(DIVERGENCE_PREFIX in cause for cause in harness.totals.refusal_causes)
+
+
+def test_sole_contributors_that_decline_in_turn_establish_a_divergence(harness):
+    start_declining(harness.cluster.list_workers(1))
+    for _ in range(6):
+        harness.run_attempt()
+    assert any(DIVERGENCE_PREFIX in cause for cause in harness.totals.refusal_causes)
+
+
+@pytest.mark.parametrize(
+    "attack",
+    [f"{__name__}:Decliner", "withhold,target=loss,reviewer=honest"],
+    ids=["declines", "withholds"],
+)
+def test_p6_peers_with_failures_replace_a_sole_contributor_after_a_restart(harness, attack):
+    """The restart loses the shadow sources, and the peers must pass shadow shares."""
+    attacker, *peers = harness.cluster.list_workers(1)
+    for peer in peers:
+        peer.alter_results(parse_attack_spec("withhold,target=loss,reviewer=withhold"))
+    assert sum(harness.run_attempt() for _ in range(3)) < 3
+    attacker.alter_results(parse_attack_spec(attack))
+    restart_verifiers(harness)
+    for peer in peers:
+        peer.restore_results()
+    assert any(harness.run_attempt() for _ in range(10))
