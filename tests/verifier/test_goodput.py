@@ -1,10 +1,14 @@
 """The limits on the time that one slow or failing worker can cost."""
 
+import random
 from unittest import mock
 
 import pytest
 
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.records import AttemptId
 from stagewise.verifier.attempt.auditors import Auditors
+from stagewise.verifier.attempt.shares import Shares
 from stagewise.verifier.scheduling.link import PendingRequest, RequestCost, RequestKind, WorkerLink
 from tests.verifier.test_pool import OpenPool
 
@@ -73,3 +77,23 @@ def test_selection_does_not_rely_on_the_share_limit_of_one_worker_in_ten():
     pool.select_workers("replica")
     pool.links[0].max_share_size = 1
     assert sum(link.max_share_size for link in pool.selected.values()) >= microbatch_count
+
+
+def test_worker_that_lowers_its_limit_gets_a_failure_only_if_a_microbatch_has_no_room():
+    pool = OpenPool(worker_count=3)
+    for link in pool.links.values():
+        link.max_share_size = 2
+    tasks = mock.Mock(pool=pool, attempt=AttemptId(1, 0, 0))
+    tasks.host.random = random.Random(0)
+    shares = Shares(tasks, pool.begin_attempt())
+    pool.links[0].max_share_size = 1
+
+    def list_failed_ids():
+        return [key for key in pool.links if pool.detector.get_record(key).failures.value]
+
+    for _ in range(5):
+        shares.draw_link()
+    assert list_failed_ids() == []
+    with pytest.raises(RequestError):
+        shares.draw_link()
+    assert list_failed_ids() == [0]

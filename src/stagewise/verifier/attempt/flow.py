@@ -202,6 +202,7 @@ class Flow:
                     del self._shares.scheduled_held_out[index - len(self._plan.sample_ids) :]
                     continue  # It must not displace a training microbatch that arrives later.
                 if not self._shares.has_room():
+                    self._shares.blame_lowered_limits()
                     self.problem = NO_MEMORY_CAUSE
                     break
                 labels = self._plan.labels[index] if self._layout.is_last else b""

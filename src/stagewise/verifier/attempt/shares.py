@@ -30,6 +30,7 @@ class Shares:
         self.scheduled_held_out: list[int] = []
         """The value of `ReduceReport.scheduled_held_out`."""
         self._share_sizes = Counter[WorkerLink]()
+        self._selected_limits = {link: link.max_share_size for link in active.links.values()}
         capacities = self.pool.capacity.compute_capacities(active.links)
         # A selected worker gets no shadow share, so an empty share would omit its retest.
         retested_ids = set(filter(self._needs_retest, active.links))
@@ -40,12 +41,19 @@ class Shares:
         links = self.active.links.values()
         return not links or any(self._can_accept(link, microbatch_count) for link in links)
 
+    def blame_lowered_limits(self) -> None:
+        """Call it if microbatches have no room. The selection relied on the declared limits."""
+        for link in self.active.links.values():
+            if link.max_share_size < self._selected_limits[link]:
+                self.pool.detector.add_failure(link.worker_id)
+
     def compute_total_limit(self) -> int:
         """Return the number of microbatches for which the active workers have memory."""
         return sum(link.max_share_size for link in self.active.links.values())
 
     def draw_link(self, microbatch_count: int = 1) -> WorkerLink:
         if not self.has_room(microbatch_count):
+            self.blame_lowered_limits()
             raise RequestError("stalled", NO_MEMORY_CAUSE)
         while (worker_id := self._router.draw_worker()) is not None:
             if (link := self.active.links.get(worker_id)) is None:
