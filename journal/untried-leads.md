@@ -6,7 +6,10 @@ None has a reproduction or a test, and a later fix may cover some.
 ## Audits
 
 - By the code, a sample whose violation peers reproduce is dropped after `max_sample_retries`. Two harness runs of 200 steps, with 1 sample in 8 constant, periodic or random, gave about 930 outliers each, but no violation.
-- A strike for a false review may hide one for an admitted share of the same attempts.
+- A checksum violation counts against a worker that took over wrong hand-offs, which may form a violating quorum in a small stage.
+- An upload whose last part is withheld is never examined, so it gives a failure but no strike.
+- A reassigned batch needs one worker with room for all of it. A large declared limit beside small ones gets all the overflow.
+- With 8 steps in flight, an attacker of admitted shares that also disconnects may outlast 20 attempts.
 - Deferred strikes are only in memory, so a verifier's fault in their attempt discards them. That attempt commits nothing.
 - An auditor sees the hand-offs, so it can echo them without computing. The bounds on collusion already assume that.
 - No case may exist to retest a false reviewer, and wrong reviews of released weights give no strike.

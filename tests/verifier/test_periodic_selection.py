@@ -45,6 +45,7 @@ def test_each_slow_worker_gets_a_microbatch_in_a_period(slow_count, microbatch_c
         pool.detector.attempt_number = FAIRNESS_PERIOD_ATTEMPTS + offset
         pool.select_workers("replica")
         tasks = mock.Mock(pool=pool, host=mock.Mock(random=random.Random(offset)))
+        tasks.attempt = AttemptId(1, pool.detector.attempt_number, 0)
         shares = Shares(tasks, pool.begin_attempt())
         worker_ids.update(shares.draw_link().worker_id for _ in range(microbatch_count))
     assert worker_ids >= set(range(slow_count))
