@@ -115,6 +115,8 @@ class VirtualCluster:
         self.nodes: dict[str, Ledger | LedgerMirror] = {}
         self.processes: dict[str, Process] = {}
         self.cut_links: set[tuple[str, str]] = set()
+        self.latency_seconds: dict[str, float] = {}
+        """By name, the additional delay of each message from that node."""
         self.locations: dict[str, NodeLocation] = {}
         """What each mirror reports after its next start."""
         self.redirections: dict[tuple[str, str], str] = {}
@@ -235,7 +237,7 @@ class VirtualCluster:
             await asyncio.sleep(self.random.choice([0.001, 0.1, 0.5]))
 
     async def transmit(self, source: str, target: str) -> None:
-        await asyncio.sleep(self.random.uniform(0.001, 0.01))
+        await asyncio.sleep(self.random.uniform(0.001, 0.01) + self.latency_seconds.get(source, 0))
         for _ in range(2 * SILENCE_TIMEOUT_SECONDS):
             if (source, target) not in self.cut_links:
                 return

@@ -110,6 +110,8 @@ class Election:
         """From receipts, which a mirror forgets when it restarts."""
         self._read_timeout_factor = 1
         """Starts low, because the mirror that is read may fail together with the leader."""
+        self._needs_all_replies = False
+        """Whether the last round was blocked despite a quorum. More replies may resolve that."""
 
     async def run_round(self, reported_position: LedgerPosition | None) -> ElectionResult | None:
         """Return the result if elected, or None if another coordinator leads or may lead.
@@ -118,7 +120,8 @@ class Election:
         """
         awaits_announcements = self._announcements.may_be_incomplete()
         announced = self._announcements.list_unknown(self._chain.list_memberships()[-1].verifiers)
-        statuses, errors = await self._poll_mirrors(GetMirrorStatus())
+        statuses, errors = await self._poll_mirrors(GetMirrorStatus(), self._needs_all_replies)
+        self._needs_all_replies = False
         if errors:
             self._evidence_deadline = None
         await self._copy_best_mirror(statuses)
@@ -134,14 +137,18 @@ class Election:
             errors |= dict.fromkeys(statuses.keys() - available, "follows another coordinator")
         await self._copy_added_mirrors(available, announced)
         min_epoch = await self._check_quorum(available, errors)
-        shared_length = await self._adopt_shared_log(statuses)
-        await self._check_announcements(announced)
-        await self._check_receipts(statuses, reported_position)
-        await self._check_confirmed_heads(statuses)
-        await self._check_other_coordinators(available)
-        await self._refill_shared_log(shared_length, may_truncate=False)
-        etcd_addresses = await self._witnesses.resolve_etcd_addresses()
-        await self._check_witnesses(available, etcd_addresses)
+        try:
+            shared_length = await self._adopt_shared_log(statuses)
+            await self._check_announcements(announced)
+            await self._check_receipts(statuses, reported_position)
+            await self._check_confirmed_heads(statuses)
+            await self._check_other_coordinators(available)
+            await self._refill_shared_log(shared_length, may_truncate=False)
+            etcd_addresses = await self._witnesses.resolve_etcd_addresses()
+            await self._check_witnesses(available, etcd_addresses)
+        except ElectionBlockedError:
+            self._needs_all_replies = True
+            raise
         if awaits_announcements and self._is_one_restarted_machine(statuses):
             return None
         promised_epoch = max(status.promised_epoch for status in statuses.values())
@@ -316,7 +323,7 @@ class Election:
         raise ElectionBlockedError(f"{cause} ({missing})")
 
     async def _poll_mirrors(
-        self, request: Message
+        self, request: Message, needs_all_replies: bool = False
     ) -> tuple[dict[str, MirrorStatus], dict[str, str]]:
         """Return the replies, and the error for every other mirror."""
         statuses: dict[str, MirrorStatus] = {}
@@ -352,7 +359,7 @@ class Election:
                 )
                 if not done:
                     break
-                factor = self._get_wait_factor(statuses, len(refusing_names))
+                factor = self._get_wait_factor(statuses, len(refusing_names), needs_all_replies)
                 deadline = min(deadline, loop.time() + factor * self._failover_seconds)
         finally:
             for task in tasks:
@@ -369,9 +376,11 @@ class Election:
             }
         self._locations[name] = location
 
-    def _get_wait_factor(self, statuses: dict[str, MirrorStatus], refusal_count: int) -> float:
+    def _get_wait_factor(
+        self, statuses: dict[str, MirrorStatus], refusal_count: int, needs_all_replies: bool
+    ) -> float:
         """Return the wait for the remaining replies, in units of `failover_seconds`."""
-        if self._is_certain(statuses):
+        if self._is_certain(statuses) and not needs_all_replies:
             return STRAGGLER_WAIT_FACTOR
         if self._is_sufficient(statuses):
             return 1
