@@ -95,8 +95,8 @@ def omit_holders_from_polls(run_directory, spec):
     holders = json.loads((run_directory.path / "holders.json").read_text())
     poll_mirrors = Election._poll_mirrors
 
-    async def poll_near_mirrors(self, request):
-        statuses, errors = await poll_mirrors(self, request)
+    async def poll_near_mirrors(self, *arguments, **options):
+        statuses, errors = await poll_mirrors(self, *arguments, **options)
         near = {name: status for name, status in statuses.items() if name not in holders}
         return near, errors | dict.fromkeys(holders, "no reply")
 

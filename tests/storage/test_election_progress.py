@@ -1,11 +1,17 @@
 """Elections end although mirrors are distant or silent. Virtual time."""
 
+import asyncio
+import contextlib
+
 import pytest
 
+from stagewise.protocol.base import RequestError
+from stagewise.protocol.storage import GetMirrorStatus, RequestPromise
 from stagewise.storage.receipts import get_position
 from tests.storage.test_replication import use_virtual_time
 from tests.storage.test_shared_machines import (
     assign_machines,
+    list_nodes,
     restore_old_disks,
     start_on_machines,
 )
@@ -44,3 +50,36 @@ async def test_distant_mirror_supplies_the_records_of_a_receipt():
     cluster.nodes["verifier-0"].add_receipt(get_position(leader.state))
     cluster.start()
     await cluster.check_convergence()
+
+
+@pytest.mark.parametrize(("hosts", "silent_hosts"), [("abc", "c"), ("abcde", "ce")])
+@pytest.mark.parametrize("seed", range(3))
+@use_virtual_time
+async def test_concurrent_candidates_elect_a_leader_despite_a_silent_machine(
+    hosts, silent_hosts, seed
+):
+    cluster = await start_on_machines(hosts, hosts, etcd_hosts="g", seed=seed)
+    cluster.crash_node()
+    for name in list_nodes(cluster, silent_hosts):
+        cluster.isolate_node(name)
+    cluster.start(*list_nodes(cluster, set(hosts) - set(silent_hosts)))
+    await cluster.check_convergence()
+
+
+@use_virtual_time
+async def test_candidate_that_keeps_failing_does_not_exclude_another():
+    async def request_promises():
+        while True:
+            for name in cluster.verifiers:
+                mirror = cluster.nodes[name]
+                epoch = (await mirror.handle_request(GetMirrorStatus())).promised_epoch + 1
+                with contextlib.suppress(RequestError):
+                    await mirror.handle_request(RequestPromise(epoch, "coordinator-0"))
+            await asyncio.sleep(0.2)
+
+    cluster = await start_on_machines("abc", "ef")
+    cluster.crash_node("coordinator-0")
+    candidate = asyncio.create_task(request_promises())
+    await cluster.check_convergence()
+    assert cluster.leader == "coordinator-1"
+    candidate.cancel()

@@ -49,6 +49,8 @@ STRAGGLER_WAIT_FACTOR = 0.05
 """The wait for the remaining replies once a poll is certain, in units of `failover_seconds`."""
 SPLIT_VOTE_WAIT_FACTOR = 0.25
 """The same once a majority has replied, but a part of it has promised to another candidate."""
+DEFERRED_ROUND_COUNT = 2
+"""The rounds in which another candidate can finish. It repeats each poll at most twice."""
 
 
 class ElectionBlockedError(StorageError):
@@ -112,6 +114,9 @@ class Election:
         """Starts low, because the mirror that is read may fail together with the leader."""
         self._needs_all_replies = False
         """Whether the last round was blocked despite a quorum. More replies may resolve that."""
+        self._deferred_epochs: list[int] = []
+        """Another candidate's epoch for each deferred round since the last candidacy or leader."""
+        self._candidacy_error: str | None = None
 
     async def run_round(self, reported_position: LedgerPosition | None) -> ElectionResult | None:
         """Return the result if elected, or None if another coordinator leads or may lead.
@@ -161,8 +166,20 @@ class Election:
                 [epoch, self._chain.state.history_id + 1, *(item.epoch + 1 for item in receipts)]
             )
             epoch = draw_unused_epoch(epoch, self._host.get_unix_time(), self._host.random)
+        if len(self._cluster.coordinators) > 1:
+            # A silent node delays each poll, so `statuses` can be seconds old.
+            latest = await self._refresh_statuses(available)
+            if any(item.follows_other(self._name, self._location_hash) for item in latest):
+                return None
+            self._check_other_candidates(
+                max([promised_epoch, *(item.promised_epoch for item in latest)])
+            )
         await self._witnesses.record_candidacy(epoch)
-        await self._collect_promises(epoch)
+        try:
+            await self._collect_promises(epoch)
+        except ElectionBlockedError as error:
+            self._candidacy_error = str(error)
+            raise
         await self._witnesses.mark_current(self._get_quorums()[-1])
         incarnations = {
             name: status.incarnation
@@ -171,8 +188,30 @@ class Election:
         }
         return ElectionResult(epoch, incarnations, self._locations, etcd_addresses)
 
+    async def _refresh_statuses(self, names: Collection[str]) -> list[MirrorStatus]:
+        statuses, _ = await self._poll_mirrors(GetMirrorStatus(), names=names)
+        return list(statuses.values())
+
+    def _check_other_candidates(self, promised_epoch: int) -> None:
+        """Defer this candidacy if it would supersede an unfinished one for `promised_epoch`.
+
+        The total is bounded, so a candidate that keeps failing cannot exclude the others.
+        """
+        if (
+            promised_epoch > self._chain.last_epoch
+            and promised_epoch != self._witnesses.get_status().candidacy_epoch
+            and self._deferred_epochs.count(promised_epoch) < DEFERRED_ROUND_COUNT
+            and len(self._deferred_epochs) < DEFERRED_ROUND_COUNT * len(self._cluster.coordinators)
+        ):
+            self._deferred_epochs.append(promised_epoch)
+            raise ElectionBlockedError(
+                self._candidacy_error or f"waiting for the candidate for epoch {promised_epoch}"
+            )
+        self._deferred_epochs.clear()
+
     async def _follow_leader(self, statuses: dict[str, MirrorStatus]) -> None:
-        self._grace_start_time = self._evidence_deadline = None
+        self._grace_start_time = self._evidence_deadline = self._candidacy_error = None
+        self._deferred_epochs.clear()
         self._locations = {name: item.location for name, item in statuses.items() if item.location}
         followers = {
             name: status
@@ -323,12 +362,12 @@ class Election:
         raise ElectionBlockedError(f"{cause} ({missing})")
 
     async def _poll_mirrors(
-        self, request: Message, needs_all_replies: bool = False
+        self, request: Message, needs_all_replies: bool = False, names: Collection[str] = ()
     ) -> tuple[dict[str, MirrorStatus], dict[str, str]]:
-        """Return the replies, and the error for every other mirror."""
+        """Return the replies, and the error for every other mirror. `names` defaults to all."""
         statuses: dict[str, MirrorStatus] = {}
         self._peers.add_verifiers(self._chain.list_memberships()[-1].verifiers)
-        names = self._get_quorums()[-1].names
+        names = names or self._get_quorums()[-1].names
         errors = dict.fromkeys(names, "no reply")
         refusing_names: list[str] = []
         loop = asyncio.get_running_loop()

@@ -1,0 +1,30 @@
+# Candidates superseded each other for ever
+
+Found by an independent model tester of client histories under faults.
+
+**Symptom.** Three machines had a verifier and a coordinator each, and etcd was on a fourth. After a power loss, one stayed off and dropped packets.
+No coordinator led for 150 s. Stopping one of the two ended the stall.
+
+**Cause.** Each poll waits for the silent machine, so a candidate chose its epoch from replies that were 4 to 6 s old, and needed 6 s more to finish.
+Two candidates chose the same epoch, or one superseded the other. The jitter between rounds is only 0.125 s.
+
+**Fix.** If the run has a standby, a candidate polls the mirrors that have replied once more, just before it requests promises. If they have promised an unfinished epoch to another candidate,
+it defers for two rounds, which last at least as long as that candidate's remaining polls. It defers for at most two rounds for each coordinator,
+so one that keeps failing cannot exclude the others. No safety rule has changed.
+
+**Rejected, by reasoning only.** A random backoff in proportion to the round also delays a candidate that has no rival, and a round can include a long copy.
+Deferring without the further poll leaves the ties.
+
+**Result.** Seconds until two more records are confirmed, in virtual time, with 20 seeds and up to 150 ms of latency for each node:
+
+| Fault | Before | After |
+|---|---|---|
+| The one above | over 200 in 16 seeds | median 17.9, maximum 21.3 |
+| The same with five machines, of which two stay off | over 200 in 15 seeds | median 17.5, maximum 20.7 |
+| A verifier is replaced while another is silent, with three coordinators | median 43.4, over 200 in 1 seed | median 32.5, maximum 33.4 |
+| All nodes restart | median 1.2, maximum 2.6 | median 1.2, maximum 3.6 |
+| The leader fails | median 3.2, maximum 4.0 | median 3.4, maximum 4.4 |
+
+**Cost.** One more round trip in each election with a standby, and two more rounds after a candidate has failed.
+
+**Tests.** `test_concurrent_candidates_elect_a_leader_despite_a_silent_machine`, and `test_candidate_that_keeps_failing_does_not_exclude_another` for the bound.
