@@ -1,0 +1,90 @@
+"""Verifiers with old disks keep their weights if those of a later ledger are lost."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from stagewise.deployment.run_directory import RunDirectory
+from stagewise.storage.files import read_state
+from tests.cluster import invoke_command, start_cluster
+
+
+def pause_run(cluster, run_directory):
+    invoke_command("pause", run_directory.path)
+    return cluster.wait_until(lambda status: status.state == "paused").committed_step_count
+
+
+def resume_run(cluster, run_directory):
+    cluster.wait_until(lambda status: status.leader_unix_time and not status.stalls)
+    invoke_command("resume", run_directory.path)
+
+
+def copy_disks(source, output_directory, paths):
+    for path in paths:
+        shutil.rmtree(output_directory / path, ignore_errors=True)
+        shutil.copytree(source / path, output_directory / path)
+
+
+@contextlib.contextmanager
+def stop_nodes(cluster, names):
+    for name in names:
+        cluster.stop_node(name)
+    yield
+    for name in names:
+        cluster.start_node(name)
+
+
+UNCHECKED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="this ledger is adopted without a check of its blobs"
+)
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "candidate",
+        "running_leader",
+        pytest.param("verifier", marks=UNCHECKED),
+    ],
+)
+def test_later_ledger_without_blobs_is_not_adopted(tmp_path, source):
+    run_directory, old, latest = RunDirectory(tmp_path / "run"), tmp_path / "old", tmp_path / "new"
+    nodes = run_directory.path / "nodes"
+    with start_cluster(run_directory.path, stage_count=1) as cluster:
+        verifiers = cluster.list_nodes("verifier")
+        names = [*verifiers, *([] if source == "running_leader" else ["coordinator-0"])]
+        blob_paths = [f"{name}/blobs" for name in verifiers]
+        cluster.wait_for_steps(2)
+        old_count = pause_run(cluster, run_directory)
+        with stop_nodes(cluster, verifiers):
+            copy_disks(nodes, old, verifiers)
+        resume_run(cluster, run_directory)
+        cluster.wait_for_steps(old_count + 20)
+        latest_count = pause_run(cluster, run_directory)
+        with stop_nodes(cluster, names):
+            copy_disks(nodes, latest, verifiers)
+            copy_disks(old, nodes, blob_paths if source == "verifier" else verifiers)
+            copy_disks(old, nodes, verifiers[:1])
+
+        def read_step_count():
+            return read_state(nodes / verifiers[0]).committed_step_count
+
+        cluster.wait_until(
+            lambda status: (
+                read_step_count() > old_count or "has a later ledger" in str(status.stalls)
+            )
+        )
+        assert read_step_count() == old_count
+        with stop_nodes(cluster, ["coordinator-0"]):
+            moved = (nodes / "coordinator-0").rename(tmp_path / "coordinator-0")
+            invoke_command(
+                "backup", run_directory.path, "-o", tmp_path / "backup", "--allow-outdated"
+            )
+            moved.rename(nodes / "coordinator-0")
+        with stop_nodes(cluster, verifiers):
+            copy_disks(latest, nodes, blob_paths)
+        resume_run(cluster, run_directory)
+        cluster.wait_for_steps(latest_count + 1)
+    output = invoke_command("restore", tmp_path / "backup", tmp_path / "restored")
+    assert f"after {old_count} steps" in output
