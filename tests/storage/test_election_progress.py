@@ -70,15 +70,17 @@ async def test_concurrent_candidates_elect_a_leader_despite_a_silent_machine(
 async def test_candidate_that_keeps_failing_does_not_exclude_another():
     async def request_promises():
         while True:
-            for name in cluster.verifiers:
+            for name in cluster.verifiers[:2]:
                 mirror = cluster.nodes[name]
                 epoch = (await mirror.handle_request(GetMirrorStatus())).promised_epoch + 1
                 with contextlib.suppress(RequestError):
                     await mirror.handle_request(RequestPromise(epoch, "coordinator-0"))
             await asyncio.sleep(0.2)
 
-    cluster = await start_on_machines("abc", "ef")
-    cluster.crash_node("coordinator-0")
+    cluster = await start_on_machines("abc", "ef", etcd_hosts="g")
+    cluster.crash_node("coordinator-0", *cluster.verifiers[1:])
+    cluster.start("verifier-1")
+    await cluster.wait_until(lambda: "verifier-1" in cluster.nodes)
     candidate = asyncio.create_task(request_promises())
     await cluster.check_convergence()
     assert cluster.leader == "coordinator-1"

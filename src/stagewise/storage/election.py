@@ -172,8 +172,8 @@ class Election:
                 [epoch, self._chain.state.history_id + 1, *(item.epoch + 1 for item in receipts)]
             )
             epoch = draw_unused_epoch(epoch, self._host.get_unix_time(), self._host.random)
-        if len(self._cluster.coordinators) > 1:
-            # A silent node delays each poll, so `statuses` can be seconds old.
+        if len(self._cluster.coordinators) > 1 and not self._is_certain(available):
+            # With a witness, each poll waits for silent nodes, so `statuses` can be seconds old.
             latest = await self._refresh_statuses(available)
             if any(item.follows_other(self._name, self._location_hash) for item in latest):
                 return None
