@@ -21,7 +21,7 @@ as an independent model tester showed (`test_etcd_is_not_adopted_while_the_holde
 **Cost.** An election that finds etcd ahead makes one more round of requests, and reads the additional records twice.
 If only etcd has the last commit, and both holders of a stage are down, no coordinator leads until one returns.
 
-**Limit.** A later ledger on a coordinator or a verifier is adopted without this check. It needs old disks on both holders of a stage, which exceeds the assumptions of P2.
+**Limit.** A later ledger on a verifier is adopted without this check, unlike [a coordinator's](coordinators-ledger-deleted-the-only-weights.md). It needs old disks on both holders of a stage, which exceeds the assumptions of P2.
 
 **Tests.** `test_old_disks_keep_their_weights_if_no_verifier_has_those_of_etcd` and `test_saved_copy_that_overwrites_its_original_continues_from_its_own_step`.
 `test_saved_copy_that_overwrites_its_original_in_place_has_another_id` now ends the launch before it overwrites. Without that, the copy keeps its ID, and the first of these tests applies.
