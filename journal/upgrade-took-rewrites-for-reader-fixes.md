@@ -40,3 +40,9 @@ It finds a rotation. But a shuffled corpus, or any rewrite after a restore, give
 The partial check was not kept: it needs a download of the routes, and duplicates in an unchanged source would match too.
 
 **Rejected: refusing whenever a source is gone.** A run that lost a file could never again measure a held-out loss, nor could a new run from its weights.
+
+## Open: 0.4.0 left a revision pending
+
+An independent model tester of the tools suspected this from the code. It is reproduced only by a unit test.
+If 0.4.0's `init` wrote a revision that no coordinator has applied, the bundles no longer have the paths, weights and fraction that the ledger's hash covers.
+A mismatch then proves no rewrite, so `test_rewrite_under_a_pending_revision_of_a_released_run_is_not_held_out` is expected to fail.

@@ -586,7 +586,10 @@ def test_tokens_rewritten_before_a_plain_init_are_not_held_out(released_run):
         path.unlink()
     np.roll(tokens, len(tokens) // 2).astype("<u2").tofile(run.path / "data.bin")
     invoke_command("init", run.path)
-    invoke_command("init", run.path, "--set=data.revision=1", expected_status=1)
+    command = "init", run.path, "--set=data.revision=1"
+    assert "Start the verifiers" in invoke_command(*command, expected_status=1)
+    shutil.copytree(run.path / "nodes", run.get_bundle("coordinator-0").path / "nodes")
+    assert "has changed since" in invoke_command(*command, expected_status=1)
 
 
 @pytest.mark.parametrize("is_edit", [False, True])
@@ -673,3 +676,15 @@ def test_unchanged_source_that_a_release_misread_is_identified(
     check_data_revision(run := RunDirectory(tmp_path), recorded, previous, config)
     (trained_data,) = read_trained_data(run)
     assert trained_data.version.is_same_data(recorded)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the ledger's [data] settings are unknown"
+)
+def test_rewrite_under_a_pending_revision_of_a_released_run_is_not_held_out(tmp_path):
+    previous, recorded = create_released_sources(tmp_path, "other.bin")
+    rotate_token_file(tmp_path / "kept.bin")
+    pending = load_config(overrides=["data.revision=1"], base=previous)
+    config = load_config(overrides=["data.revision=2"], base=pending)
+    with pytest.raises(DataError):
+        check_data_revision(RunDirectory(tmp_path), recorded, pending, config)
