@@ -7,6 +7,7 @@ import pytest
 from stagewise.detection.hand_offs.observation import Flag
 from stagewise.protocol.trusted import Direction
 from stagewise.testing.history.composition import find_auditors
+from stagewise.verifier.attempt import known_answers
 from stagewise.verifier.attempt.tasks import StageTasks
 from tests.promises.instrumentation import instrument_node
 from tests.promises.recorded_cluster import RecordedCluster, check_history
@@ -16,22 +17,34 @@ def count_evictions(status):
     return sum(worker.evidence is not None for worker in status.workers)
 
 
+def omit_known_loss_disputes(run_directory, spec):
+    """Only audits of training microbatches can then give a strike for a wrong loss."""
+
+    async def omit_dispute(tasks, link, earlier=None):
+        return True
+
+    known_answers.audit_known_losses = omit_dispute
+    instrument_node(run_directory, spec)
+
+
 @pytest.mark.parametrize(
-    ("attack", "peer_checks"),
+    "attack",
     [
-        ("scale,factor=0.98,target=loss,stage=2", {"audit", "known_losses"}),
-        ("alternating_drift,size=0.03,target=input_gradient,stage=1", {"audit"}),
+        "scale,factor=0.98,target=loss,stage=2",
+        "alternating_drift,size=0.03,target=input_gradient,stage=1",
     ],
 )
-def test_quiet_attacker_is_evicted(tmp_path, attack, peer_checks):
-    with RecordedCluster(tmp_path, [f"{attack},reviewer=honest"], workers_per_stage=6) as cluster:
+def test_quiet_attacker_is_evicted(tmp_path, attack):
+    cluster = RecordedCluster(tmp_path, [f"{attack},reviewer=honest"], workers_per_stage=6)
+    cluster.node_hook = f"{__name__}:omit_known_loss_disputes"
+    with cluster:
         cluster.wait_until(
             lambda status: status.committed_step_count >= 300 or count_evictions(status)
         )
         cluster.wait_for_more_steps(3)
     history = check_history(cluster)
     [(worker_id, (_, evidence))] = history.timeline.evictions.items()
-    assert history.names[worker_id] in history.attacks and evidence.check in peer_checks
+    assert history.names[worker_id] in history.attacks and evidence.check == "audit"
 
 
 def flag_losses(microbatch_count, run_directory, spec):
