@@ -674,8 +674,92 @@ def test_unchanged_source_that_a_release_misread_is_identified(
     assert not Sampler(previous).version.is_same_data(recorded)
     config = replace(previous, data=replace(previous.data, revision=1))
     check_data_revision(run := RunDirectory(tmp_path), recorded, previous, config)
+    current, emulated = read_trained_data(run)
+    assert emulated.version.is_same_data(recorded)
+    assert current.version == Sampler(previous).version
+    check_trained_data([current, emulated], Sampler(config))
+
+
+def replace_data_settings(config, **settings):
+    return replace(config, data=replace(config.data, **settings))
+
+
+def compute_released_version(config):
+    version = Sampler(config, "0.4.0").version
+    return DataVersion(0, version.fingerprint, version.token_count)
+
+
+def test_source_that_a_release_misread_cannot_hold_out_more(tmp_path):
+    previous = replace_data_settings(write_text_with_special_pieces(tmp_path), reader_version=1)
+    text = random.Random(0).randbytes(25_000).hex(" ", 4).replace(" ", "</s>")
+    (tmp_path / "a.txt").write_text(text)  # No passage has the same tokens under both readers.
+    recorded, run = compute_released_version(previous), RunDirectory(tmp_path)
+    config = replace_data_settings(previous, revision=1, validation_fraction=0.3)
+    with pytest.raises(DataError, match="cannot rise"):
+        check_data_revision(run, recorded, previous, config)
+    check_data_revision(run, recorded, previous, replace_data_settings(previous, revision=1))
+    with pytest.raises(DataError, match="cannot rise"):
+        check_trained_data(read_trained_data(run), Sampler(config))
+
+
+@pytest.mark.parametrize("edit", [{"reader_version": 2}, {"split_length": 100}])
+def test_released_data_is_identified_despite_an_edit_of_a_later_setting(tmp_path, edit):
+    previous, recorded = create_released_sources(tmp_path, "other.txt")
+    edited = replace_data_settings(previous, **edit)
+    settings = ["data.revision=1", f"data.sources={tmp_path}/other.bin"]
+    config = load_config(overrides=settings, base=edited)
+    check_data_revision(run := RunDirectory(tmp_path), recorded, edited, config)
     (trained_data,) = read_trained_data(run)
     assert trained_data.version.is_same_data(recorded)
+
+
+def test_rewritten_source_is_not_held_out_by_a_second_revision(tmp_path):
+    previous, recorded = create_released_sources(tmp_path, "other.bin")
+    rotate_token_file(tmp_path / "kept.bin")
+    settings = ["data.revision=1", f"data.sources={tmp_path}/other.txt"]
+    config = load_config(overrides=settings, base=previous)
+    check_data_revision(run := RunDirectory(tmp_path), recorded, previous, config)
+    check_trained_data(trained_data := read_trained_data(run), Sampler(config))
+    with pytest.raises(DataError, match="may have trained"):
+        check_trained_data(trained_data, Sampler(replace_data_settings(previous, revision=2)))
+
+
+def test_rewritten_source_is_not_held_out_by_a_second_init_of_a_derived_run(released_run, tmp_path):
+    run = released_run
+    tokens = np.array(Sampler(run.read_config()).sources[0].shards[0].tokens)
+    for path in run.path.glob("data.*"):
+        path.unlink()
+    np.roll(tokens, len(tokens) // 2).astype("<u2").tofile(run.path / "data.bin")
+    command = "init", tmp_path / "derived"
+    invoke_command(*command, "--from-run", run.path, "--set=data.validation_fraction=0")
+    option = f"--set=data.validation_fraction={run.read_config().data.validation_fraction}"
+    assert "may have trained" in invoke_command(*command, option, expected_status=1)
+
+
+def test_default_corpus_of_another_python_release_cannot_hold_out_more(tmp_path):
+    previous = load_config(preset="tiny", overrides=["data.reader_version=1"])
+    recorded, run = DataVersion(0, "0" * 64, 1_000_000), RunDirectory(tmp_path)
+    config = replace_data_settings(previous, revision=1, validation_fraction=0.3)
+    with pytest.raises(DataError, match="cannot rise"):
+        check_data_revision(run, recorded, previous, config)
+    config = replace_data_settings(previous, revision=1)
+    check_data_revision(run, recorded, previous, config)
+    check_trained_data(read_trained_data(run), Sampler(config))
+
+
+def test_padded_archive_before_another_file_needs_a_proportionally_lower_fraction(tmp_path):
+    (corpus := tmp_path / "corpus").mkdir()
+    write_padded_archive(corpus)
+    (corpus / "b.txt").write_text(random.Random(2).randbytes(25_000).hex())
+    previous = replace_data_settings(create_config(corpus), reader_version=1)
+    recorded, run = compute_released_version(previous), RunDirectory(tmp_path)
+    config = replace_data_settings(previous, revision=1)
+    with pytest.raises(DataError, match="was training data"):
+        check_data_revision(run, recorded, previous, config)
+    ratio = recorded.token_count / Sampler(config).version.token_count
+    fraction = previous.data.validation_fraction * ratio
+    config = replace_data_settings(config, validation_fraction=fraction)
+    check_data_revision(run, recorded, previous, config)
 
 
 @pytest.mark.xfail(

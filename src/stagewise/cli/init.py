@@ -32,9 +32,10 @@ from stagewise.deployment.checkpoint_metadata import (
     store_checkpoint_metadata,
 )
 from stagewise.deployment.earlier_data import (
+    can_differ_without_rewrite,
     check_changed_data,
-    compute_remaining_version,
-    find_recorded_version,
+    compute_remaining_versions,
+    find_recorded_versions,
 )
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import (
@@ -184,7 +185,7 @@ def command(
         source = RunDirectory(from_run)
         source_config = resolve_checkpoint(source, source.read_config())
         latest = _describe_trained_data(source_data, source_config, config)
-        trained_data = [*read_trained_data(source), *filter(None, [latest])]
+        trained_data = [*read_trained_data(source), *latest]
         if latest:
             config = _select_text_split(trained_data, config)
     elif trained_data and not is_started:
@@ -329,17 +330,16 @@ def _export_initial_weights(
 
 def _describe_trained_data(
     recorded: DataVersion | None, source: RunConfig, config: RunConfig
-) -> TrainedData | None:
+) -> list[TrainedData]:
     """The files, at either run's paths, supply what the ledger of an earlier release lacks."""
-    version = recorded
-    if not (recorded and recorded.sources):
-        version = find_recorded_version(recorded, source, config.data.sources)
-    if version is None:
+    if recorded and recorded.sources:
+        versions = [recorded]
+    elif not (versions := find_recorded_versions(recorded, source, config.data.sources)):
         check_changed_data(source, config)
-        version = compute_remaining_version(source)
-    if version is None:
-        return None
-    return TrainedData(version, source.model.sequence_length, source.data.split_length)
+        is_changed = recorded is not None and not can_differ_without_rewrite(recorded, source)
+        versions = compute_remaining_versions(recorded, source, is_changed)
+    lengths = source.model.sequence_length, source.data.split_length
+    return [TrainedData(version, *lengths) for version in versions]
 
 
 def _print_requirements(config: RunConfig) -> None:

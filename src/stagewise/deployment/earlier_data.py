@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Sequence
-from functools import partial
+from functools import cache, partial
 from itertools import chain, combinations, islice, permutations
 
 from msgspec.structs import replace
@@ -22,33 +22,47 @@ MAX_FINGERPRINT_COUNT = 120
 EMULATED_RELEASES: tuple[EmulatedRelease, ...] = (None, "0.4.0", "0.3.0")
 
 
-def find_recorded_version(
+def find_recorded_versions(
     recorded: DataVersion | None, previous: RunConfig, candidates: Sequence[DataSource]
-) -> DataVersion | None:
-    """Return the complete form of `recorded`, whose sources may have moved to `candidates`.
+) -> list[DataVersion]:
+    """Return the versions of the sources of `recorded`, which may have moved to `candidates`.
 
-    `previous` is the configuration with which the run has trained.
+    `previous` is the configuration with which the run has trained. The last version is the
+    complete form of `recorded`. If the current readers give other tokens for the same files, their
+    version precedes it, because only its hashes are comparable with those of new data.
     """
+    previous = _restore_released_settings(recorded, previous)
     for emulated_release in EMULATED_RELEASES:
-        compute_version = partial(_compute_version, previous, emulated_release=emulated_release)
-        if version := _search_sources(recorded, previous.data.sources, candidates, compute_version):
-            return version
-    return None
+        compute_version = cache(
+            partial(_compute_version, previous, emulated_release=emulated_release)
+        )
+        sources = _search_sources(recorded, previous.data.sources, candidates, compute_version)
+        if sources is not None:
+            current = _compute_version(previous, sources) if emulated_release else None
+            return [version for version in (current, compute_version(sources)) if version]
+    return []
+
+
+def _restore_released_settings(recorded: DataVersion | None, config: RunConfig) -> RunConfig:
+    """Undo edits of the `[data]` settings that the release of `recorded` did not have."""
+    if recorded is None:
+        return config
+    return replace(config, data=replace(config.data, reader_version=1, split_length=0))
 
 
 def _search_sources(
     recorded: DataVersion | None,
-    sources: Sequence[DataSource],
+    sources: tuple[DataSource, ...],
     candidates: Sequence[DataSource],
-    compute_version: Callable[[Sequence[DataSource]], DataVersion | None],
-) -> DataVersion | None:
+    compute_version: Callable[[tuple[DataSource, ...]], DataVersion | None],
+) -> tuple[DataSource, ...] | None:
     version = compute_version(sources)
     if recorded is None or (version and version.is_same_data(recorded)):
-        return version
+        return sources if version else None
     token_counts = {
         path: version.token_count
         for path in dict.fromkeys(item.path for item in (*candidates, *sources))
-        if (version := compute_version([DataSource(path=path)]))
+        if (version := compute_version((DataSource(path=path),)))
     }
     count = len(sources)
     assignments = chain(combinations(token_counts, count), permutations(token_counts, count))
@@ -58,16 +72,26 @@ def _search_sources(
         if sum(token_counts[path] for path in paths) == recorded.token_count
     )
     for paths in islice(matches, MAX_FINGERPRINT_COUNT):
-        moved = [replace(item, path=path) for item, path in zip(sources, paths, strict=True)]
+        moved = tuple(replace(item, path=path) for item, path in zip(sources, paths, strict=True))
         if (version := compute_version(moved)) and version.is_same_data(recorded):
-            return version
+            return moved
     return None
 
 
-def compute_remaining_version(config: RunConfig) -> DataVersion | None:
-    """Return the version of the sources of `config` that are still readable, if there are any."""
+def compute_remaining_versions(
+    recorded: DataVersion | None, config: RunConfig, is_changed: bool
+) -> list[DataVersion]:
+    """Return the version of the sources of `config` that are still readable, if there are any.
+
+    With `is_changed`, the run may have trained on any part of them, so none counts as held out.
+    """
+    config = _restore_released_settings(recorded, config)
+    if is_changed:
+        config = replace(config, data=replace(config.data, validation_fraction=0.0))
     remaining = [source for source in config.data.sources if _compute_version(config, [source])]
-    return _compute_version(config, remaining) if remaining else None
+    if config.data.sources and not remaining:
+        return []
+    return [version] if (version := _compute_version(config, remaining)) else []
 
 
 def check_data_revision(
@@ -87,13 +111,18 @@ def check_data_revision(
         for item in read_trained_data(run_directory):  # `previous` can be a pending revision.
             if item.version.is_same_data(recorded):
                 return check_data_version(item.version, local)
-        version = find_recorded_version(recorded, previous, config.data.sources)
-        if version is None and not _can_differ_without_rewrite(recorded, previous):
-            check_changed_data(previous, config)
-        check_data_version(version := version or compute_remaining_version(previous), local)
-        if version and version.revision == recorded.revision:
+        previous = _restore_released_settings(recorded, previous)
+        versions = find_recorded_versions(recorded, previous, config.data.sources)
+        if not versions:
+            if is_changed := not can_differ_without_rewrite(recorded, previous):
+                check_changed_data(previous, config)
+            versions = compute_remaining_versions(recorded, previous, is_changed)
+        for version in versions:
+            check_data_version(version, local)
+        if previous.data.revision == recorded.revision:
             lengths = previous.model.sequence_length, previous.data.split_length
-            add_trained_data(run_directory, TrainedData(version, *lengths))
+            for version in versions:
+                add_trained_data(run_directory, TrainedData(version, *lengths))
 
 
 def check_changed_data(source: RunConfig, config: RunConfig) -> None:
@@ -115,11 +144,13 @@ def check_changed_data(source: RunConfig, config: RunConfig) -> None:
         )
 
 
-def _can_differ_without_rewrite(recorded: DataVersion, previous: RunConfig) -> bool:
+def can_differ_without_rewrite(recorded: DataVersion, previous: RunConfig) -> bool:
     """Return whether `previous` can differ from `recorded` although no file was rewritten.
 
     `recorded` has one hash of all sources. It cannot match another revision or a deleted source.
     """
+    if not previous.data.sources:  # The default corpus depends on the Python release.
+        return True
     return previous.data.revision != recorded.revision or not all(
         _compute_version(previous, [source]) for source in previous.data.sources
     )

@@ -31,7 +31,7 @@ from stagewise.deployment.checkpoint_metadata import (
 )
 from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import NoLeaderError, call_leader
-from stagewise.deployment.earlier_data import check_data_revision, find_recorded_version
+from stagewise.deployment.earlier_data import check_data_revision, find_recorded_versions
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import check_trained_data, read_trained_data
 from stagewise.deployment.launch_settings import (
@@ -241,7 +241,7 @@ class LocalCluster:
             ):
                 # The file may have edits of [data], although only --set raises the revision.
                 first = read_first_data_config(run_directory, trained)
-                if find_recorded_version(state.data, first, config.data.sources):
+                if find_recorded_versions(state.data, first, config.data.sources):
                     trained = first
             check_data_revision(run_directory, state.data, trained, data_config)
             if len(cluster.verifiers) > len(existing.cluster.verifiers):
