@@ -15,7 +15,9 @@ Found by an independent model tester of client histories under faults.
 **Cost.** An old disk always starts a new epoch. While the check blocks the election, `rollback` and `evict` have no leader.
 `backup --allow-outdated` reads the longest ledger in its directory, so a local run needs `nodes/coordinator-*` moved away first.
 
-**Open.** A verifier's later ledger is adopted without the check, as when a third verifier holds the ledger but not the stage. This was not attempted.
-A mirror that merely lags behind another is ordinary, so the check would also block elections while two holders are only down, and `backup --allow-outdated` would still select the later ledger.
+**Open.** A verifier's later ledger is adopted without the check, as when a third verifier holds the ledger but not the stage.
+
+**Failed attempt.** The check also ran if only some mirrors were outdated, provided that every verifier had answered the probe. It then blocked that election in the test.
+But `backup --allow-outdated` selected the later ledger and failed, and `rollback` has no leader in that state, so neither remedy remained. It would also miss holders that return one at a time. It was reverted.
 
 **Test.** `test_later_ledger_without_blobs_is_not_adopted`, whose `verifier` case is expected to fail.
