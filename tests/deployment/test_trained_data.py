@@ -7,6 +7,7 @@ import os
 import random
 import re
 import shutil
+import subprocess
 
 import numpy as np
 import pytest
@@ -20,14 +21,22 @@ from stagewise.data.sampler import Sampler
 from stagewise.deployment.earlier_data import check_data_revision
 from stagewise.deployment.expected_data import check_trained_data, read_trained_data
 from stagewise.deployment.provisioning import provision_bundles, provision_run
+from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.deployment.run_file import load_config
 from stagewise.launcher.resources import reserve_addresses
 from stagewise.protocol.records import DataVersion
 from stagewise.transport.peers import get_node_addresses
-from tests.cluster import create_overrides, invoke_command, run_command, start_cluster
+from tests.cluster import (
+    STAGEWISE_COMMAND,
+    create_overrides,
+    invoke_command,
+    run_command,
+    start_cluster,
+)
 from tests.compatibility.create_run import RELEASES_DIRECTORY
 from tests.data.corpora import create_config, write_tokenizer
+from tests.deployment.machines import wait_until
 
 TEXT = "The first document has two paragraphs. " * 50
 TEMPLATES = {"default": "chat", "tool_use": "tools"}
@@ -772,3 +781,41 @@ def test_rewrite_under_a_pending_revision_of_a_released_run_is_not_held_out(tmp_
     config = load_config(overrides=["data.revision=2"], base=pending)
     with pytest.raises(DataError):
         check_data_revision(RunDirectory(tmp_path), recorded, pending, config)
+
+
+def test_edited_revision_in_a_rebuilt_directory_of_a_released_run_is_checked(
+    released_run, tmp_path
+):
+    ignore = shutil.ignore_patterns("nodes", "launcher")
+    rebuilt = RunDirectory(shutil.copytree(released_run.path, tmp_path / "rebuilt", ignore=ignore))
+    settings = tomlkit.parse(original := rebuilt.run_file.read_text())
+    settings["data"].update(revision=1, validation_fraction=0.5)
+    rebuilt.run_file.write_text(tomlkit.dumps(settings))
+
+    def count_running_verifiers():
+        with open_ledger(rebuilt) as ledger:
+            return len(ledger.running_names)
+
+    with contextlib.ExitStack() as stack:
+        for index in range(2):
+            arguments = [*STAGEWISE_COMMAND, "verifier", released_run.path, f"--index={index}"]
+            stack.callback(stack.enter_context(subprocess.Popen(arguments)).kill)
+        wait_until(lambda: count_running_verifiers() == 2)
+        assert "with --set" in invoke_command("init", rebuilt.path, expected_status=1)
+        rebuilt.run_file.write_text(original)
+        command = "init", rebuilt.path, "--set=data.revision=1"
+        option = "--set=data.validation_fraction=0.5"
+        assert "cannot rise" in invoke_command(*command, option, expected_status=1)
+        invoke_command(*command)
+        shutil.rmtree(rebuilt.bundles_directory)
+        invoke_command("init", rebuilt.path)  # `trained-data.json` describes revision 0.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no ledger or bundle shows the edit")
+def test_edited_revision_without_bundles_or_verifiers_cannot_hold_out_more(released_run):
+    for name in ("nodes", "launcher"):
+        shutil.rmtree(released_run.path / name)
+    settings = tomlkit.parse(released_run.run_file.read_text())
+    settings["data"].update(revision=1, validation_fraction=0.5)
+    released_run.run_file.write_text(tomlkit.dumps(settings))
+    invoke_command("init", released_run.path, expected_status=1)

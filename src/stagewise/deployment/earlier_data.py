@@ -11,6 +11,7 @@ from stagewise.config import DataSource, RunConfig
 from stagewise.data.documents import EmulatedRelease
 from stagewise.data.errors import DataError
 from stagewise.data.version import check_data_version
+from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import TrainedData, add_trained_data, read_trained_data
 from stagewise.deployment.run_directory import RunDirectory
 from stagewise.model.errors import CheckpointError
@@ -123,6 +124,18 @@ def check_data_revision(
             lengths = previous.model.sequence_length, previous.data.split_length
             for version in versions:
                 add_trained_data(run_directory, TrainedData(version, *lengths))
+
+
+def check_recorded_revision(
+    run_directory: RunDirectory, recorded: DataVersion, previous: RunConfig
+) -> None:
+    """Refuse an edited run file if neither `recorded` nor `previous` describes the trained data."""
+    if not recorded.sources and previous.data.revision != recorded.revision:
+        raise DeploymentError(
+            f"the run's release did not record the [data] of revision {recorded.revision}, against "
+            f"which an edit must be checked. Put it back in {run_directory.run_file}, and give the "
+            "changes with --set."
+        )
 
 
 def check_changed_data(source: RunConfig, config: RunConfig) -> None:

@@ -23,9 +23,13 @@ from stagewise.deployment.control import (
     request_change,
     request_leader_state,
 )
-from stagewise.deployment.earlier_data import check_data_revision
+from stagewise.deployment.earlier_data import check_data_revision, check_recorded_revision
 from stagewise.deployment.errors import DeploymentError
-from stagewise.deployment.expected_data import keep_recorded_data, read_data_version
+from stagewise.deployment.expected_data import (
+    keep_recorded_data,
+    read_data_version,
+    read_trained_data,
+)
 from stagewise.deployment.provisioning import write_shared_settings
 from stagewise.deployment.quorum_read import open_ledger
 from stagewise.deployment.run_directory import FIRST_COORDINATOR_NAME, RunDirectory
@@ -96,6 +100,9 @@ def _read_unedited_config(run_directory: RunDirectory, requested: RunConfig) -> 
     if state.data is not None:
         location = find_checkpoint_metadata(run_directory, requested)
         check_data_version(state.data, Sampler(replace_checkpoint(requested, location)).version)
+        stored_revisions = {item.version.revision for item in read_trained_data(run_directory)}
+        if state.data.revision not in stored_revisions:
+            check_recorded_revision(run_directory, state.data, config)
     revision, history = config.training.settings_revision, config.training.settings_history
     identifier = identify_settings(get_shared_settings(config))
     if history[-1:] == (identifier,):

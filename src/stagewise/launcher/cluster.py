@@ -31,7 +31,11 @@ from stagewise.deployment.checkpoint_metadata import (
 )
 from stagewise.deployment.constraints import check_continuation
 from stagewise.deployment.control import NoLeaderError, call_leader
-from stagewise.deployment.earlier_data import check_data_revision, find_recorded_versions
+from stagewise.deployment.earlier_data import (
+    check_data_revision,
+    check_recorded_revision,
+    find_recorded_versions,
+)
 from stagewise.deployment.errors import DeploymentError
 from stagewise.deployment.expected_data import check_trained_data, read_trained_data
 from stagewise.deployment.launch_settings import (
@@ -230,12 +234,7 @@ class LocalCluster:
             trained = replace_checkpoint(existing, metadata_location)
             if state.data and existing.data.revision > state.data.revision:  # The file has edits.
                 trained = read_first_data_config(run_directory, trained)
-                if not state.data.sources and trained.data.revision != state.data.revision:
-                    raise DeploymentError(
-                        f"the run's release did not record the [data] of revision "
-                        f"{state.data.revision}, against which an edit must be checked. Put it "
-                        f"back in {run_directory.run_file}, and give the changes with --set."
-                    )
+                check_recorded_revision(run_directory, state.data, trained)
             elif (
                 state.data and not state.data.sources and config.data.revision > state.data.revision
             ):
