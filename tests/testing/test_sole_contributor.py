@@ -2,6 +2,7 @@
 
 import pytest
 
+from stagewise.protocol.base import RequestError
 from stagewise.protocol.status import DIVERGENCE_PREFIX
 from stagewise.testing.attack import parse_attack_spec
 from stagewise.transport.link import LinkProfile
@@ -23,6 +24,16 @@ class Decliner:
         return losses * float("nan")
 
 
+class UploadDecliner:
+    reviewer = "honest"
+
+    def __init__(self, seed):
+        pass
+
+    def corrupt_weight_gradient(self, gradients, context):
+        raise RequestError("non_finite", "the weight gradient is not finite")
+
+
 @pytest.fixture
 def harness(monkeypatch):
     """The first worker of the last stage gets all admitted work."""
@@ -35,9 +46,9 @@ def harness(monkeypatch):
         yield harness
 
 
-def start_declining(workers):
+def start_declining(workers, class_name="Decliner"):
     for worker in workers:
-        worker.alter_results(parse_attack_spec(f"{__name__}:Decliner"))
+        worker.alter_results(parse_attack_spec(f"{__name__}:{class_name}"))
 
 
 def test_p9_sole_contributor_that_declines_its_tasks_refuses_one_attempt(harness):
@@ -50,6 +61,23 @@ def test_sole_contributors_that_decline_in_turn_establish_a_divergence(harness):
     start_declining(harness.cluster.list_workers(1))
     for _ in range(6):
         harness.run_attempt()
+    assert any(DIVERGENCE_PREFIX in cause for cause in harness.totals.refusal_causes)
+
+
+def test_p6_sole_contributor_that_declines_its_upload_establishes_no_divergence(harness):
+    start_declining(harness.cluster.list_workers(1)[:1], "UploadDecliner")
+    assert sum(not harness.run_attempt() for _ in range(10)) == 1
+    assert not any(DIVERGENCE_PREFIX in cause for cause in harness.totals.refusal_causes)
+
+
+@pytest.mark.parametrize("class_name", ["Decliner", "UploadDecliner"])
+def test_p6_divergence_is_reported_again_after_a_restart(harness, class_name):
+    start_declining(harness.cluster.list_workers(1), class_name)
+    harness.run_attempt()  # Its results precede the attack.
+    assert not any(harness.run_attempt() for _ in range(14))
+    restart_verifiers(harness)
+    harness.totals.refusal_causes.clear()
+    assert not any(harness.run_attempt() for _ in range(8))
     assert any(DIVERGENCE_PREFIX in cause for cause in harness.totals.refusal_causes)
 
 

@@ -123,8 +123,7 @@ def test_attempts_wait_at_once_if_a_retest_needs_an_absent_peer(member_count, ex
     pool = OpenPool(worker_count=2)
     pool.detector.add_strike(0, AttemptId(1, 0, 0), "audit", "wrong")
     pool.detector.attempt_number, pool.member_count = 2, member_count
-    maintenance = WorkerMaintenance(pool, mock.Mock(), 1024)
-    assert maintenance.compute_max_attempt_number(pool.links) == expected
+    assert WorkerMaintenance(pool, mock.Mock(), 1024).compute_max_attempt_number() == expected
 
 
 @pytest.mark.parametrize(("is_overdue", "expected"), [(False, 13), (True, 12)])
@@ -133,17 +132,17 @@ def test_late_retest_opens_only_once_the_worker_can_take_part(is_overdue, expect
     pool.detector.attempt_number = 12
     pool.detector.add_strike(0, AttemptId(1, 0, 0), "audit", "wrong")
     pool.links[0].pending.append(mock.Mock(is_abandoned=is_overdue))
-    maintenance = WorkerMaintenance(pool, mock.Mock(), 1024)
-    assert maintenance.compute_max_attempt_number(pool.links) == expected
+    assert WorkerMaintenance(pool, mock.Mock(), 1024).compute_max_attempt_number() == expected
 
 
 @pytest.mark.parametrize("is_connected", [False, True])
 @pytest.mark.parametrize("number", [10, 11, 12, 17])
-def test_one_attempt_waits_for_a_suspect_that_is_absent_or_downloads(is_connected, number):
+def test_no_attempt_waits_for_a_suspect_that_is_absent_or_downloads(is_connected, number):
+    """Such waits would exhaust the budget of `RetestWait`."""
     pool = OpenPool(worker_count=4)
     pool.detector.add_strike(0, AttemptId(1, 0, 0), "audit", "wrong")
     pool.detector.attempt_number, pool.links[0].replica_hashes = number, []
     if not is_connected:
         del pool.links[0]
-    max_number = WorkerMaintenance(pool, mock.Mock(), 1024).compute_max_attempt_number(range(4))
-    assert (max_number is not None and max_number <= number) == (number == 11)
+    max_number = WorkerMaintenance(pool, mock.Mock(), 1024).compute_max_attempt_number()
+    assert max_number is None or max_number > number

@@ -216,19 +216,20 @@ class Stage:
             self._attempts.popitem()[1].close()
 
     def create_report(self, ledger: LedgerState) -> StageReport:
-        workers, enrolled_ids = self.workers, ledger.eligible_worker_ids[self._layout.stage_index]
+        workers = self.workers
         workers.maintenance.update_replicas()
         if self._attempts:
             causes = [attempt.flow.find_stall_cause() for attempt in self._attempts.values()]
             cause = workers.deadlines.find_stall_cause() or next(filter(None, causes), None)
         else:
-            cause = workers.find_stall_cause(len(enrolled_ids), self._compute_start_count(ledger))
+            enrolled_count = len(ledger.eligible_worker_ids[self._layout.stage_index])
+            cause = workers.find_stall_cause(enrolled_count, self._compute_start_count(ledger))
         return StageReport(
             cause,
             workers.report_workers(),
             is_loaded=True,
             required_worker_count=workers.pool.quorum.required_count,
-            max_attempt_number=workers.maintenance.compute_max_attempt_number(enrolled_ids),
+            max_attempt_number=workers.maintenance.compute_max_attempt_number(),
         )
 
     def _compute_start_count(self, ledger: LedgerState) -> int:

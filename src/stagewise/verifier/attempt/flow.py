@@ -145,13 +145,13 @@ class Flow:
         """Give failures, unless all contributors have declined and cannot all be hostile."""
         pool, declining_ids = self._tasks.pool, {work.link.worker_id for work in declined}
         pool.declining_ids |= declining_ids
-        min_count = min(pool.quorum.size, len(pool.list_live_links(self._tasks.replica_hash)))
+        replica_hash = self._tasks.replica_hash
         is_unanimous = all(work.link.worker_id in declining_ids for work in cohort)
-        if is_unanimous and len(declining_ids) >= min_count:
+        if is_unanimous and pool.can_confirm_divergence(declining_ids, replica_hash):
             return
         for work in declined:
             self._tasks.blame.add_failure(work.link.worker_id, [work], direction)
-        if not is_unanimous or len(pool.declining_ids) < min_count:
+        if not is_unanimous or not pool.can_confirm_divergence(pool.declining_ids, replica_hash):
             worker_id = declined[-1].link.worker_id
             self.problem = f"worker {worker_id} computed values that are not finite"
 

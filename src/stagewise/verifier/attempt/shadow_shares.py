@@ -91,6 +91,9 @@ class ShadowShares:
                 is_usable = await self._request_results(remainder)
                 share += remainder
         is_complete = is_usable and not any(map(_is_declined, share))
+        if is_usable and not is_complete:
+            # Consecutive shadow shares can keep the worker from every selection.
+            tasks.pool.declining_ids.add(link.worker_id)
         if Direction.BACKWARD not in share[0].confirmed_operands:
             is_right = await audit_unused_results(tasks, self._auditors, share)
             # A suspect's strike may be for a result that a forward pass does not test.

@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import statistics
 from collections import Counter, deque
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from stagewise.detection.eviction_policy import MIN_TESTED_ATTEMPT_COUNT, find_retest_deadline
@@ -84,30 +84,25 @@ class WorkerMaintenance:
                 ):
                     await self._shadow_share_ended.wait()
 
-    def compute_max_attempt_number(self, enrolled_ids: Iterable[int]) -> int | None:
+    def compute_max_attempt_number(self) -> int | None:
         """Return the value of `StageReport.max_attempt_number`."""
-        numbers = map(self._find_attempt_limit, enrolled_ids)
+        numbers = map(self._find_attempt_limit, self._pool.links.values())
         return min((number for number in numbers if number is not None), default=None)
 
-    def _find_attempt_limit(self, worker_id: int) -> int | None:
+    def _find_attempt_limit(self, link: WorkerLink) -> int | None:
         """A strike covers the attempts that open before it, so these wait for a late retest."""
-        pool, link = self._pool, self._pool.links.get(worker_id)
+        pool, worker_id = self._pool, link.worker_id
         record, number = pool.detector.get_record(worker_id), pool.detector.attempt_number
         deadline = find_retest_deadline(record, number)
         if deadline is None or pool.detector.is_evicted(worker_id):
             return None
         lacks_peers = len(pool.links) <= pool.quorum.size < pool.member_count
-        if link is not None and lacks_peers and record.consecutive_strike_count:
+        if lacks_peers and record.consecutive_strike_count:
             return max(number, record.last_strike_attempt + 1)  # They may be reconnecting.
-        # An honest worker can leave for good, or download for hours, so it gets only one wait.
-        is_deadline_ahead = number <= deadline
-        if link is None:
-            return deadline if is_deadline_ahead else None
         admitted = pool.list_admitted_attempts(worker_id)
         if (
             worker_id in pool.pending_strike_ids
             or link.is_overdue
-            or (is_deadline_ahead and not link.replica_hashes)
             or self._has_shadow_share(link)
             or any(attempt.number > record.last_strike_attempt for attempt in admitted)
         ):

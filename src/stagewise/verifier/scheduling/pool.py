@@ -114,7 +114,7 @@ class WorkerPool:
         self.quorum = compute_quorum(0, 0, config.verification)
         """Of the next attempt."""
         self.declining_ids: set[int] = set()
-        """The workers that have declined an admitted task since the last commit."""
+        """The workers that have declined a task since the last commit."""
         self.flow_seconds = 0.0
         self._min_rates = MIN_RATES
         self._departed_delays: dict[int, tuple[float, float]] = {}
@@ -160,6 +160,10 @@ class WorkerPool:
             and not self.detector.is_evicted(link.worker_id)
             and (not link.is_draining or self.is_active(link))
         ]
+
+    def can_confirm_divergence(self, worker_ids: Set[int], replica_hash: str) -> bool:
+        """Return whether `worker_ids` are as many as a quorum, or as the live workers."""
+        return len(worker_ids) >= min(self.quorum.size, len(self.list_live_links(replica_hash)))
 
     def can_audit(self, replica_hash: str) -> bool:
         """Return False if too many workers have released these weights for a dispute."""
@@ -213,12 +217,7 @@ class WorkerPool:
         member_count = max(self.member_count, len(prompt))
         self.quorum = compute_quorum(member_count, len(self.links), self._config.verification)
         # An unreliable worker is better than none: its results are checked like any other.
-        # A suspect is the last resort, because a selected worker gets no shadow share.
-        candidates = (
-            self.select_reliable_links(prompt)
-            or [link for link in prompt if not self.detector.is_suspect(link.worker_id)]
-            or prompt
-        )
+        candidates = self.select_reliable_links(prompt) or self._select_fallback_links(prompt)
         self.selected, self.capacity.depth = {}, len(self._attempts) + 1
         self._starved_ids, self._max_allowances = set(), {}
         if not candidates:
@@ -245,6 +244,14 @@ class WorkerPool:
         self._cover_microbatches(candidates, prompt)
         self.capacity.set_upload_budget(self.selected.values(), free_seconds)
         self._select_starved_workers(live)
+
+    def _select_fallback_links(self, prompt: list[WorkerLink]) -> list[WorkerLink]:
+        """A suspect is the last resort, because a selected worker gets no shadow share."""
+        links = [link for link in prompt if not self.detector.is_suspect(link.worker_id)] or prompt
+        if len(self.declining_ids) >= self.quorum.size:
+            return links
+        # Only workers outside `declining_ids` can confirm or refute a divergence.
+        return [link for link in links if link.worker_id not in self.declining_ids] or links
 
     def _select_starved_workers(self, live: list[WorkerLink]) -> None:
         """Give admitted work once in each period, except after a recent strike or on a bad link."""
