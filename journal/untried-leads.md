@@ -29,6 +29,10 @@ None has a reproduction or a test, and a later fix may cover some.
 - False shortages can use up the budget of moves. Each leader has new budgets. An offline worker's failures do not follow a move.
 - In the planner, a hostile fifth that [faked 60 shortages](stage-too-large-for-a-moved-worker.md) exceeded a third of some stage in 12% of runs.
 - A move just after two newcomers had joined once left an attempt open for 60 s.
+- With fewer microbatches than suspects and starved workers, the required IDs of `Router` can displace a retest.
+- One pause may keep an honest auditor's weight near 0 for hundreds of attempts.
+- `_cover_microbatches` can reselect a worker that is in backoff for a lowered limit, ahead of honest workers in backoff.
+- Honest faults that show only in reviews count as strikes for admitted work. That is untested.
 - After a rollback or a lower depth, one step uses a replica that was predicted for the old depth.
 
 ## Ledger, restores and settings
