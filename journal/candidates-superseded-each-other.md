@@ -31,4 +31,7 @@ Deferring without the further poll leaves the ties.
 an attacker that withheld its audits remained for 25 attempts, of which 14 were refused while one of its two peers was late.
 That matches the known issue of an absent peer in a stage of three. The narrower fix leaves that seed's elections unchanged, and does not fix the late eviction.
 
+**Second version.** It requested the epoch that it had chosen before the further poll, even if that poll showed a later promise. The test of a failing candidate showed this, and was at first given a longer interval.
+An independent model tester of the fix found 12 failures in 30 seeds at the original interval, against 3 before the fix. With the epoch raised above the polled promises, none fails, and the test has its original interval.
+
 **Tests.** `test_concurrent_candidates_elect_a_leader_despite_a_silent_machine`, and `test_candidate_that_keeps_failing_does_not_exclude_another` for the bound.

@@ -75,7 +75,7 @@ async def test_candidate_that_keeps_failing_does_not_exclude_another():
                 epoch = (await mirror.handle_request(GetMirrorStatus())).promised_epoch + 1
                 with contextlib.suppress(RequestError):
                     await mirror.handle_request(RequestPromise(epoch, "coordinator-0"))
-            await asyncio.sleep(0.4)
+            await asyncio.sleep(0.2)
 
     cluster = await start_on_machines("abc", "ef", etcd_hosts="g")
     cluster.crash_node("coordinator-0", *cluster.verifiers[1:])

@@ -177,9 +177,9 @@ class Election:
             latest = await self._refresh_statuses(available)
             if any(item.follows_other(self._name, self._location_hash) for item in latest):
                 return None
-            self._check_other_candidates(
-                max([promised_epoch, *(item.promised_epoch for item in latest)])
-            )
+            promised_epoch = max([promised_epoch, *(item.promised_epoch for item in latest)])
+            self._check_other_candidates(promised_epoch)
+            epoch = max(epoch, promised_epoch + 1)
         await self._witnesses.record_candidacy(epoch)
         try:
             await self._collect_promises(epoch)
