@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from stagewise.deployment.run_directory import RunDirectory
+from stagewise.storage.errors import StorageError
 from stagewise.storage.files import read_state
 from tests.cluster import invoke_command, start_cluster
 
@@ -35,6 +36,11 @@ def stop_nodes(cluster, names):
         cluster.start_node(name)
 
 
+def has_steps(node_directory, step_count):
+    with contextlib.suppress(StorageError):
+        return read_state(node_directory).committed_step_count == step_count
+
+
 UNCHECKED = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="this ledger is adopted without a check of its blobs"
 )
@@ -46,6 +52,7 @@ UNCHECKED = pytest.mark.xfail(
         "candidate",
         "running_leader",
         pytest.param("verifier", marks=UNCHECKED),
+        pytest.param("refilled_verifier", marks=UNCHECKED),
     ],
 )
 def test_later_ledger_without_blobs_is_not_adopted(tmp_path, source):
@@ -53,7 +60,7 @@ def test_later_ledger_without_blobs_is_not_adopted(tmp_path, source):
     nodes = run_directory.path / "nodes"
     with start_cluster(run_directory.path, stage_count=1) as cluster:
         verifiers = cluster.list_nodes("verifier")
-        names = [*verifiers, *([] if source == "running_leader" else ["coordinator-0"])]
+        names = [*verifiers, *(["coordinator-0"] if source in ("candidate", "verifier") else [])]
         blob_paths = [f"{name}/blobs" for name in verifiers]
         cluster.wait_for_steps(2)
         old_count = pause_run(cluster, run_directory)
@@ -66,6 +73,10 @@ def test_later_ledger_without_blobs_is_not_adopted(tmp_path, source):
             copy_disks(nodes, latest, verifiers)
             copy_disks(old, nodes, blob_paths if source == "verifier" else verifiers)
             copy_disks(old, nodes, verifiers[:1])
+            if source == "refilled_verifier":
+                shutil.rmtree(nodes / verifiers[1])
+                cluster.start_node(verifiers[1])
+                cluster.wait_until(lambda _: has_steps(nodes / verifiers[1], latest_count))
 
         def read_step_count():
             return read_state(nodes / verifiers[0]).committed_step_count
