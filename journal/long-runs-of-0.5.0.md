@@ -17,6 +17,10 @@ All ran on one busy machine with 32 AMD EPYC cores. Each names its commit, becau
 | Goodput against 0.4.0, on another machine with 32 cores | 2bbbe22 | 61%; see [Performance](../docs/performance.md). At d1fc3f8 it was 56% (331, 321, 315 against 559, 580, 571), on a busy machine. |
 | 100 seeds each of `shared-hosts`, `hung-ledger` and `restore`, from 50000 | 91b2e21 | [Four failures](#the-restore-scenario), all in `restore` |
 | Default seeds from 50000, stopped after about 200 | 91b2e21 | In seed 50033, the repair of a damaged disk took 8.7 s, in which more than the checker's 40 attempts ended. |
+| 3,300 device faults, seeds 41 to 45 | dee837d | No eviction. The highest strike score was 2.9. |
+| Default seeds from 70000, stopped after about 3,500 | 1abe9b3 | [Four failures](#seeds-from-70000) |
+| Default seeds 70000 to 73299 | dee837d | Three other failures |
+| 150 seeds each of `shared-hosts`, `hung-ledger`, `restore` and `tight-disks`, from 80000 | 2afd463 | Two failures in `restore`, neither examined: an eviction after 22 attempts (80041), and a run that stays paused (80048) |
 | The tests on 2 cores | 25020f2 | 67 minutes. Three failed for causes that did not depend on the cores, and are fixed. |
 
 ## The simulator
@@ -48,6 +52,12 @@ Only 25393 was read line by line, and no cause was confirmed by a fix.
   same microbatch and weights from the lost history. A trace gave a relative error of exactly 0. The checker counts every altered row as corrupt, and is unchanged.
 - In 50041, the run stays paused. The leader changed about when the scenario sent its one `resume`, which it does not repeat. That cause is model-labelled from the log.
 - 50029 and 50068 are late evictions, of 25 and 23 attempts, and were not examined.
+
+### Seeds from 70000
+
+- In 70501, an attacker was disconnected for several attempts after its first strike. It then requested a suspension, got no retest, and left after 60 attempts.
+- In 71095, a worker got only audits for 26 attempts after one slow reply, and the scenario expects a result sooner. These two causes are model-labelled from the messages.
+- The others are late evictions, and were not examined: 72853 and 73087 at 1abe9b3, and 71798, 72875 and 73217 at dee837d.
 
 ## A slow downlink after a reconnection
 
