@@ -783,14 +783,11 @@ def test_rewrite_under_a_pending_revision_of_a_released_run_is_not_held_out(tmp_
         check_data_revision(RunDirectory(tmp_path), recorded, pending, config)
 
 
-def test_edited_revision_in_a_rebuilt_directory_of_a_released_run_is_checked(
-    released_run, tmp_path
-):
+@pytest.fixture
+def rebuilt(released_run, tmp_path):
+    """An operator's directory of `released_run` without bundles, while its verifiers run."""
     ignore = shutil.ignore_patterns("nodes", "launcher")
     rebuilt = RunDirectory(shutil.copytree(released_run.path, tmp_path / "rebuilt", ignore=ignore))
-    settings = tomlkit.parse(original := rebuilt.run_file.read_text())
-    settings["data"].update(revision=1, validation_fraction=0.5)
-    rebuilt.run_file.write_text(tomlkit.dumps(settings))
 
     def count_running_verifiers():
         with open_ledger(rebuilt) as ledger:
@@ -801,14 +798,68 @@ def test_edited_revision_in_a_rebuilt_directory_of_a_released_run_is_checked(
             arguments = [*STAGEWISE_COMMAND, "verifier", released_run.path, f"--index={index}"]
             stack.callback(stack.enter_context(subprocess.Popen(arguments)).kill)
         wait_until(lambda: count_running_verifiers() == 2)
-        assert "with --set" in invoke_command("init", rebuilt.path, expected_status=1)
-        rebuilt.run_file.write_text(original)
-        command = "init", rebuilt.path, "--set=data.revision=1"
-        option = "--set=data.validation_fraction=0.5"
-        assert "cannot rise" in invoke_command(*command, option, expected_status=1)
-        invoke_command(*command)
-        shutil.rmtree(rebuilt.bundles_directory)
-        invoke_command("init", rebuilt.path)  # `trained-data.json` describes revision 0.
+        yield rebuilt
+
+
+def test_edited_revision_in_a_rebuilt_directory_of_a_released_run_is_checked(rebuilt):
+    settings = tomlkit.parse(original := rebuilt.run_file.read_text())
+    settings["data"].update(revision=1, validation_fraction=0.5)
+    rebuilt.run_file.write_text(tomlkit.dumps(settings))
+    assert "with --set" in invoke_command("init", rebuilt.path, expected_status=1)
+    rebuilt.run_file.write_text(original)
+    command = "init", rebuilt.path, "--set=data.revision=1"
+    option = "--set=data.validation_fraction=0.5"
+    assert "cannot rise" in invoke_command(*command, option, expected_status=1)
+    invoke_command(*command)
+    shutil.rmtree(rebuilt.bundles_directory)
+    invoke_command("init", rebuilt.path)  # `trained-data.json` describes revision 0.
+
+
+def test_rebuilt_directory_accepts_the_data_of_the_ledger_with_set(rebuilt):
+    settings = tomlkit.parse(rebuilt.run_file.read_text())
+    settings["data"].update(revision=1)
+    rebuilt.run_file.write_text(tomlkit.dumps(settings))
+    command = "init", rebuilt.path, "--set=data.revision=0"
+    invoke_command(*command, "--set=data.validation_fraction=0.5", expected_status=1)
+    invoke_command(*command)
+    assert rebuilt.read_config().data.revision == 0
+
+
+PENDING_REVISION = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the pending revision is taken for an edit"
+)
+
+
+@PENDING_REVISION
+def test_pending_first_revision_of_deleted_data_needs_no_bundles(rebuilt, tmp_path):
+    for path in rebuilt.path.glob("data.*"):
+        path.unlink()
+    np.random.default_rng(0).integers(16, size=50_000).astype("<u2").tofile(tmp_path / "new.bin")
+    source = f"--set=data.sources={tmp_path}/new.bin"
+    invoke_command("init", rebuilt.path, "--set=data.revision=1", source)
+    shutil.rmtree(rebuilt.bundles_directory)
+    invoke_command("init", rebuilt.path)
+
+
+@PENDING_REVISION
+def test_pending_first_revision_in_a_backup_continues_locally(rebuilt, tmp_path):
+    invoke_command("init", rebuilt.path, "--set=data.revision=1")
+    invoke_command("backup", rebuilt.path, "-o", tmp_path / "backup", "--allow-outdated")
+    invoke_command("restore", tmp_path / "backup", tmp_path / "restored")
+    run_command("local", "--run-dir", tmp_path / "restored", "--steps=1")
+
+
+@pytest.mark.xfail(strict=True, raises=DataError, reason="the source counts as entirely trained")
+def test_source_restored_after_the_first_revision_keeps_its_held_out_part(tmp_path):
+    previous, recorded = create_released_sources(tmp_path, "other.bin")
+    content = (tmp_path / "kept.bin").read_bytes()
+    rotate_token_file(tmp_path / "kept.bin")
+    settings = ["data.revision=1", f"data.sources={tmp_path}/other.txt"]
+    config = load_config(overrides=settings, base=previous)
+    check_data_revision(run := RunDirectory(tmp_path), recorded, previous, config)
+    (tmp_path / "kept.bin").write_bytes(content)
+    check_data_revision(run, recorded, config, previous)
+    check_trained_data(read_trained_data(run), Sampler(previous))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no ledger or bundle shows the edit")

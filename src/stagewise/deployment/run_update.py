@@ -101,7 +101,7 @@ def _read_unedited_config(run_directory: RunDirectory, requested: RunConfig) -> 
         location = find_checkpoint_metadata(run_directory, requested)
         check_data_version(state.data, Sampler(replace_checkpoint(requested, location)).version)
         stored_revisions = {item.version.revision for item in read_trained_data(run_directory)}
-        if state.data.revision not in stored_revisions:
+        if state.data.revision not in {requested.data.revision, *stored_revisions}:
             check_recorded_revision(run_directory, state.data, config)
     revision, history = config.training.settings_revision, config.training.settings_history
     identifier = identify_settings(get_shared_settings(config))
