@@ -5,10 +5,13 @@ Found by an independent model tester of [an earlier fix](sole-contributor-stalle
 | Symptom | Cause | Fix |
 |---|---|---|
 | After a verifier's restart, a diverged run blamed one worker in all 30 refusals | `declining_ids` is only in memory, but failures are stored. No worker was reliable, so the fallback always selected the fastest | Until a quorum has declined, the fallback prefers workers outside `declining_ids`. Declined shadow shares count too |
-| One worker's `non_finite` reply to an upload refused up to 4 attempts as `diverged` | `Shares.draw_link` required no quorum | It applies the same condition as for declined hand-offs |
+| One worker's `non_finite` reply to an upload refused up to 4 attempts as `diverged` | `Shares.draw_link` requires no quorum | Open |
 
 The preference alone passed on real processes, but not in the harness: consecutive shadow shares kept all peers busy, so none was selected.
 
-**Cost.** After a restart, the first refusals can still name single workers: 3 on real processes. Until a quorum has declined, declined uploads are reported as `no verified live worker`.
+**Cost.** After a restart, the first refusals can still name single workers: 3 on real processes.
 
-**Tests.** `reported_again_after_a_restart` and `declines_its_upload` in `tests/testing/test_sole_contributor.py`.
+**Failed attempt.** Declined uploads needed a quorum too. Another model tester then let all nine workers decline: the first 21 and 22 refusals said `no verified live worker` instead of `diverged`.
+That wrong cause lasted longer than the one that it removed, so the condition was reverted.
+
+**Tests.** `reported_again_after_a_restart` in `tests/testing/test_sole_contributor.py`. `declines_its_upload` is expected to fail.

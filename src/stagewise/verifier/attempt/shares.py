@@ -65,9 +65,7 @@ class Shares:
                 self._share_sizes[link] += microbatch_count
                 return link
         if all(link.last_error_code == "non_finite" for link in self.active.initial_links):
-            self.pool.declining_ids.update(link.worker_id for link in self.active.initial_links)
-            if self.pool.can_confirm_divergence(self.pool.declining_ids, self.tasks.replica_hash):
-                raise RequestError("stalled", DIVERGENCE_PREFIX + "no weight gradient is finite")
+            raise RequestError("stalled", DIVERGENCE_PREFIX + "no weight gradient is finite")
         raise RequestError("stalled", NO_WORKER_CAUSE)
 
     def find_complete_share(self, link: WorkerLink, microbatch_count: int) -> list[WorkItem]:
