@@ -7,12 +7,12 @@ Found by an independent model tester of client histories under faults.
 
 **Cause.** Verifiers delete the blobs that their ledger no longer names. Only [etcd's ledger](etcd-ledger-deleted-the-only-weights.md) was checked before it reached them.
 
-**Fix.**
+**Fix.** If no mirror that replies has a candidate's last confirmed record, the candidate applies the same check to its own ledger, against the state of each mirror.
 
-- If no mirror that replies has a candidate's last confirmed record, the candidate applies the same check to its own ledger, against the state of each mirror.
-- A leader that kept running refilled such mirrors without an election, unless their machines had rebooted. It now ends its epoch if a restarted mirror has only a part of the entries that it acknowledged.
+**Reverted part.** A running leader refills such mirrors without an election, unless their machines have rebooted. It was made to end its epoch if a restarted mirror had only a part of the entries that it had acknowledged.
+One mirror with a conflicting history could then stop the whole run, as `test_old_disks_conflicting_disks_and_lost_disks` showed. With another machine silent, recovery took 10 to 31 s of virtual time instead of 4 to 11 s.
 
-**Cost.** An old disk always starts a new epoch. If another machine is silent, that recovery takes 10 to 31 s of virtual time, instead of 4 to 11 s. While the check blocks the election, `rollback` and `evict` have no leader.
+**Cost.** While the check blocks the election, `rollback` and `evict` have no leader.
 `backup --allow-outdated` reads the longest ledger in its directory, so a local run needs `nodes/coordinator-*` moved away first.
 
 **Open.** A verifier's later ledger is adopted without the check, as when a third verifier holds the ledger but not the stage.
@@ -21,4 +21,4 @@ An independent model tester of this fix found a second trigger: a running leader
 **Failed attempt.** The check also ran if only some mirrors were outdated, provided that every verifier had answered the probe. It then blocked that election in the test.
 But `backup --allow-outdated` selected the later ledger and failed, and `rollback` has no leader in that state, so neither remedy remained. It would also miss holders that return one at a time. It was reverted.
 
-**Test.** `test_later_ledger_without_blobs_is_not_adopted`, whose `verifier` and `refilled_verifier` cases are expected to fail.
+**Test.** `test_later_ledger_without_blobs_is_not_adopted`, whose cases other than `candidate` are expected to fail.

@@ -50,7 +50,7 @@ UNCHECKED = pytest.mark.xfail(
     "source",
     [
         "candidate",
-        "running_leader",
+        pytest.param("running_leader", marks=UNCHECKED),
         pytest.param("verifier", marks=UNCHECKED),
         pytest.param("refilled_verifier", marks=UNCHECKED),
     ],

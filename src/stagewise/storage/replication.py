@@ -438,9 +438,6 @@ class Replicator:
     def _process_result(self, follower: _Follower, result: AppendResult, round_number: int) -> None:
         if result.incarnation != follower.incarnation:
             self._check_location(follower.name, result.location)
-            if 0 < result.matched_length < follower.matched_length:
-                # Only an election checks that a refill deletes no blobs that are still needed.
-                raise LeadershipLostError(f"{follower.name} has restarted with an old disk")
             self._round += 1
             follower.incarnation = result.incarnation
             follower.is_accepted = result.is_current and not follower.min_peer_length
