@@ -102,6 +102,8 @@ class LedgerView:
             if names
             else "no reachable node has a ledger"
         )
+        if self.running_names and names and not is_outdated and self._describe_replacement():
+            finding += ", and the run may have replaced a verifier"
         causes = "; ".join(f"{name}: {cause}" for name, cause in self._errors.items())
         return f"the last committed step is unknown: {finding}" + (causes and f" ({causes})")
 
