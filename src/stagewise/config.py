@@ -141,7 +141,10 @@ class VerificationConfig(Section, frozen=True, kw_only=True):
     """How much workers check each other. The verifier's statistical checks have no settings."""
 
     audit_fraction: Fraction = 1.0
-    """The probability that a peer repeats a microbatch of which nothing is suspect."""
+    """The probability that peers repeat a share of which nothing is suspect."""
+    auditor_count: PositiveInt | Literal["quorum"] = 4
+    """The peers that repeat such a share. A forgery is committed only if all of them collude.
+    "quorum" rules that out, at the price of a third of a stage's workers for each share."""
     min_live_workers: PositiveInt | Literal["auto"] = "auto"
     """A stage stalls unless this many workers confirm a step. "auto" is more than a third of its
     members, and at least 2. Set a lower number only for machines that you trust: with 1, a lone

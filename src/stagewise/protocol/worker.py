@@ -4,17 +4,24 @@ The worker dials and joins: `Hello`, `Join`, `Ready`. From then on the verifier 
 and the worker answers them strictly in order. A task can therefore follow the weight delta that
 it depends on without a round trip in between. The verifier splits every long transfer or
 computation into short requests, so that hand-offs pass between them.
+
+A *result* is an output, an input gradient or an upload, as its codec encodes it. It is a pure
+function of the request and the replica. A result that is not finite is the empty payload, and so is
+the input gradient of the first stage.
 """
 
+import enum
 from typing import Annotated
 
 import msgspec
+from blake3 import blake3
 
 from stagewise.config import CompressionConfig, ModelConfig
 from stagewise.protocol.base import Message
+from stagewise.protocol.parts import Buffer
 from stagewise.protocol.records import AttemptId, Evidence
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 MAX_NAME_LENGTH = 64
 MAX_RECEIPT_BYTES = 160
 MAX_DOWNLOAD_RATE = 2**31 - 1
@@ -22,11 +29,19 @@ MAX_OWNER_WAIT_SECONDS = 1.0
 MAX_PAYLOAD_COUNT = 1024
 MAX_REPLICA_COUNT = 64
 MAX_TASK_SIZE = 32
-"""The microbatches in one `Forward` or `Backward`."""
+"""The microbatches in one `Forward`, `Backward`, `TakeOver` or `Audit`."""
 MAX_SHARE_SIZE = 2**31 - 1
 ShareSize = Annotated[int, msgspec.Meta(gt=0, le=MAX_SHARE_SIZE)]
-PERTURBATION_SIGNS = (1, -1)
+DIGEST_SIZE = 32
 DUPLICATE_KEY_REASON = "the same worker key connected again"
+
+
+def compute_digest(result: Buffer) -> bytes:
+    """Return the hash by which workers vote on `result`."""
+    return blake3(result).digest(DIGEST_SIZE)
+
+
+EMPTY_DIGEST = compute_digest(b"")
 
 
 def create_join_statement(verifier: str, nonce: bytes) -> bytes:
@@ -77,6 +92,8 @@ class Admission(Message, frozen=True):
     compression: CompressionConfig
     eviction: Evidence | None
     """If set, the worker is evicted and no verifier serves it."""
+    kernel_version: int
+    """The definition of the arithmetic that the worker must reproduce."""
 
 
 class Ready(Message, frozen=True):
@@ -134,14 +151,16 @@ class LinkSample(Message, frozen=True):
     padding: bytes
 
 
-class SelfTest(Message, frozen=True):
-    """The worker has a strike. It checks its weights and its device before its next task."""
+class StrikeNotice(Message, frozen=True):
+    """The worker's unexpired strikes, for all later requests. A connection starts with none.
 
+    Only a request after this one can give the next strike. While `strike_count` is not 0, the
+    honest program computes each result twice.
+    """
+
+    strike_count: int
     reason: str
-
-
-class Suspend(Message, frozen=True):
-    """A notification after a `SelfTest`: the worker gives up its work during the probation."""
+    """Of the last strike."""
 
 
 class WeightsChunk(Message, frozen=True):
@@ -166,7 +185,6 @@ class WeightsDelta(Message, frozen=True):
     """Derive the replica `replica_hash` from the replica `base_hash`.
 
     The worker keeps its newest `retained_count` replicas, for the attempts that are still open.
-    Only shadow shares need the oldest `pinned_count` of them, so those may be stored as deltas.
     """
 
     base_hash: str
@@ -175,12 +193,18 @@ class WeightsDelta(Message, frozen=True):
     retained_count: int
     offset: int = 0
     """The bytes before this one came as `DeltaPart` requests, and `delta` holds the rest."""
-    pinned_count: int = 0
-    archived_hashes: list[str] = msgspec.field(default_factory=list)
-    """Older replicas that the worker keeps in system memory, for the audits of late shares."""
 
     def get_payload_size(self) -> int:
         return len(self.delta)
+
+
+class ResultFormat(enum.IntEnum):
+    """How `Tensors` carries each result."""
+
+    PAYLOAD = 0
+    RESIDUAL = 1
+    """Its residual code, given the request's hand-off. An empty result stays empty."""
+    DIGEST = 2
 
 
 class Forward(Message, frozen=True):
@@ -192,8 +216,7 @@ class Forward(Message, frozen=True):
     inputs: list[bytes]
     labels: list[bytes]
     """Empty except at the last stage."""
-    compress_results: bool = False
-    """Reply with the residual code of each output, given its input."""
+    result_format: ResultFormat = ResultFormat.PAYLOAD
     oldest_attempt_number: int = 0
     """All earlier attempts have ended, and the worker releases them."""
 
@@ -210,8 +233,7 @@ class Backward(Message, frozen=True):
     attempt: AttemptId
     microbatches: list[int]
     output_gradients: list[bytes]
-    compress_results: bool = False
-    """Reply with the residual code of each input gradient, given its output gradient."""
+    result_format: ResultFormat = ResultFormat.PAYLOAD
 
     def get_hand_offs(self) -> list[bytes]:
         return self.output_gradients
@@ -221,11 +243,7 @@ class Backward(Message, frozen=True):
 
 
 class Tensors(Message, frozen=True):
-    """The reply to `Forward` and `Backward`: one payload for each microbatch.
-
-    An empty payload declines a microbatch whose result is not finite. A corrupt input can cause
-    that on an honest worker, so it is no violation.
-    """
+    """The reply to `Forward` and `Backward`: one result for each microbatch."""
 
     payloads: Annotated[list[bytes], msgspec.Meta(max_length=MAX_PAYLOAD_COUNT)]
 
@@ -259,10 +277,10 @@ class TakeOver(Message, frozen=True):
 
 
 class AddGradient(Message, frozen=True):
-    """Compute the part of the next `Upload` that is due to `microbatches`.
+    """Add the weight gradients of `microbatches`, in this order, to the sum of the next `Upload`.
 
     A large stage sums its weight gradient during the backward passes. These requests are needed
-    only if the upload names other microbatches than those passes did.
+    only if the upload names other microbatches than those passes did. They change no result.
     """
 
     attempt: AttemptId
@@ -271,21 +289,26 @@ class AddGradient(Message, frozen=True):
     """Discard the sum so far."""
 
 
+class UploadFormat(msgspec.Struct, frozen=True, array_like=True):
+    """The arguments of the weight gradient's encoder."""
+
+    codec: str
+    seed: int
+
+
 class Upload(Message, frozen=True):
-    """Compute the weight gradient of exactly `microbatches`."""
+    """Encode the sum of the weight gradients of exactly `microbatches`, added in this order."""
 
     attempt: AttemptId
     microbatches: list[int]
-    codec: str
-    seed: int
-    max_size: int | None = None
-    """If set, reply with at most this many bytes. `FetchUpload` requests the others."""
-    added_count: int = 0
-    """The number of `microbatches` whose weight gradients earlier requests have summed."""
+    upload_format: UploadFormat
+    max_size: int
+    """Reply with the digest, and at most this many bytes. `FetchUpload` requests the others. With
+    0, none will be requested."""
 
 
 class FetchUpload(Message, frozen=True):
-    """Send more bytes of the upload with this codec `seed`."""
+    """Send more bytes of the upload with this codec `seed`. Its last byte releases the upload."""
 
     attempt: AttemptId
     seed: int
@@ -297,110 +320,39 @@ class WeightGradient(Message, frozen=True):
     """The reply to `Upload` and `FetchUpload`."""
 
     payload: memoryview
+    digest: bytes = b""
+    """Of the whole upload, in the reply to `Upload`."""
 
     def get_payload_size(self) -> int:
         return len(self.payload)
 
 
-class GradientSample(msgspec.Struct, frozen=True, array_like=True):
-    """Coordinates of a weight gradient, in the rotated basis of one upload."""
-
-    codec: str
-    codec_seed: int
-    indices: bytes
-    """Little-endian uint32."""
-    unit_exponents: bytes
-    """For each index, the int8 base-2 logarithm of the magnitude of its block."""
-    row_unit_exponents: bytes = b""
-    """The same for each row of the stage's parameters. If set, the rows are projected too."""
-    seed: int = 0
-    """Selects the signs of the row projections, and the whole blocks."""
-
-    def get_payload_size(self) -> int:
-        return len(self.indices) + len(self.unit_exponents) + len(self.row_unit_exponents)
-
-
-class ChallengeUpload(Message, frozen=True):
-    """Declare exact values of an upload, and the part of them that is due to each of `groups`."""
-
-    attempt: AttemptId
-    sample: GradientSample | None
-    """None continues the previous challenge with more groups, and declares no values."""
-    groups: list[list[int]]
-
-    def get_payload_size(self) -> int:
-        return self.sample.get_payload_size() if self.sample else 0
-
-
-class Claims(Message, frozen=True):
-    """The reply to `ChallengeUpload`, as float32 values."""
-
-    values: bytes
-    """At the coordinates of the sample after `extend_sample` and `append_peaks`, and then the
-    projection of each row."""
-    projections: bytes
-    """One row for each group."""
-    peak_columns: bytes = b""
-    """For each sampled block in ascending order, the uint8 column of its largest coordinate."""
-
-
 class Audit(Message, frozen=True):
-    """Repeat a peer's passes, and its weight gradient if `gradient_sample` is set."""
+    """Repeat a peer's passes. The reply is `Digests`.
+
+    The audit of a share is a sequence of these requests, so that the worker computes while it
+    downloads, and stores no operand. It holds one sum of audited weight gradients at a time.
+    """
 
     attempt: AttemptId
     replica_hash: str
     operands: Operands
-    hand_off_seed: int
-    gradient_sample: GradientSample | None
-    projection_key: bytes
-    perturbation_seed: int | None = None
-    """If set, repeat them on perturbed weights too, once for each of `PERTURBATION_SIGNS`."""
-    returns_values: bool = False
-    """Measure the weight gradient by `arrange_values`, in place of its projections."""
-    results: list[list[bytes]] = msgspec.field(default_factory=list)
-    """The peer's outputs, and then any input gradients, for `measure_largest_errors`."""
-    upload: memoryview | None = None
-    """The peer's payload for `measure_upload_error`, if `operands` are those of its whole share."""
+    summed_count: int | None = None
+    """If set, add the weight gradients to the sum, which must have this many microbatches so far.
+    0 starts a new sum."""
+    upload_format: UploadFormat | None = None
+    """If set, encode the sum, and release it."""
 
     def get_payload_size(self) -> int:
-        sample_size = self.gradient_sample.get_payload_size() if self.gradient_sample else 0
-        result_size = sum(len(payload) for payloads in self.results for payload in payloads)
-        upload_size = 0 if self.upload is None else len(self.upload)
-        return self.operands.get_payload_size() + sample_size + result_size + upload_size
+        return self.operands.get_payload_size()
 
 
-class AuditSlice(Message, frozen=True):
-    """Some microbatches of an audit that is too large for the worker's memory.
+class Digests(Message, frozen=True):
+    """The reply to `Audit`."""
 
-    Each repetition has its own slices. The last of all gets the audit's reply.
-    """
-
-    audit: Audit
-    """With the rows from `first_row`. Any `upload` is empty before a repetition's last slice."""
-    repetition_index: int
-    first_row: int
-    total_row_count: int
-
-
-class AuditPart(Message, frozen=True):
-    """The bytes from `offset` of an encoded `Audit` or `AuditSlice`. The last gets its reply."""
-
-    offset: int
-    buffers: list[memoryview]
-    total_size: int
-
-    def get_payload_size(self) -> int:
-        return sum(map(len, self.buffers))
-
-
-class Measurements(Message, frozen=True):
-    """The reply to `Audit`: one row of float32 values for each repetition.
-
-    A row measures the outputs, then any input gradients, then any weight gradient, and then the
-    error of any upload.
-    """
-
-    payload: bytes
+    content: bytes
+    """The digest of each output, then of each input gradient if the operands have output
+    gradients, and then of the upload if the request has an `upload_format`."""
 
 
 WORKER_MESSAGES = (
@@ -409,11 +361,9 @@ WORKER_MESSAGES = (
     Ready,
     ShareLimit,
     Drain,
-    Suspend,
     LinkSample,
     Tensors,
     WeightGradient,
-    Claims,
-    Measurements,
+    Digests,
 )
 """All that a worker may send. None has an unbounded list, which is slow and large when decoded."""
