@@ -95,3 +95,17 @@ def compile_kernel(*signatures: Any, **options: Any) -> Callable[[Callable[..., 
         return kernel
 
     return decorate
+
+
+def compile_helper(function: Callable[..., Any], is_inlined: bool = False) -> Any:
+    """Like `compile_kernel`, for a function that only kernels call and that allocates nothing.
+
+    It gets neither a wrapper for Python nor a cache file, which saves most of its compilation time.
+    """
+    options = {"no_cpython_wrapper": True, "no_cfunc_wrapper": True, "forceinline": is_inlined}
+    return numba.njit(error_model="numpy", **options)(function)
+
+
+def inline_helper(function: Callable[..., Any]) -> Any:
+    """Like `compile_helper`. LLVM copies the function into each caller."""
+    return compile_helper(function, is_inlined=True)

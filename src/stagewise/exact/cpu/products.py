@@ -1,0 +1,160 @@
+"""`exact.primitives.multiply_quantized` for operands in panels."""
+
+import numpy as np
+
+from stagewise.exact.cpu.matrices import (
+    VECTOR_BYTES,
+    Matrix,
+    allocate_padded,
+    keep_alive,
+    load_masked,
+    load_scalar,
+    load_vector,
+    slice_columns,
+    slice_rows,
+    store_masked,
+    store_vector,
+    view_array,
+)
+from stagewise.exact.cpu.primitives import add_to_wide_sum, flush_small, round_wide_sum
+from stagewise.exact.cpu.quantization import SEGMENT_PAIR_COUNT
+from stagewise.exact.cpu.tiles import (
+    ACCUMULATE,
+    ASSIGN,
+    STORE_INTEGERS,
+    TILE_PANEL_COUNT,
+    TILE_ROW_COUNT,
+    TILE_WIDTH,
+    multiply_tile,
+)
+from stagewise.exact.cpu.vectors import broadcast_integer, view_as_floats, view_as_integers
+from stagewise.jit import compile_helper, compile_kernel, inline_helper
+from stagewise.numerics.vectors import LANE_COUNT
+
+BLOCK_ROW_COUNT, MAX_BLOCK_WIDTH = 256, 128
+"""A block of the output, its wide sums and one segment of its operands fit the L2 cache."""
+
+
+@compile_kernel()
+def allocate_sums(row_count: int, column_count: int) -> np.ndarray:
+    """Return the scratch memory of `multiply_block`: one tile, and two rows for each wide sum."""
+    return allocate_padded(TILE_ROW_COUNT + 2 * row_count, column_count)
+
+
+@inline_helper
+def _add_segment(
+    output: Matrix,
+    left: Matrix,
+    right: Matrix,
+    tile: Matrix,
+    wide_sums: Matrix,
+    is_first: bool,
+    is_last: bool,
+    accumulates: bool,
+) -> None:
+    """Add the integers of `tile` to `wide_sums`, or after the last segment write `output`."""
+    for column in range(0, output.column_count, LANE_COUNT):
+        for row in range(output.row_count):
+            high = low = broadcast_integer(0)
+            if not is_first:
+                high = view_as_integers(load_vector(wide_sums, 2 * row, column))
+                low = view_as_integers(load_vector(wide_sums, 2 * row + 1, column))
+            high, low = add_to_wide_sum(high, low, view_as_integers(load_vector(tile, row, column)))
+            if is_last:
+                steps = load_vector(right, column // LANE_COUNT, 0) * load_scalar(left, 0, row)
+                values = round_wide_sum(high, low) * steps
+                if accumulates:
+                    values += load_masked(output, row, column)
+                store_masked(output, row, column, values)
+            else:
+                store_vector(wide_sums, 2 * row, column, view_as_floats(high))
+                store_vector(wide_sums, 2 * row + 1, column, view_as_floats(low))
+
+
+@compile_helper
+def multiply_block(
+    output: Matrix, left: Matrix, right: Matrix, term_count: int, accumulates: bool, sums: Matrix
+) -> None:
+    """Assign or add `left @ right.T` to `output`, whose shape selects the rows of the operands.
+
+    Weights are rarely in the cache, so the tiles prefetch the next segment of `right`, or the first
+    segment of the panels that follow.
+    """
+    pair_count = (term_count + 1) >> 1
+    right = slice_rows(right, 0, -(-output.column_count // LANE_COUNT))
+    prefetch_step = -(
+        -VECTOR_BYTES // max(1, output.row_count // (TILE_ROW_COUNT * TILE_PANEL_COUNT))
+    )
+    for start in range(0, pair_count, SEGMENT_PAIR_COUNT):
+        count = min(SEGMENT_PAIR_COUNT, pair_count - start)
+        is_last = start + count == pair_count
+        next_offset = (
+            right.row_count * right.stride_bytes if is_last else (start + count) * VECTOR_BYTES
+        )
+        for row in range(0, output.row_count, TILE_ROW_COUNT):
+            rows = slice_rows(output, row, TILE_ROW_COUNT)
+            lanes = slice_columns(slice_rows(left, row // LANE_COUNT, 1), row % LANE_COUNT, 0)
+            part, panel = divmod(row // TILE_ROW_COUNT, TILE_PANEL_COUNT)
+            offset = next_offset + panel * right.stride_bytes + part * count * prefetch_step
+            for column in range(0, output.column_count, TILE_WIDTH):
+                target = slice_columns(rows, column, TILE_WIDTH)
+                panels = slice_rows(right, column // LANE_COUNT, TILE_PANEL_COUNT)
+                is_whole = (
+                    target.row_count == TILE_ROW_COUNT and not target.column_count % LANE_COUNT
+                )
+                tile, mode = sums, STORE_INTEGERS
+                if is_whole and count == pair_count:
+                    tile, mode = target, ACCUMULATE if accumulates else ASSIGN
+                prefetch = panels.address + offset, prefetch_step
+                multiply_tile(tile, lanes, panels, start, count, mode, prefetch)
+                if mode == STORE_INTEGERS:
+                    wide_sums = slice_rows(sums, TILE_ROW_COUNT + 2 * row, 2 * TILE_ROW_COUNT)
+                    wide_sums = slice_columns(wide_sums, column, TILE_WIDTH)
+                    _add_segment(
+                        target, lanes, panels, tile, wide_sums, start == 0, is_last, accumulates
+                    )
+
+
+@compile_kernel()
+def multiply_column_range(
+    output: np.ndarray,
+    left: np.ndarray,
+    right: np.ndarray,
+    term_count: int,
+    operand_count: int,
+    accumulates: bool,
+    start: int,
+    stop: int,
+) -> None:
+    """Assign one product to `output[:, start:stop]`, or add `operand_count` products in order."""
+    row_count, left_count, right_count = (
+        len(output),
+        len(left) // operand_count,
+        len(right) // operand_count,
+    )
+    # With few rows, narrow blocks leave less of `right` that no earlier block has prefetched.
+    width = min(MAX_BLOCK_WIDTH, row_count + -row_count % TILE_WIDTH)
+    sums = allocate_sums(min(row_count, BLOCK_ROW_COUNT), width)
+    columns = slice_columns(view_array(output), 0, stop)
+    for row in range(0, row_count, BLOCK_ROW_COUNT):
+        for column in range(start, stop, width):
+            block = slice_columns(slice_rows(columns, row, BLOCK_ROW_COUNT), column, width)
+            for index in range(operand_count):
+                left_panels = slice_rows(
+                    view_array(left), index * left_count + row // LANE_COUNT, left_count
+                )
+                right_panels = slice_rows(
+                    view_array(right), index * right_count + column // LANE_COUNT, right_count
+                )
+                multiply_block(
+                    block, left_panels, right_panels, term_count, accumulates, view_array(sums)
+                )
+    keep_alive(sums)
+
+
+@compile_kernel()
+def flush_rows(output: np.ndarray, values: np.ndarray) -> None:
+    for row in range(len(values)):
+        for column in range(0, values.shape[1], LANE_COUNT):
+            vector = flush_small(load_masked(view_array(values), row, column))
+            store_masked(view_array(output), row, column, vector)
