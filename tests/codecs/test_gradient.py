@@ -49,6 +49,20 @@ def test_noise_averages_out_over_seeds(name, is_sparse):
     assert compute_relative_error(mean, gradient) < 1.3 * codec.relative_error / seed_count**0.5
 
 
+@pytest.mark.parametrize("hidden_size", [64, 72, 128])
+@pytest.mark.parametrize("second_value", [0.002, 0.03, 0.5])
+def test_value_beside_a_dominant_one_is_unbiased(hidden_size, second_value):
+    """With Hadamard transforms alone, 0.002 decodes to between 0.02 and 0.04 on average."""
+    layout = create_layout(ModelConfig(hidden_size=hidden_size, intermediate_size=1), 1)
+    codec, gradient = GradientCodec(layout, "int1"), torch.zeros(layout.parameter_count)
+    rows = gradient.view(-1, hidden_size)
+    columns = torch.rand(rows.shape, generator=torch.Generator().manual_seed(0)).argsort()[:, :2]
+    rows.scatter_(1, columns, torch.tensor([1, second_value]).expand_as(columns))
+    mean = sum(round_trip(codec, gradient, seed) for seed in range(200)) / 200
+    actual = mean.view_as(rows).gather(1, columns).mean(0).tolist()
+    assert actual == pytest.approx([1, second_value], abs=0.002)
+
+
 def test_errors_of_different_seeds_share_no_direction():
     """With one dominant column, the error of another column is a pattern of signs over the rows."""
     codec, gradient = GradientCodec(LAYOUT, "int1"), torch.zeros(LAYOUT.parameter_count)
@@ -83,10 +97,19 @@ def test_small_tensor_keeps_its_precision_beside_a_large_one(name, magnitude):
 
 @pytest.mark.parametrize("name", ALL_CODECS)
 @pytest.mark.parametrize("value", [float("nan"), float("inf"), -float("inf")])
-def test_non_finite_gradient_stays_non_finite(name, value):
+def test_non_finite_gradient_has_an_empty_payload(name, value):
     gradient = create_gradient()
     gradient[1000] = value
-    assert not round_trip(GradientCodec(LAYOUT, name), gradient).isfinite().all()
+    assert GradientCodec(LAYOUT, name).encode(gradient, 0) == b""
+
+
+@pytest.mark.parametrize("name", ALL_CODECS)
+@pytest.mark.parametrize("magnitude", [1.8e19, 1.9e19, 3.38e38, 3.4e38])
+def test_payload_is_empty_or_decodes_to_finite_values(name, magnitude):
+    codec = GradientCodec(LAYOUT, name)
+    payload = codec.encode(create_gradient().sign() * magnitude, 0)
+    assert bool(payload) == (magnitude < {"float32": 3.5e38, "bfloat16": 3.39e38}.get(name, 2**64))
+    assert not payload or codec.decode(payload, 0).isfinite().all()
 
 
 @pytest.mark.filterwarnings("error")
@@ -104,27 +127,25 @@ def test_arbitrary_bytes_decode_and_a_wrong_size_is_refused(name):
 
 
 @pytest.mark.parametrize("name", ALL_CODECS)
-@pytest.mark.parametrize("hidden_size", [8, 72, 136, 200])
+@pytest.mark.parametrize("hidden_size", [8, 12, 72, 136, 200])
 def test_ranges_decode_to_the_values_of_the_whole_payload(name, hidden_size):
-    layout = create_layout(ModelConfig(hidden_size=hidden_size), 1)
+    layout = create_layout(ModelConfig(hidden_size=hidden_size, head_count=2), 1)
     codec, gradient = GradientCodec(layout, name), create_gradient(layout)
     payload = codec.encode(gradient, 3)
     expected = codec.decode(payload, 3)
     assert compute_relative_error(expected, gradient) <= 1.2 * codec.relative_error
     decoder = codec.create_decoder(payload, 3)
     actual = torch.empty_like(gradient)
-    for start in range(0, len(gradient), 37 * hidden_size):
-        decoder.decode_range(start, actual[start : start + 37 * hidden_size].numpy())
+    for start in range(0, len(gradient), 2501):
+        decoder.decode_range(start, actual[start : start + 2501].numpy())
     assert torch.equal(actual, expected)
 
 
-@pytest.mark.parametrize(
-    ("start", "count"), [(1, 64), (0, 65), (-64, 64), (LAYOUT.parameter_count, 64)]
-)
+@pytest.mark.parametrize(("start", "count"), [(-1, 64), (LAYOUT.parameter_count - 63, 64)])
 def test_invalid_range_is_refused(start, count):
     codec = GradientCodec(LAYOUT, "int2")
     decoder = codec.create_decoder(bytes(codec.payload_size), 0)
-    with pytest.raises(ValueError, match="is not a range of blocks of 64 values"):
+    with pytest.raises(ValueError, match=f"is not a range of {LAYOUT.parameter_count} values"):
         decoder.decode_range(start, np.empty(count, np.float32))
 
 

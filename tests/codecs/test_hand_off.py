@@ -60,7 +60,9 @@ def test_zeros_stay_zeros(name):
 def test_non_finite_values_affect_only_their_microbatch(name, value, token_count):
     tensors = create_tensors()
     tensors[1, :token_count, 10:20] = value
-    assert round_trip(name, tensors).isfinite().flatten(1).all(1).tolist() == [True, False, True]
+    codec = HandOffCodec(name, *tensors.shape[1:])
+    first, _, last = codec.encode(create_tensors())
+    assert codec.encode(tensors) == [first, b"", last]
 
 
 @pytest.mark.filterwarnings("error")
@@ -88,15 +90,24 @@ def test_empty_batch_round_trips(name):
 
 @pytest.mark.parametrize("name", ["float32", "bfloat16", "int8"])
 @pytest.mark.parametrize("count", [1, 64])
-@pytest.mark.parametrize("value", [0.0, 1e38, -1e38, float("inf"), -float("inf"), float("nan")])
-def test_is_finite_agrees_with_decode(name, count, value):
+@pytest.mark.parametrize("value", [0.0, 1.7e38, -1.7e38, 1.71e38, -3.38e38, 3.4e38])
+def test_payload_is_empty_or_decodes_to_finite_values(name, count, value):
     codec = HandOffCodec(name, 4, 64)
     tensors = torch.linspace(-1, 1, 256).view(1, 4, 64)
     tensors[0, 2, :count] = value
     payloads = codec.encode(tensors)
-    assert codec.is_finite(payloads[0]) == bool(codec.decode(payloads).isfinite().all())
-    expected = codec.decode(payloads).abs().max().item()
-    assert (codec.measure_magnitude(payloads[0]) < 1e6) == (expected < 1e6)
+    limit = {"float32": 3.5e38, "bfloat16": 3.39e38, "int8": 2**127}[name]
+    if abs(value) < limit:
+        assert codec.measure_magnitude(payloads[0]) == codec.decode(payloads).abs().max() < np.inf
+    else:
+        assert payloads == [b""]
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_magnitude_of_a_non_finite_payload_is_not_finite(name):
+    codec = HandOffCodec(name, 4, 64)
+    assert np.isnan(codec.measure_magnitude(b"\xff" * codec.payload_size))
+    assert not np.isfinite(codec.measure_magnitude(b"\x80\x7f" * (codec.payload_size // 2)))
 
 
 @pytest.mark.parametrize("shape", [(32, 256), (7, 576), (5, 38), (1, 7)])
@@ -124,7 +135,7 @@ def test_unaligned_payload_decodes(name):
     codec = HandOffCodec(name, 32, 256)
     payload = codec.encode(create_tensors())[0]
     unaligned = memoryview(b"x" + payload)[1:]
-    assert codec.is_finite(unaligned)
+    assert codec.measure_magnitude(unaligned) == codec.measure_magnitude(payload)
     assert torch.equal(codec.decode([unaligned]), codec.decode([payload]))
 
 

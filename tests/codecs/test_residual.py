@@ -28,9 +28,16 @@ def test_size_falls_with_the_update(update_size, max_ratio):
     assert CODEC.decompress(compressed, inputs) == outputs
 
 
-@pytest.mark.parametrize("scale", [0.0, 1e-40, 1e-3, 1e30, float("inf"), float("nan")])
+@pytest.mark.parametrize("scale", [0.0, 1e-40, 1e-3, 1e30])
 def test_any_scale_is_restored(scale):
     outputs, inputs = create_payloads(0.1, scale)
+    assert CODEC.decompress(CODEC.compress(outputs, inputs), inputs) == outputs
+    assert CODEC.decompress(CODEC.compress(inputs, outputs), outputs) == inputs
+
+
+@pytest.mark.parametrize("pattern", [b"\x01\x00", b"\x80\x7f", b"\xff\xff"])
+def test_subnormal_and_non_finite_scales_are_restored(pattern):
+    outputs, inputs = [pattern * (HAND_OFF.payload_size // 2)] * 3, create_payloads(0.1)[1]
     assert CODEC.decompress(CODEC.compress(outputs, inputs), inputs) == outputs
     assert CODEC.decompress(CODEC.compress(inputs, outputs), outputs) == inputs
 

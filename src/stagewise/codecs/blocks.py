@@ -1,13 +1,11 @@
 """Block partitioning and bit packing, shared by the codecs.
 
-The size of every parameter tensor is a multiple of the hidden size. A block size that divides the
-hidden size therefore never puts two tensors, or two embedding rows, into one block.
-
 Codes are packed in groups of `GROUP_SIZE`. A group is split into `8 / bit_count` equal planes, and
 plane `p` occupies bits `p * bit_count` and up of the group's bytes. Packing and unpacking are then
 vector shifts on contiguous memory. Code `c` is the level `2 * c - max_code`.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -17,6 +15,7 @@ from numba import types
 from torch import Tensor
 
 from stagewise.jit import compile_kernel, create_input_type
+from stagewise.model.layout import StageLayout
 from stagewise.numerics.parallel import map_index_ranges
 
 GROUP_SIZE = 1024
@@ -25,9 +24,14 @@ CHUNK_BLOCK_COUNT = GROUP_SIZE
 """Blocks in one chunk. A chunk holds whole groups, whatever the block size."""
 
 
-def select_block_size(hidden_size: int, max_block_size: int) -> int:
-    """Return the largest divisor of `hidden_size` that does not exceed `max_block_size`."""
-    return next(size for size in range(max_block_size, 0, -1) if hidden_size % size == 0)
+def compute_alignment(layout: StageLayout) -> int:
+    """Return the largest size of blocks that never hold two parameters or two embedding rows."""
+    return math.gcd(layout.model.hidden_size, *layout.sizes)
+
+
+def select_block_size(alignment: int, max_block_size: int) -> int:
+    """Return the largest divisor of `alignment` that does not exceed `max_block_size`."""
+    return next(size for size in range(max_block_size, 0, -1) if alignment % size == 0)
 
 
 @dataclass(frozen=True)
@@ -54,14 +58,6 @@ class BlockPacking:
         shape = (-1, 8 // self.bit_count, GROUP_SIZE * self.bit_count // 64)
         shifts = torch.arange(0, 8, self.bit_count, device=codes.device)[:, None]
         return (padded.view(torch.int64).view(shape) << shifts).sum(1).view(torch.uint8).view(-1)
-
-    def gather_levels(self, packed: np.ndarray, indices: np.ndarray) -> np.ndarray:
-        """Return the levels of the codes `indices`."""
-        plane_size, max_code = GROUP_SIZE * self.bit_count // 8, (1 << self.bit_count) - 1
-        groups, offsets = np.divmod(indices, GROUP_SIZE)
-        planes, columns = np.divmod(offsets, plane_size)
-        codes = packed[groups * plane_size + columns] >> planes * self.bit_count & max_code
-        return 2 * codes - max_code
 
 
 @compile_kernel("void(u1[::1], i8, i8, i8, u1[::1])")

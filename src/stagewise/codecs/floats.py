@@ -1,4 +1,8 @@
-"""Little-endian float32 and bfloat16 encodings of tensors."""
+"""Little-endian float32 and bfloat16 encodings of tensors, and the bit patterns of float32.
+
+The bit patterns of non-negative floats order as integers, with NaN above infinity. The codecs
+compare magnitudes in that form, which no floating-point mode affects.
+"""
 
 import numpy as np
 import torch
@@ -9,6 +13,12 @@ from stagewise.protocol.parts import Buffer
 FLOAT_TYPES = {"float32": torch.float32, "bfloat16": torch.bfloat16}
 FLOAT_RELATIVE_ERRORS = {"float32": 0.0, "bfloat16": 0.0017}
 """RMS of the rounding error divided by RMS of the signal."""
+MANTISSA_BITS = 23
+MAGNITUDE_MASK, INFINITY_BITS, QUIET_NAN_BITS = 0x7FFFFFFF, 0x7F800000, 0x7FC00000
+MIN_NORMAL_BITS = 1 << MANTISSA_BITS
+OVERFLOW_BITS = {"float32": INFINITY_BITS, "bfloat16": 0x7F7F8000}
+"""The smallest magnitude that the type cannot represent finitely."""
+CPU_DEVICE = torch.device("cpu")
 
 
 def view_bytes(values: Tensor) -> memoryview:
@@ -20,19 +30,13 @@ def view_bytes(values: Tensor) -> memoryview:
     return array.ravel().view(np.uint8).data
 
 
-def encode_floats(values: Tensor, name: str) -> bytes:
-    """Round `values` to the nearest even value of the type `name` and serialize them."""
-    return bytes(view_bytes(values.to(FLOAT_TYPES[name])))
-
-
 def decode_floats(payload: Buffer, name: str) -> Tensor:
-    """Return the one-dimensional float32 tensor that `encode_floats` serialized."""
+    """Return the values of the type `name` in `payload` as a one-dimensional float32 tensor."""
     # The copy makes a read-only, possibly unaligned `payload` usable as a tensor.
     data = np.frombuffer(payload, np.uint8).copy()
     return torch.from_numpy(data).view(FLOAT_TYPES[name]).float()
 
 
-def compute_bfloat16_radii(centers: np.ndarray) -> np.ndarray:
-    """Return half the spacing of bfloat16 at each of the float32 `centers`."""
-    powers = np.maximum(centers.view(np.int32) & 0x7F800000, 0x00800000).view(np.float32)
-    return powers * np.float32(2**-8)
+def widen_bfloat16(data: Tensor) -> Tensor:
+    """Return the float32 bit patterns, as int32, of the bfloat16 values in the bytes `data`."""
+    return data.view(torch.int16).int() << 16

@@ -6,29 +6,29 @@ Pretrained models have a few activations that are thousands of times the median.
 one of them would round all its neighbours to zero. See journal/hand-off-codec.md.
 """
 
-import math
 from collections.abc import Sequence
 
 import numpy as np
 import torch
 from torch import Tensor
 
+from stagewise.codecs import hand_off_definition as definition
 from stagewise.codecs import hand_off_kernels as kernels
 from stagewise.codecs.blocks import select_block_size
 from stagewise.codecs.errors import check_payload_size
-from stagewise.codecs.floats import (
-    FLOAT_RELATIVE_ERRORS,
-    FLOAT_TYPES,
-    compute_bfloat16_radii,
-    view_bytes,
+from stagewise.codecs.float_encoder import (
+    download_payloads,
+    encode_floats_with_kernel,
+    encode_floats_with_torch,
 )
+from stagewise.codecs.floats import CPU_DEVICE, FLOAT_RELATIVE_ERRORS, FLOAT_TYPES, widen_bfloat16
 from stagewise.codecs.hand_off_kernels import MAX_BLOCK_SIZE, EncodedHandOffs
 
 HandOffs = Tensor | EncodedHandOffs
 """A batch, decoded or not. Token IDs and losses are always tensors."""
 
 ELEMENTS_PER_OUTLIER = 256
-INT8_RELATIVE_ERROR = 0.74 / kernels.MAX_LEVEL
+INT8_RELATIVE_ERROR = 0.74 / definition.MAX_LEVEL
 
 
 class HandOffCodec:
@@ -63,23 +63,34 @@ class HandOffCodec:
         self.payload_size = self.record_type.itemsize
 
     def encode(self, tensors: Tensor) -> list[bytes]:
-        """Return one payload of `payload_size` bytes for each microbatch in `tensors`."""
+        """Return one payload of `payload_size` bytes for each microbatch in `tensors`.
+
+        It is empty if a value of the microbatch is not finite, or too large for the codec.
+        """
         batch_size, *shape = tensors.shape
         if tuple(shape) != self._shape:
             raise ValueError(f"tensors have shape {tuple(tensors.shape)}, expected {self._shape}")
         if not batch_size:
             return []
+        if not tensors.is_cpu or tensors.dtype != torch.float32:
+            return self.encode_with_torch(tensors)
+        values = np.ascontiguousarray(tensors.numpy(force=tensors.requires_grad))
         if self.name in FLOAT_TYPES:
-            dtype = FLOAT_TYPES[self.name]
-            data = view_bytes(tensors if tensors.dtype == dtype else tensors.to(dtype))
-            starts = range(0, len(data), self.payload_size)
-            return [data[start : start + self.payload_size].tobytes() for start in starts]
-        batch = tensors.detach().float().contiguous().numpy().reshape(-1, *self._block_shape)
-        records = np.empty(len(batch), self.record_type)
-        fields = [records[name] for name in self.record_type.names or ()]
-        for blocks, *record in zip(batch, *fields, strict=True):
-            kernels.encode_int8(blocks, *record)
-        return [record.tobytes() for record in records.view(np.uint8).reshape(len(batch), -1)]
+            return encode_floats_with_kernel(values.reshape(batch_size, -1), self.name)
+        record = np.empty((), self.record_type)
+        fields = [record[name] for name in self.record_type.names or ()]
+        return [
+            record.tobytes() if kernels.encode_int8(blocks, *fields) else b""
+            for blocks in values.reshape(-1, *self._block_shape)
+        ]
+
+    def encode_with_torch(self, tensors: Tensor) -> list[bytes]:
+        """The definition of `encode`, for a batch on any device that is not empty."""
+        rows = tensors.detach().float().contiguous().flatten(1)
+        if self.name in FLOAT_TYPES:
+            return encode_floats_with_torch(rows, self.name)
+        block_size = self._block_shape[1]
+        return download_payloads(*definition.encode_int8(rows, block_size, self._outlier_count))
 
     def view_payloads(self, payloads: Sequence[bytes]) -> EncodedHandOffs:
         """Accept any payloads of `payload_size` bytes. A single one is usually not copied."""
@@ -97,30 +108,26 @@ class HandOffCodec:
             _make_read_only(data), *self._shape, 1, block_size, self._outlier_count
         )
 
-    def decode(self, payloads: Sequence[bytes]) -> Tensor:
-        """Decode any payloads of `payload_size` bytes. The result can be non-finite."""
+    def decode(self, payloads: Sequence[bytes], device: torch.device = CPU_DEVICE) -> Tensor:
+        """Decode any payloads of `payload_size` bytes on `device`. The result can be non-finite."""
+        if device.type != "cpu":
+            return self.decode_with_torch(payloads, device)
         if self.name == "float32":
             self._check_sizes(payloads)
             shape = (len(payloads), *self._shape)
             return torch.from_numpy(np.ndarray(shape, np.float32, bytearray().join(payloads)))
         return torch.from_numpy(decode_hand_offs(self.view_payloads(payloads)))
 
-    def decode_cells(self, payloads: Sequence[bytes]) -> tuple[np.ndarray, np.ndarray]:
-        """Return the centers and radii of the quantization cells: float32 [batch, tokens, hidden].
-
-        Each value that `encode` saw is within its radius of its center. A sender cannot widen its
-        cells with an inflated scale or with other outliers. The result can be non-finite.
-        """
-        if self.name in FLOAT_TYPES:
-            centers = self.decode(payloads).numpy()
-            is_exact = self.name == "float32"
-            return centers, np.zeros_like(centers) if is_exact else compute_bfloat16_radii(centers)
-        centers, radii = (np.empty((len(payloads), *self._shape), np.float32) for _ in range(2))
-        kernels.decode_int8_cells(self.view_payloads(payloads), centers, radii)
-        return centers, radii
-
-    def is_finite(self, payload: bytes) -> bool:
-        return math.isfinite(self.measure_magnitude(payload))
+    def decode_with_torch(self, payloads: Sequence[bytes], device: torch.device) -> Tensor:
+        """The definition of `decode`, for any device."""
+        if not payloads:
+            return torch.empty(0, *self._shape, device=device)
+        data = torch.tensor(self.view_payloads(payloads).payloads, device=device)
+        if self.name == "int8":
+            data = definition.decode_int8(data, self._block_shape, self._outlier_count)
+        elif self.name == "bfloat16":
+            data = widen_bfloat16(data)
+        return data.view(torch.float32).view(-1, *self._shape)
 
     def measure_magnitude(self, payload: bytes) -> float:
         """Return the largest magnitude that `payload` decodes to, or NaN.
@@ -136,7 +143,8 @@ class HandOffCodec:
         largest_outlier = kernels.find_max_magnitude(outlier_values, data[:0], 1)
         indices = data[: 4 * self._outlier_count].view("<u4")
         if (
-            kernels.find_max_magnitude(data[:0], scales, kernels.MAX_LEVEL + 1) <= largest_outlier
+            kernels.find_max_magnitude(data[:0], scales, definition.MAX_LEVEL + 1)
+            <= largest_outlier
             and indices[-1] < self._element_count
             and (indices[:-1] < indices[1:]).all()
         ):
@@ -148,12 +156,17 @@ class HandOffCodec:
             check_payload_size(f"the {self.name} hand-off", size, self.payload_size)
 
     def _sort_outliers(self, data: np.ndarray) -> np.ndarray:
-        """Return a copy with ordered outliers. Indices wrap around, and the last duplicate wins."""
+        """Return a copy with sorted outliers. Indices wrap around.
+
+        All duplicates get the value of the last one, so the order of their stores does not matter.
+        """
         records = data.copy().view(self.record_type)
-        indices = records["outlier_indices"] % self._element_count
-        order = indices.argsort(kind="stable")
-        records["outlier_indices"] = np.take_along_axis(indices, order, -1)
-        records["outlier_values"] = np.take_along_axis(records["outlier_values"], order, -1)
+        for (record,) in records:
+            indices = record["outlier_indices"] % self._element_count
+            order = indices.argsort(kind="stable")
+            record["outlier_indices"] = indices = indices[order]
+            last_duplicates = order[indices.searchsorted(indices, "right") - 1]
+            record["outlier_values"] = record["outlier_values"][last_duplicates]
         return records.view(np.uint8)
 
 

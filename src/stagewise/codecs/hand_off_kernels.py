@@ -1,8 +1,4 @@
-"""The loops of the hand-off codec. Their results are bit-exact on every CPU.
-
-The bit patterns of non-negative floats order as integers, with NaN above infinity. Magnitudes are
-compared in that form, which vectorizes and propagates NaN.
-"""
+"""The CPU kernels of the hand-off codec. They return the bits of `codecs.hand_off_definition`."""
 
 from typing import NamedTuple
 
@@ -10,21 +6,20 @@ import numpy as np
 from numba import float32, int8, int32, types, uint16, uint32
 from numba.cpython.unsafe.numbers import trailing_zeros
 
+from stagewise.codecs.floats import INFINITY_BITS, MAGNITUDE_MASK, MIN_NORMAL_BITS, QUIET_NAN_BITS
+from stagewise.codecs.hand_off_definition import (
+    INVERSE_MAX_LEVEL,
+    MIN_MAGNITUDE_BITS,
+    OVERFLOW_BITS,
+)
 from stagewise.jit import compile_kernel, create_input_type
 from stagewise.numerics.vectors import LANE_COUNT, load_vector, prefetch_vector, store_vector
 
-MAX_LEVEL = 127
 MAX_BLOCK_SIZE = 64
 PREFETCH_BLOCK_COUNT = 8
 PREFETCH_VALUE_COUNT = 8192
 """A pass loads its next tile from memory while it computes on the current one."""
 ENCODED_TILE_BLOCK_COUNT = 64
-
-_MAGNITUDE_MASK = 0x7FFFFFFF
-_RADIUS_PER_STEP = 0.50002
-"""Half a step, and the rounding error of the encoder's division."""
-_MIN_RADIUS = 2.0**-126
-"""Covers subnormal scales, which are rounded up by more than one part in `MAX_LEVEL`."""
 
 
 class EncodedHandOffs(NamedTuple):
@@ -38,7 +33,7 @@ class EncodedHandOffs(NamedTuple):
     """In bytes: 4 for `float32`, 2 for `bfloat16` and 1 for `int8`."""
     block_size: int = 0
     outlier_count: int = 0
-    """Of `int8`, whose outlier indices must be ascending and in range."""
+    """Of `int8`, whose outlier indices must be sorted and in range."""
 
 
 Payload, Payloads = create_input_type(types.uint8), create_input_type(types.uint8, 2)
@@ -49,7 +44,7 @@ Encoded = types.NamedTuple([Payloads, *[types.intp] * 5], EncodedHandOffs)
 def _find_max_magnitude(codes: np.ndarray) -> np.int32:
     maximum = np.int32(0)
     for index in range(len(codes)):
-        maximum = max(maximum, np.int32(codes[index] & _MAGNITUDE_MASK))
+        maximum = max(maximum, np.int32(codes[index] & MAGNITUDE_MASK))
     return maximum
 
 
@@ -60,6 +55,12 @@ def find_block_maxima(blocks: np.ndarray) -> np.ndarray:
     for block in range(len(blocks)):
         maxima[block] = _find_max_magnitude(codes[block])
     return maxima.view(np.float32)
+
+
+@compile_kernel(int32(int32))
+def _flush_magnitude(code: np.int32) -> np.int32:
+    magnitude = np.int32(code & MAGNITUDE_MASK)
+    return magnitude if magnitude >= MIN_MAGNITUDE_BITS else np.int32(0)
 
 
 @compile_kernel(int32(create_input_type(int32), types.intp))
@@ -80,7 +81,7 @@ def _find_outliers(codes: np.ndarray, maxima: np.ndarray, indices: np.ndarray) -
     """Fill `indices` with those of the largest magnitudes, ascending. Earlier values win ties."""
     outlier_count, block_size = len(indices), codes.shape[1]
     # No outlier is below this bound, and fewer than `outlier_count` blocks exceed it.
-    bound = _select_magnitude(maxima, outlier_count)
+    bound = _flush_magnitude(_select_magnitude(maxima, outlier_count))
     capacity = (outlier_count + 1) * (block_size + 1)
     candidates, magnitudes = np.empty(capacity, np.int32), np.empty(capacity, np.int32)
     count = tie_count = 0
@@ -96,11 +97,11 @@ def _find_outliers(codes: np.ndarray, maxima: np.ndarray, indices: np.ndarray) -
             continue
         mask = 0  # A block has at most 64 columns.
         for column in range(block_size):
-            mask |= int(np.int32(codes[block, column] & _MAGNITUDE_MASK) > limit) << column
+            mask |= int(_flush_magnitude(codes[block, column]) > limit) << column
         while mask:
             column = trailing_zeros(mask)  # type: ignore[call-arg]
             candidates[count] = block * block_size + column
-            magnitudes[count] = codes[block, column] & _MAGNITUDE_MASK
+            magnitudes[count] = _flush_magnitude(codes[block, column])
             tie_count += magnitudes[count] == bound
             mask, count = mask & (mask - 1), count + 1
     threshold = _select_magnitude(magnitudes[:count], outlier_count)
@@ -117,19 +118,23 @@ def _find_outliers(codes: np.ndarray, maxima: np.ndarray, indices: np.ndarray) -
 @compile_kernel(types.void(create_input_type(float32, 2), uint16[::1], int8[:, ::1]))
 def _quantize_blocks(blocks: np.ndarray, scales: np.ndarray, levels: np.ndarray) -> None:
     maxima = find_block_maxima(blocks)
+    patterns, factors = maxima.view(np.int32), np.empty_like(maxima)
     for block in range(len(blocks)):
-        # Rounding a scale up to bfloat16 keeps every level within [-MAX_LEVEL, MAX_LEVEL].
-        scale = np.float32(maxima[block] / np.float32(MAX_LEVEL))
-        scales[block] = (scale.view(np.uint32) + 0xFFFF) >> 16
+        code = np.int32(np.float32(maxima[block] * INVERSE_MAX_LEVEL).view(np.int32) + 0xFFFF >> 16)
+        factor = np.float32(1) / np.int32(code << 16).view(np.float32)
+        is_zero = patterns[block] < MIN_MAGNITUDE_BITS
+        scales[block] = 0 if is_zero else code
+        factors[block] = np.float32(0) if is_zero else factor
     for block in range(len(blocks)):
-        scale = np.uint32(max(scales[block], np.uint16(1)) << 16).view(np.float32)
+        factor = factors[block]
         for column in range(blocks.shape[1]):
-            level = np.rint(blocks[block, column] / scale)
-            levels[block, column] = np.int32(level if abs(level) <= MAX_LEVEL else np.float32(0))
+            levels[block, column] = np.int32(np.rint(blocks[block, column] * factor))
 
 
 @compile_kernel(
-    types.void(create_input_type(float32, 2), uint32[::1], float32[::1], uint16[::1], int8[:, ::1])
+    types.boolean(
+        create_input_type(float32, 2), uint32[::1], float32[::1], uint16[::1], int8[:, ::1]
+    )
 )
 def encode_int8(
     blocks: np.ndarray,
@@ -137,22 +142,26 @@ def encode_int8(
     outlier_values: np.ndarray,
     scales: np.ndarray,
     levels: np.ndarray,
-) -> None:
-    """Fill the fields of one record from `blocks` [block count, block size]."""
-    block_count, block_size = blocks.shape
-    _find_outliers(blocks.view(np.int32), find_block_maxima(blocks).view(np.int32), outlier_indices)
+) -> bool:
+    """Fill one record from `blocks` [block count, block size], and return whether it is finite."""
+    (block_count, block_size), maxima = blocks.shape, find_block_maxima(blocks).view(np.int32)
+    if _find_max_magnitude(maxima) >= OVERFLOW_BITS:
+        return False
+    _find_outliers(blocks.view(np.int32), maxima, outlier_indices)
     buffer = np.empty((min(ENCODED_TILE_BLOCK_COUNT, block_count), block_size), np.float32)
     outlier = 0
     for first in range(0, block_count, len(buffer)):
         tile, start = buffer[: block_count - first], first * block_size
-        values, source = tile.reshape(-1), blocks[first:].reshape(-1)
+        values, source = tile.reshape(-1), blocks[first:].reshape(-1).view(np.int32)
+        patterns = values.view(np.int32)
         for offset in range(len(values)):
-            values[offset] = source[offset]
+            patterns[offset] = source[offset] if _flush_magnitude(source[offset]) else 0
         while outlier < len(outlier_indices) and outlier_indices[outlier] < start + len(values):
             offset = outlier_indices[outlier] - start
             outlier_values[outlier], values[offset] = values[offset], 0
             outlier += 1
         _quantize_blocks(tile, scales[first:], levels[first:])
+    return True
 
 
 @compile_kernel(types.boolean(Payloads, types.intp, types.intp))
@@ -163,7 +172,7 @@ def are_outliers_ordered(payloads: np.ndarray, outlier_count: int, element_count
         indices = payloads[index, : 4 * outlier_count].view(np.uint32)
         is_ordered &= indices[-1] < element_count
         for outlier in range(outlier_count - 1):
-            is_ordered &= indices[outlier] <= indices[outlier + 1]
+            is_ordered &= indices[outlier] < indices[outlier + 1]
     return is_ordered
 
 
@@ -206,6 +215,13 @@ def _decode_floats(source: np.ndarray, tile: np.ndarray) -> None:
         store_vector(values, 0, offset, size - offset, vector)
 
 
+@compile_kernel(float32(uint16))
+def _decode_scale(code: np.uint16) -> np.float32:
+    magnitude = code << 16 & MAGNITUDE_MASK
+    pattern = code << 16 if magnitude >= MIN_NORMAL_BITS else 0
+    return np.uint32(pattern if magnitude < INFINITY_BITS else QUIET_NAN_BITS).view(np.float32)
+
+
 @compile_kernel(types.void(Encoded, types.intp, types.intp, float32[:, ::1]))
 def decode_tile(hand_offs: EncodedHandOffs, index: int, first_token: int, tile: np.ndarray) -> None:
     """Fill `tile` [tokens, hidden] with the tokens of microbatch `index` from `first_token` on."""
@@ -221,7 +237,7 @@ def decode_tile(hand_offs: EncodedHandOffs, index: int, first_token: int, tile: 
         blocks, block_size = values.reshape(levels.shape), hand_offs.block_size
         for block in range(len(blocks)):
             prefetch_vector(levels, block, PREFETCH_VALUE_COUNT)
-            scale = np.uint32(scales[block] << 16).view(np.float32)
+            scale = _decode_scale(scales[block])
             for column in range(0, block_size, LANE_COUNT):
                 vector = load_vector(levels, block, column, block_size - column)
                 store_vector(blocks, block, column, block_size - column, vector * scale)
@@ -235,34 +251,6 @@ def decode_batch(hand_offs: EncodedHandOffs, output: np.ndarray) -> None:
         decode_tile(hand_offs, index, 0, output[index])
 
 
-@compile_kernel(types.void(Encoded, float32[:, :, ::1], float32[:, :, ::1]))
-def decode_int8_cells(hand_offs: EncodedHandOffs, centers: np.ndarray, radii: np.ndarray) -> None:
-    """Fill `centers` and `radii`, with no cell wider than `encode_int8` would make it.
-
-    In its payloads, each block has a level of at least `MAX_LEVEL - 1`, the outliers have distinct
-    indices, and no other value is larger than an outlier.
-    """
-    for index in range(len(centers)):
-        decode_tile(hand_offs, index, 0, centers[index])
-        indices, outliers, scales, levels = view_int8_tokens(hand_offs, index, 0, centers.shape[1])
-        values, value_radii = centers[index].reshape(-1), radii[index].reshape(-1)
-        limit = np.float32(np.inf)
-        for outlier in range(len(indices)):
-            is_duplicate = outlier > 0 and indices[outlier] == indices[outlier - 1]
-            limit = np.float32(0) if is_duplicate else min(limit, abs(outliers[outlier]))
-            values[indices[outlier]] = 0
-        maxima = find_block_maxima(values.reshape(levels.shape))
-        block_radii = value_radii.reshape(levels.shape)
-        for block in range(len(levels)):
-            scale = abs(np.uint32(scales[block] << 16).view(np.float32))
-            step = min(scale, min(maxima[block], limit) / np.float32(MAX_LEVEL - 1))
-            radius = np.float32(step * _RADIUS_PER_STEP + _MIN_RADIUS)
-            for column in range(levels.shape[1]):
-                block_radii[block, column] = radius
-        for outlier in range(len(indices)):
-            values[indices[outlier]], value_radii[indices[outlier]] = outliers[outlier], 0
-
-
 @compile_kernel(float32(Payload, Payload, float32))
 def find_max_magnitude(float32_data: np.ndarray, bfloat16_data: np.ndarray, factor: float) -> float:
     """Multiply the bfloat16 values by `factor` first. The result is NaN if any value is."""
@@ -270,5 +258,5 @@ def find_max_magnitude(float32_data: np.ndarray, bfloat16_data: np.ndarray, fact
     for index in range(len(codes)):
         maximum = max(maximum, np.uint16(codes[index] & 0x7FFF))
     scaled = np.float32(np.uint32(maximum << 16).view(np.float32) * factor).view(np.int32)
-    largest = max(scaled & _MAGNITUDE_MASK, _find_max_magnitude(float32_data.view(np.int32)))
+    largest = max(scaled & MAGNITUDE_MASK, _find_max_magnitude(float32_data.view(np.int32)))
     return float(np.int32(largest).view(np.float32))

@@ -1,4 +1,4 @@
-"""An unbiased block quantizer: random rotation, uniform levels and a correcting scale.
+"""The definition of an unbiased block quantizer: rotation, uniform levels and a correcting scale.
 
 A rotated block is close to Gaussian whatever its original distribution, so fixed levels are close
 to optimal and the noise level is known in advance. The scale `|y|^2 / <y, levels>` makes the error
@@ -6,8 +6,8 @@ orthogonal to the block, and the random rotation makes its expectation zero. No 
 drawn per element. If a block has fewer codes than values, only that many rotated coordinates are
 kept, and the same scale keeps the estimate unbiased. See journal/gradient-codec.md.
 
-The step, which is the width of a quantization cell, is rounded to a short mantissa so that a
-payload can store it. The quantizer runs in float32 on the device that holds the gradient.
+Every sum over a block is an int32 sum. No inexact product is followed by an addition, and no
+subnormal affects a result, so neither fused multiply-add nor flushing changes a bit.
 """
 
 import math
@@ -17,55 +17,66 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from stagewise.codecs.blocks import BlockPacking
-from stagewise.codecs.rotation import BlockRotation
-from stagewise.codecs.scales import STEP_SHIFT
+from stagewise.codecs.floats import MAGNITUDE_MASK, MANTISSA_BITS
+from stagewise.codecs.rotation import GAIN, INPUT_BITS, rotate_columns
+from stagewise.exact.primitives import create_power_of_two
 
-GAUSSIAN_STEPS = {1: math.sqrt(8 / math.pi), 2: 0.9957, 4: 0.3352, 8: 0.0308}
+GAUSSIAN_STEPS = {1: 1.5958, 2: 0.9957, 4: 0.3352, 8: 0.0308}
 """The level spacing with the least mean squared error on a unit Gaussian, by bit count."""
-MIN_BLOCK_NORM = 2.0**-56
-"""A block with a smaller norm is encoded as zeros, because its squares underflow."""
-MAX_SUBSAMPLED_SCALE_RATIO = 5
-"""Of a scale to the block's largest coordinate. Without this limit, a block whose kept coordinates
-are tiny would decode to huge values. It applies to about 1 block of 16 values in 100,000."""
+MIN_EXPONENT, MAX_EXPONENT = -59, 64
+"""Of the smallest power of two above a block's largest magnitude. A smaller block is encoded as
+zeros, and a larger one is not finite."""
+ENERGY_SHIFT, COORDINATE_SHIFT, PRODUCT_BITS = 3, 10, 29
+"""They keep the squared norm, the product with the levels, and a coordinate over the step, in
+fixed point, within int32."""
+SQUARE_ROOT_SEED = 0x1FBB4F2E
 
 
-class QuantizedBlocks(NamedTuple):
-    packed: np.ndarray
-    scales: np.ndarray
-    """float32. A block decodes to its scale times its levels, in the rotated basis."""
-    steps: np.ndarray
-    """float32. Level `l` is the cell from `(l - 1) * step / 2` to `(l + 1) * step / 2`, and the two
-    outermost cells are unbounded."""
+class Quantizer(NamedTuple):
+    """The constants of one codec and block size. The factors are float32 values."""
+
+    block_size: int
+    code_count: int
+    bit_count: int
+    step_factor: float
+    scale_factor: float
+
+
+def create_quantizer(block_size: int, code_count: int, bit_count: int) -> Quantizer:
+    rms_per_norm = GAIN / (1 << COORDINATE_SHIFT) * math.sqrt((1 << ENERGY_SHIFT) / block_size)
+    step_factor = (2 << PRODUCT_BITS - bit_count) / (GAUSSIAN_STEPS[bit_count] * rms_per_norm)
+    scale_factor = GAIN / (1 << COORDINATE_SHIFT - ENERGY_SHIFT)
+    factors = (float(np.float32(factor)) for factor in (step_factor, scale_factor))
+    return Quantizer(block_size, code_count, bit_count, *factors)
 
 
 def quantize_blocks(
-    flat: Tensor, packing: BlockPacking, rotation: BlockRotation, max_scale_ratio: float
-) -> QuantizedBlocks:
-    """Quantize `flat`. A block whose squared norm is not finite gets a non-finite scale."""
-    chunks = [
-        _quantize_chunk(rotated, packing, max_scale_ratio)
-        for rotated in rotation.rotate_chunks(flat)
-    ]
-    return QuantizedBlocks(*(torch.cat(parts).cpu().numpy() for parts in zip(*chunks, strict=True)))
+    quantizer: Quantizer, blocks: Tensor, block_signs: Tensor, pass_signs: Tensor, angles: Tensor
+) -> tuple[Tensor, Tensor]:
+    """Return the uint8 codes [code count, blocks] and the scales of `blocks` [blocks, block size].
 
+    In the orthonormal rotated basis, a block decodes to its scale times its levels. The scale of a
+    block that is not finite is infinite, and its codes are arbitrary.
+    """
+    peaks = (blocks.view(torch.int32) & MAGNITUDE_MASK).amax(1)
+    exponents = (peaks >> MANTISSA_BITS) - 126
+    shifts = INPUT_BITS - exponents.clamp(MIN_EXPONENT, MAX_EXPONENT)
+    factors = create_power_of_two(shifts).masked_fill_(exponents < MIN_EXPONENT, 0)
+    columns = (blocks * factors[:, None]).round_().int().T.contiguous().mul_(block_signs)
+    energies = (columns * columns >> ENERGY_SHIFT).sum(0, dtype=torch.int32).float()
+    rotated = rotate_columns(columns, pass_signs, angles)[: quantizer.code_count]
+    rotated >>= COORDINATE_SHIFT
 
-def _quantize_chunk(
-    rotated: Tensor, packing: BlockPacking, max_scale_ratio: float
-) -> tuple[Tensor, Tensor, Tensor]:
-    half_range = 1 << packing.bit_count - 1
-    norms = torch.linalg.vector_norm(rotated, dim=1)
-    relative_step = GAUSSIAN_STEPS[packing.bit_count] / math.sqrt(rotated.shape[1])
-    patterns = (norms.clamp(min=MIN_BLOCK_NORM) * relative_step).view(torch.int32)
-    steps = ((patterns + (1 << STEP_SHIFT - 1)) & (-1 << STEP_SHIFT)).view(torch.float32)
-    is_subsampled = packing.block_size < rotated.shape[1]
-    max_scales = max_scale_ratio * rotated.abs().amax(1) if is_subsampled else None
-    normalized = rotated[:, : packing.block_size].div_(steps[:, None])
-    half_levels = normalized.floor().clamp_(-half_range, half_range - 1).add_(0.5)
-    products = normalized.mul_(half_levels).sum(1)
-    scales = (norms / steps * norms / (2 * products)).masked_fill_(norms < MIN_BLOCK_NORM, 0)
-    if max_scales is not None:
-        scales = torch.where(norms.isfinite(), scales.minimum(max_scales), scales)
-    # On a CPU, the conversion through int32 is vectorized and the direct one is not.
-    codes = half_levels.add_(half_range).int().to(torch.uint8)
-    return packing.pack_tensor(codes.reshape(-1)), scales, steps
+    positive_energies = energies.clamp(min=1)
+    estimates = ((positive_energies.view(torch.int32) >> 1) + SQUARE_ROOT_SEED).view(torch.float32)
+    doubled_norms = estimates + positive_energies / estimates
+    # A number divided by a tensor would be a multiplication by the tensor's reciprocal.
+    inverse_steps = (torch.full_like(energies, quantizer.step_factor) / doubled_norms).round_()
+    half_range = 1 << quantizer.bit_count - 1
+    cells = rotated * inverse_steps.int() >> PRODUCT_BITS - quantizer.bit_count
+    cells.clamp_(-half_range, half_range - 1)
+
+    products = rotated.mul_(cells * 2 + 1).sum(0, dtype=torch.int32).clamp_(min=1).float()
+    scales = energies / products * quantizer.scale_factor * create_power_of_two(-shifts)
+    scales.masked_fill_(exponents > MAX_EXPONENT, math.inf)
+    return cells.add_(half_range).to(torch.uint8), scales

@@ -4,7 +4,8 @@ A delta quantizes `weights - replica`, so whatever one delta omits is part of th
 is one bfloat16 scale for each block, then the packed codes. Applying it computes
 `replica + scale * level`. The product of a bfloat16 and a small integer is exact in float32, so the
 result has one IEEE 754 rounding and is identical on every device, with or without fused
-multiply-add. `int0.5` sends half of such a delta.
+multiply-add. A scale of 0 keeps a subnormal weight, also where arithmetic would flush it.
+`int0.5` sends half of such a delta.
 """
 
 import functools
@@ -21,12 +22,13 @@ from stagewise.codecs.blocks import (
     CHUNK_BLOCK_COUNT,
     GROUP_SIZE,
     BlockPacking,
+    compute_alignment,
     pack_codes,
     select_block_size,
     unpack_codes,
 )
 from stagewise.codecs.errors import check_payload_size
-from stagewise.codecs.floats import decode_floats, view_bytes
+from stagewise.codecs.floats import MAGNITUDE_MASK, decode_floats, view_bytes, widen_bfloat16
 from stagewise.codecs.sparse_delta import SparseDeltaCodec
 from stagewise.jit import compile_kernel, create_input_type
 from stagewise.model.layout import StageLayout
@@ -42,6 +44,8 @@ SIGN_GAIN = 1.35
 The value 1 is best for one step, but lags a moving master. See journal/replica-delta.md."""
 MIN_SCALE = 1e-30
 """Smaller scales become 0, so that a product is never subnormal."""
+MIN_APPLIED_SCALE = 2.0**-100
+"""Below `MIN_SCALE`. A smaller scale counts as 0, and a larger one absorbs any subnormal."""
 PARALLEL_HASH_MIN_BYTES = 1 << 26
 TILE_BLOCK_COUNT = 16
 ACCELERATOR_CHUNK_BLOCK_COUNT = 128 * CHUNK_BLOCK_COUNT
@@ -117,12 +121,22 @@ def _apply_range(
     stop: int,
 ) -> None:
     size, max_code = replica.shape[1], np.float32((1 << bit_count) - 1)
+    half_range = np.uint8(1 << bit_count - 1)
+    source_patterns, output_patterns = replica.view(np.int32), output.view(np.int32)
     buffer = np.empty(TILE_BLOCK_COUNT * size + 2 * GROUP_SIZE, np.uint8)
     for first in range(start, stop, TILE_BLOCK_COUNT):
         last = min(first + TILE_BLOCK_COUNT, stop)
         tile = unpack_codes(packed, first * size, last * size, bit_count, buffer)
         for block in range(first, last):
             codes, scale = tile[(block - first) * size :], scales[block]
+            if abs(scale) < MIN_APPLIED_SCALE:
+                for index in range(size):
+                    pattern = source_patterns[block, index]
+                    is_kept = (np.int32(pattern & MAGNITUDE_MASK) != 0) | (
+                        codes[index] < half_range
+                    )
+                    output_patterns[block, index] = pattern if is_kept else 0  # -0.0 + 0.0 is 0.0.
+                continue
             for index in range(size):
                 level = np.float32(2) * np.float32(codes[index]) - max_code
                 output[block, index] = replica[block, index] + scale * level
@@ -143,7 +157,7 @@ class ReplicaCodec:
             return
         if name not in BIT_COUNTS:
             raise ValueError(f"unknown replica codec {name!r}")
-        block_size = select_block_size(layout.model.hidden_size, MAX_BLOCK_SIZE)
+        block_size = select_block_size(compute_alignment(layout), MAX_BLOCK_SIZE)
         block_count = self._parameter_count // block_size
         self.packing = BlockPacking(block_count, block_size, BIT_COUNTS[name])
         self._scales_size = 2 * block_count
@@ -207,17 +221,21 @@ class ReplicaCodec:
         bit_count, size = self.packing.bit_count, self.packing.block_size
         max_code, block_count = (1 << bit_count) - 1, ACCELERATOR_CHUNK_BLOCK_COUNT
         shifts = torch.arange(0, 8, bit_count, dtype=torch.uint8, device=delta.device)[:, None]
+        all_scales = widen_bfloat16(delta[: self._scales_size]).view(torch.float32)[:, None]
+        all_scales.masked_fill_(all_scales.abs() < MIN_APPLIED_SCALE, 0)
         for sources, targets, scales, packed in zip(
             replica.view(-1, size).split(block_count),
             output.view(-1, size).split(block_count),
-            delta[: self._scales_size].view(torch.bfloat16).float()[:, None].split(block_count),
+            all_scales.split(block_count),
             delta[self._scales_size :].split(block_count * size * bit_count // 8),
             strict=True,
         ):
             planes = packed.view(-1, 1, GROUP_SIZE * bit_count // 8) >> shifts
             codes = planes.bitwise_and_(max_code).view(torch.int8).view(-1)[: sources.numel()]
             levels = codes.mul_(2).sub_(max_code).float().view_as(sources)
-            torch.addcmul(sources, levels, scales, out=targets)
+            patterns, sums = sources.view(torch.int32), torch.addcmul(sources, levels, scales)
+            is_kept = (patterns & MAGNITUDE_MASK).bool() & (scales == 0)
+            torch.where(is_kept, patterns, sums.view(torch.int32), out=targets.view(torch.int32))
         return output
 
     def _expand_delta(self, delta: Buffer) -> Buffer:

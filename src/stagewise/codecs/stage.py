@@ -2,15 +2,15 @@
 
 The end stages differ from the others only here. The first stage reads token IDs and returns no
 input gradient. The last stage reads labels, outputs per-token losses and has no output gradient.
-A tensor that does not exist travels as an empty payload.
+A tensor that does not exist travels as an empty payload, and so does a result that is not finite.
 """
 
 from collections.abc import Sequence
 
-import numpy as np
 import torch
 from torch import Tensor
 
+from stagewise.codecs.floats import CPU_DEVICE
 from stagewise.codecs.gradient import GradientCodec
 from stagewise.codecs.hand_off import HandOffCodec, HandOffs
 from stagewise.codecs.replica import ReplicaCodec
@@ -21,11 +21,16 @@ from stagewise.model.layout import StageLayout
 
 
 class StageCodecs:
-    """Converts between payloads, one for each microbatch, and batched float32 tensors."""
+    """Converts between payloads, one for each microbatch, and batched float32 tensors.
 
-    def __init__(self, layout: StageLayout, compression: CompressionConfig) -> None:
+    A worker's operands are decoded on `device`. Results are encoded on the device that holds them.
+    """
+
+    def __init__(
+        self, layout: StageLayout, compression: CompressionConfig, device: torch.device = CPU_DEVICE
+    ) -> None:
         token_count = layout.model.sequence_length
-        self.layout = layout
+        self.layout, self.device = layout, device
         self.hand_off = HandOffCodec(compression.hand_off, token_count, layout.model.hidden_size)
         self._loss = HandOffCodec("float32", token_count, 1)
         self.output = self._loss if layout.is_last else self.hand_off
@@ -46,11 +51,11 @@ class StageCodecs:
 
     def decode_inputs(self, payloads: Sequence[bytes]) -> Tensor:
         if self.layout.is_first:
-            return torch.from_numpy(decode_tokens(payloads))
-        return self.hand_off.decode(payloads)
+            return self._decode_tokens(payloads)
+        return self.hand_off.decode(payloads, self.device)
 
     def decode_labels(self, payloads: Sequence[bytes]) -> Tensor | None:
-        return torch.from_numpy(decode_tokens(payloads)) if self.layout.is_last else None
+        return self._decode_tokens(payloads) if self.layout.is_last else None
 
     def encode_outputs(self, outputs: Tensor) -> list[bytes]:
         if self.layout.is_last:
@@ -62,23 +67,8 @@ class StageCodecs:
             return self._loss.decode(payloads).squeeze(-1)
         return self.hand_off.decode(payloads)
 
-    def decode_output_cells(self, payloads: Sequence[bytes]) -> tuple[np.ndarray, np.ndarray]:
-        """See `HandOffCodec.decode_cells`. Losses have the shape [batch, tokens, 1]."""
-        return self.output.decode_cells(payloads)
-
-    def decode_input_gradient_cells(
-        self, payloads: Sequence[bytes]
-    ) -> tuple[np.ndarray, np.ndarray]:
-        return self.hand_off.decode_cells(payloads)
-
-    def is_output_finite(self, payload: bytes) -> bool:
-        return self.output.is_finite(payload)
-
-    def is_input_gradient_finite(self, payload: bytes) -> bool:
-        return self.hand_off.is_finite(payload)
-
     def decode_output_gradients(self, payloads: Sequence[bytes]) -> Tensor | None:
-        return None if self.layout.is_last else self.hand_off.decode(payloads)
+        return None if self.layout.is_last else self.hand_off.decode(payloads, self.device)
 
     def encode_input_gradients(self, gradients: Tensor) -> list[bytes]:
         return self.hand_off.encode(gradients)
@@ -104,3 +94,6 @@ class StageCodecs:
             None if self.layout.is_last else view(output_gradients),
             None if self.layout.is_first else view(input_gradients),
         )
+
+    def _decode_tokens(self, payloads: Sequence[bytes]) -> Tensor:
+        return torch.as_tensor(decode_tokens(payloads), device=self.device)

@@ -67,9 +67,11 @@ class StageBatch:
         codecs = self.codecs
         if is_forward:
             payloads = codecs.encode_outputs(corrupt(codecs.decode_outputs(self.outputs)))
-            return replace(self, outputs=payloads[:count] + self.outputs[count:])
+            forged = [item or b"\xff" * codecs.output_size for item in payloads[:count]]
+            return replace(self, outputs=forged + self.outputs[count:])
         payloads = codecs.hand_off.encode(corrupt(codecs.hand_off.decode(self.input_gradients)))
-        return replace(self, input_gradients=payloads[:count] + self.input_gradients[count:])
+        forged = [item or b"\xff" * codecs.hand_off_size for item in payloads[:count]]
+        return replace(self, input_gradients=forged + self.input_gradients[count:])
 
     def compute_gradient(self, microbatches: Sequence[int]) -> Tensor:
         """Return the weight gradient of a share, in rows of the hidden size."""
@@ -81,12 +83,13 @@ class StageBatch:
     ) -> Flag | None:
         """Check `gradient` as the upload for the first `share_size` microbatches."""
         codec = self.codecs.get_gradient_codec(codec_name)
+        payload = codec.encode(gradient.flatten(), seed) or b"\xff" * codec.payload_size
         return UploadChecksum(self.codecs, self.replica, seed).evaluate_upload(
             self.inputs[:share_size],
             self.outputs[:share_size],
             self.output_gradients[:share_size],
             self.input_gradients[:share_size],
-            codec.create_decoder(codec.encode(gradient.flatten(), seed), seed),
+            codec.create_decoder(payload, seed),
             codec.relative_error,
         )
 

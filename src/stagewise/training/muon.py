@@ -17,7 +17,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from stagewise.codecs.blocks import select_block_size
+from stagewise.codecs.blocks import compute_alignment, select_block_size
 from stagewise.model.layout import StageLayout
 from stagewise.numerics import parallel
 from stagewise.numerics.buffers import allocate_floats
@@ -64,7 +64,7 @@ _Multiply = Callable[[Tensor, Tensor, Tensor | None, Tensor, np.ndarray], None]
 @functools.cache
 def create_muon_mask(layout: StageLayout, uses_muon: bool) -> np.ndarray:
     """Return whether Muon updates each block of the update log."""
-    block_size = select_block_size(layout.model.hidden_size, MAX_BLOCK_SIZE)
+    block_size = select_block_size(compute_alignment(layout), MAX_BLOCK_SIZE)
     flags = [uses_muon and name.endswith(MATRIX_SUFFIX) for name in layout.shapes]
     return np.repeat(flags, [size // block_size for size in layout.sizes])
 

@@ -13,8 +13,12 @@ from typing import NamedTuple
 import numpy as np
 from torch import Tensor
 
-from stagewise.codecs.blocks import select_block_size
-from stagewise.codecs.gradient import INTEGER_CODECS, MAX_BLOCK_SIZE, RELATIVE_ERRORS, GradientCodec
+from stagewise.codecs.gradient import (
+    INTEGER_CODECS,
+    RELATIVE_ERRORS,
+    GradientCodec,
+    select_gradient_block_size,
+)
 from stagewise.codecs.gradient_decoder import GradientDecoder
 from stagewise.codecs.hand_off import INT8_RELATIVE_ERROR
 from stagewise.codecs.stage import StageCodecs
@@ -30,7 +34,7 @@ CHUNK_VALUE_COUNT = 1 << 18
 MIN_RELATIVE_GAIN = 0.25
 """The identity divides by the norms' gains. A channel with a smaller one is mostly codec noise."""
 UNDERFLOW_VARIANCE = 1e-20
-"""The gradient codec squares its values in float32, so it can round smaller terms to zero."""
+"""The gradient codec encodes tiny blocks as zeros, so it can omit smaller terms."""
 ARITHMETIC_VARIANCE = 1e-6
 """The relative noise energy of an upload even without a codec."""
 OUTLIER_DEVIATION, VIOLATION_DEVIATION, ERROR_MULTIPLE = 0.02, 0.1, 5.0
@@ -76,7 +80,7 @@ def has_absent_token_gradient(
     codec: GradientCodec, layout: StageLayout, inputs: Sequence[bytes], payload: Buffer
 ) -> bool:
     """Return whether a first stage's upload has a gradient for a token that is not in `inputs`."""
-    if not layout.is_first:
+    if not layout.is_first or layout.model.hidden_size % codec.block_size:
         return False
     block_rms = codec.measure_blocks(payload)[: layout.sizes[0] // codec.block_size]
     is_nonzero = block_rms.reshape(layout.model.vocabulary_size, -1) != 0
@@ -100,7 +104,7 @@ class UploadChecksum:
         hidden_size, count = self._layout.model.hidden_size, _get_channel_count(self._layout)
         start = int(np.random.default_rng(seed).integers(hidden_size - count + 1))
         self._channel_count, self._channels = count, slice(start, start + count)
-        self._block_size = select_block_size(hidden_size, MAX_BLOCK_SIZE)
+        self._block_size = select_gradient_block_size(self._layout)
         self._weights = {
             name: self._copy_channels(name, tensor.numpy())
             for name, tensor in self._layout.split(replica.detach()).items()
@@ -245,6 +249,8 @@ class UploadChecksum:
         size, channels = self._block_size, self._channels
         first, stop = channels.start // size * size, -(-channels.stop // size) * size
         values = decoder.decode_columns(start, shape, slice(first, stop))
+        if stop > shape[1]:
+            values = np.pad(values, ((0, 0), (0, stop - shape[1])), "wrap")
         columns = np.arange(channels.start, channels.stop) - first
         fractions = (np.bincount(columns // size) / len(columns)).astype(np.float32)
         energies = self._measure_block_energies(values).reshape(len(values), -1) @ fractions
@@ -257,12 +263,12 @@ class UploadChecksum:
         self, decoder: GradientDecoder, start: int, width: int
     ) -> tuple[np.ndarray, ...]:
         """Return the selected rows of [hidden, `width`] at `start`, and their energies."""
-        # The codec's blocks divide the hidden size, but need not divide `width`.
-        alignment, size = self._layout.model.hidden_size, self._channel_count * width
+        # The codec's blocks need not divide `width`.
+        alignment, size = self._block_size, self._channel_count * width
         start += self._channels.start * width
         offset = start % alignment
-        values = np.empty(math.ceil((offset + size) / alignment) * alignment, np.float32)
-        decoder.decode_range(start - offset, values)
+        values = np.zeros(math.ceil((offset + size) / alignment) * alignment, np.float32)
+        decoder.decode_range(start - offset, values[: decoder.value_count - start + offset])
         energies = self._measure_block_energies(values).repeat(self._block_size)
         return tuple(item[offset : offset + size].reshape(-1, width) for item in (values, energies))
 

@@ -6,19 +6,21 @@ import numpy as np
 from numba import typed, types
 from torch import Tensor
 
-from stagewise.codecs.gradient import GradientCodec
+from stagewise.codecs.blocks import compute_alignment
+from stagewise.codecs.gradient import GradientCodec, select_gradient_block_size
 from stagewise.codecs.gradient_decoder import (
     OPERANDS_TYPE,
     DecoderOperands,
     GradientDecoder,
-    decode_values,
+    add_values,
 )
+from stagewise.codecs.rotation import TILE_BLOCK_COUNT
 from stagewise.jit import compile_kernel
 from stagewise.model.layout import StageLayout
 from stagewise.numerics.buffers import allocate_floats
 from stagewise.numerics.parallel import get_task_thread_count, map_row_ranges, map_tasks
 
-TILE_SIZE = 1 << 18
+RANGE_SIZE = 1 << 16
 """The values to which all uploads are added before the next ones."""
 _UPLOADS_TYPE = types.ListType(OPERANDS_TYPE)
 
@@ -35,17 +37,13 @@ def _append_upload(uploads: list[DecoderOperands], operands: DecoderOperands) ->
 
 
 @compile_kernel(types.void(_UPLOADS_TYPE, types.float32[::1], types.int64, types.float32[::1]))
-def _sum_tile(
+def _sum_range(
     uploads: list[DecoderOperands], factors: np.ndarray, start: int, sums: np.ndarray
 ) -> None:
     """A call for each upload would spend most of its time waiting for the interpreter lock."""
     sums[:] = 0
-    decoded = np.empty_like(sums)
-    for upload_index, operands in enumerate(uploads):
-        decode_values(operands, start, decoded)
-        factor = factors[upload_index]
-        for index in range(len(sums)):
-            sums[index] += factor * decoded[index]
+    for index, operands in enumerate(uploads):
+        add_values(operands, start, 0, factors[index], sums.reshape(1, -1))
 
 
 def compute_upload_factors(
@@ -65,17 +63,18 @@ def sum_uploads(
     layout: StageLayout, decoders: Sequence[GradientDecoder], factors: np.ndarray
 ) -> Tensor:
     total = allocate_floats(layout.parameter_count)
-    values, stride = total.numpy(), TILE_SIZE + -TILE_SIZE % layout.model.hidden_size
+    alignment = TILE_BLOCK_COUNT * select_gradient_block_size(layout)
+    values, stride = total.numpy(), RANGE_SIZE + -RANGE_SIZE % alignment
     uploads = _create_upload_list()
     for decoder in decoders:
         _append_upload(uploads, decoder.operands)
     starts = range(0, len(values), stride)
-    tiles = [(uploads, factors, start, values[start : start + stride]) for start in starts]
-    map_tasks(_sum_tile, tiles, get_task_thread_count(len(decoders) * layout.parameter_count))
+    ranges = [(uploads, factors, start, values[start : start + stride]) for start in starts]
+    map_tasks(_sum_range, ranges, get_task_thread_count(len(decoders) * layout.parameter_count))
     return total
 
 
 @np.errstate(all="ignore")
 def compute_squared_norm(layout: StageLayout, flat: Tensor) -> float:
-    rows = flat.numpy().reshape(-1, layout.model.hidden_size)
+    rows = flat.numpy().reshape(-1, compute_alignment(layout))
     return float(sum(map_row_ranges(lambda part: np.vecdot(part, part).sum(dtype=float), rows)))
