@@ -205,8 +205,7 @@ class LocalConfig(Section, frozen=True, kw_only=True):
 
     workers_per_stage: PositiveInt = 30
     alternate_kernel_fraction: Fraction = 0.0
-    """The fraction of each stage's workers that use the other implementation of the model's
-    operations. It rounds differently, as another device does."""
+    """The fraction of each stage's workers that use the reference back end."""
     pin_workers: bool = True
     """If false, the coordinator draws the stages of honest workers, and may move them."""
     verifier_count: PositiveInt | None = None

@@ -41,7 +41,7 @@ def test_home_links_follow_the_scaled_distribution_and_the_seed():
 def test_each_worker_has_its_own_key_and_an_invitation_for_its_stage():
     specs = create_worker_specs("tiny", "local.bfloat16_worker_fraction=0.2")
     assert len({spec.worker.private_key for spec in specs}) == len(specs)
-    assert sum(spec.worker.uses_alternate_kernels for spec in specs) == 96
+    assert sum(spec.worker.uses_reference_backend for spec in specs) == 96
     for spec in specs:
         ticket = open_ticket(CREDENTIALS.run_secret, spec.worker.invitation.ticket)
         assert (ticket.stage_index, spec.link) == (spec.stage_index, None)

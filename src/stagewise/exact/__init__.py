@@ -7,3 +7,5 @@ See docs/arithmetic.md.
 
 KERNEL_VERSION = 1
 """Increases with every change to the bits of a result."""
+MAX_PRODUCT_LENGTH = 2**16
+"""Of a dot product. Up to this length, the sum of two products of int8 limbs fits int32."""

@@ -1,5 +1,6 @@
 """The operations of which the model is composed. `exact.reference` defines their results."""
 
+from collections.abc import Hashable
 from dataclasses import dataclass
 from typing import Any, Protocol
 
@@ -25,7 +26,7 @@ class AttentionPlan:
     sines: Array
 
 
-class Backend(Protocol):
+class Backend(Hashable, Protocol):
     """Operations on float32 arrays with one row for each token of consecutive sequences.
 
     The result for a sequence depends on no other sequence. If the reference's result for it is

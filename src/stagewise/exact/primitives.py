@@ -18,8 +18,6 @@ MAX_EXPONENT = 48
 """A product's operand is not finite from about 2**48 on, and loses precision below 2**-48."""
 SEGMENT_SIZE = 512
 """The dot product of any such aligned range of two quantized rows fits int32."""
-MAX_PRODUCT_LENGTH = 2**16
-"""Up to this length, the sum of two products of int8 limbs fits int32."""
 ENERGY_BITS = 31
 BOUND_BITS = 7
 MAX_SHIFT = 8

@@ -15,7 +15,7 @@ class WorkerSpec(msgspec.Struct, frozen=True):
 
     invitation: Invitation
     private_key: bytes
-    uses_alternate_kernels: bool
+    uses_reference_backend: bool
     attack: str | None
     seed: int
     niceness: int = 0

@@ -83,7 +83,7 @@ def _create_executor(
     run_directory: RunDirectory, name: str, worker: WorkerSpec, layout: StageLayout
 ) -> StageExecutor:
     if worker.attack is None:
-        return StageExecutor(layout, "cpu", worker.uses_alternate_kernels)
+        return StageExecutor(layout, "cpu", worker.uses_reference_backend)
 
     def record_attack() -> None:
         attack = FirstAttack(executor.step, executor.attempt_number)

@@ -62,7 +62,7 @@ def _create_worker_spec(
     worker = WorkerSpec(
         invitation=create_invitation(credentials, config.cluster, pinned_stage, invitation_id=name),
         private_key=derive_secret(credentials.run_secret, f"local {name}"),
-        uses_alternate_kernels=slot
+        uses_reference_backend=slot
         < round(local.alternate_kernel_fraction * local.workers_per_stage),
         attack=attacks.get(name),
         seed=generator.getrandbits(31),

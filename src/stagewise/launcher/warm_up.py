@@ -5,7 +5,6 @@ import importlib
 import torch
 
 from stagewise.config import RunConfig
-from stagewise.model.cpu_operations import is_model_small
 from stagewise.model.warm_up import warm_up_cpu_kernels
 from stagewise.transport.identity import Credentials
 from stagewise.transport.tls import TlsNetwork
@@ -18,5 +17,4 @@ def warm_up(config: RunConfig) -> None:
     for name in LAZY_MODULES:
         importlib.import_module(name)
     TlsNetwork(Credentials.generate(), None)
-    if is_model_small(config.model) or config.local.alternate_kernel_fraction:
-        warm_up_cpu_kernels()
+    warm_up_cpu_kernels(includes_reference=config.local.alternate_kernel_fraction > 0)

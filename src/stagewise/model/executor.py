@@ -1,30 +1,29 @@
-"""Runs one stage on a worker in float32, with the backward pass split in two.
+"""Runs one stage on a worker, with the backward pass split in two.
 
 `run_backward` computes only the input gradient, which the previous stage is waiting for.
-`compute_weight_gradient` runs once the admitted microbatches are known, as matrix products
-over exactly their rows.
+`compute_weight_gradient` runs once the admitted microbatches are known, and adds their gradients in
+the order of its keys. No result depends on the back end, the batches or the order of the calls.
 
 Intermediate tensors are saved up to `MAX_SAVED_BYTES`. Of further microbatches only the arguments
 are kept, on the CPU, which makes the device's memory independent of the share. Their backward pass
-repeats the forward pass, and adds their weight gradient to a partial sum. Only if that sum includes
-a dropped microbatch are both passes repeated once more.
+repeats the forward pass, and extends a partial sum of the weight gradient. Both passes are repeated
+once more only if the final keys do not start with those of that sum.
 """
 
-import contextlib
 import copy
 import itertools
-from collections.abc import Iterator, Sequence
-from typing import Self, TypeVar
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple, Self, TypeVar
 
+import numpy as np
 import torch
 from torch import Tensor
 
-from stagewise.model.cpu_operations import CpuOperations, is_model_small
+from stagewise.exact.selection import select_backend
 from stagewise.model.layout import StageLayout
 from stagewise.model.memory import MAX_SAVED_BYTES, estimate_saved_bytes
-from stagewise.model.operations import BlockSelection, Operations, TorchOperations
-from stagewise.model.passes import StageArrays, StagePasses, import_stage
-from stagewise.model.tensor_store import Array, TensorStore
+from stagewise.model.passes import PreparedWeights, StagePasses, prepare_weights
+from stagewise.model.tensor_store import TensorStore
 from stagewise.numerics.devices import allocate_on_device, copy_to_host
 from stagewise.protocol.base import Message
 
@@ -35,6 +34,11 @@ CHUNK_ROWS_PER_CHANNEL = 8
 a narrow model then stay in the cache, and a wide model makes few passes over its gradient."""
 
 
+class _PartialSum(NamedTuple):
+    keys: list[int]
+    flat: Tensor
+
+
 class StageExecutor:
     """The forward pass, input gradient and weight gradient of one stage.
 
@@ -42,8 +46,8 @@ class StageExecutor:
     are on the CPU. Arguments are kept by reference: the caller must not modify them afterwards.
     Results belong to the caller. Calls must not overlap.
 
-    The CPU runs small models on `CpuOperations` and large ones on `TorchOperations`, or the reverse
-    if `uses_alternate_kernels`.
+    If a pass of a microbatch is not finite, all its values are NaN, and so are those of its later
+    passes. Any other weight gradient that is not finite differs between back ends.
     """
 
     checks_results = True
@@ -55,28 +59,33 @@ class StageExecutor:
         self,
         layout: StageLayout,
         device: str | torch.device = "cpu",
-        uses_alternate_kernels: bool = False,
+        uses_reference_backend: bool = False,
     ) -> None:
         self.layout = layout
         self.device = torch.device(device)
         self.step = 0
         self.attempt_number = 0
-        self._weights: StageArrays | None = None
-        self._blocks: BlockSelection | None = None
-        is_cpu = self.device.type == "cpu"
-        self.uses_torch = not is_cpu or is_model_small(layout.model) == uses_alternate_kernels
-        self._operations: Operations[Array] = (
-            TorchOperations(layout, self.device) if self.uses_torch else CpuOperations(layout)
-        )
+        self.backend = select_backend(self.device, uses_reference_backend)
+        self._weights: PreparedWeights | None = None
+        self._latest_forward: dict[tuple[StagePasses, *tuple[int, ...]], StagePasses] = {}
+        """The last unsaved forward pass of all siblings, in case its backward pass follows."""
+        self._saved = StagePasses(layout, self.backend)
         chunk_row_count = CHUNK_ROWS_PER_CHANNEL * layout.model.hidden_size
-        self.chunk_size = -(-chunk_row_count // layout.model.sequence_length)
+        self._chunk_size = -(-chunk_row_count // layout.model.sequence_length)
         self.max_saved_count = MAX_SAVED_BYTES // estimate_saved_bytes(layout)
         self.clear()
 
-    def load_weights(self, flat: Tensor) -> None:
-        """Use `flat` for later passes. It is not copied if it is on the device."""
+    def prepare_weights(self, flat: Tensor) -> PreparedWeights:
+        """Quantize `flat` for this executor and its siblings. The result does not reference it."""
+        return prepare_weights(self.layout, self.backend, flat)
+
+    def load_weights(self, weights: Tensor | PreparedWeights) -> None:
         self._weights = None
-        self._weights = import_stage(self.layout, self._operations, flat.detach().to(self.device))
+        if isinstance(weights, Tensor):
+            weights = self.prepare_weights(weights)
+        if weights.backend is not self.backend or weights.layout != self.layout:
+            raise ValueError("weights were prepared for another back end or stage")
+        self._weights = weights
 
     def unload_weights(self) -> None:
         """Release the weights. The passes continue once the same values are loaded again."""
@@ -85,6 +94,7 @@ class StageExecutor:
     def create_sibling(self) -> Self:
         """Return an executor on the same device, with no weights and no saved tensors."""
         sibling = copy.copy(self)
+        sibling._saved = StagePasses(self.layout, self.backend)
         sibling.unload_weights()
         sibling.clear()
         return sibling
@@ -107,29 +117,36 @@ class StageExecutor:
         self.release_intermediates()
         self._forward_arguments = TensorStore("forward", torch.cat)
         self._backward_arguments = TensorStore("backward", torch.cat)
-        self._partial_sum: tuple[set[int], Tensor] | None = None
+        self._non_finite_forward_keys, self._non_finite_backward_keys = set[int](), set[int]()
+        self.discard_partial_sum()
 
     def release_intermediates(self) -> None:
         """Keep only the arguments of each key, so that its next pass repeats the earlier ones."""
-        self._saved, self._saved_keys = StagePasses(self.layout, self._operations), set[int]()
+        if any(key[0] is self._saved for key in list(self._latest_forward)):
+            self._latest_forward.clear()
+        self._saved, self._saved_keys = StagePasses(self.layout, self.backend), set[int]()
 
     def release_arguments(self, keys: Sequence[int]) -> None:
         """No pass of `keys` can be repeated afterwards. They stay in the partial sum."""
         self._forward_arguments.discard_keys(keys)
         self._backward_arguments.discard_keys(keys)
+        self._saved.discard_keys(keys)
+        self._saved_keys.difference_update(keys)
 
     def has_sum_on_device(self) -> bool:
-        return (
-            self._partial_sum is not None and self._partial_sum[1].device.type == self.device.type
-        )
+        partial_sum = self._partial_sum
+        return partial_sum is not None and partial_sum.flat.device.type == self.device.type
 
     def discard_partial_sum(self) -> None:
-        self._partial_sum = None
+        self._partial_sum: _PartialSum | None = None
+        self._deferred_keys: dict[int, None] = {}
+        """The saved keys that precede the next unsaved one, in the order of the backward passes."""
 
     def offload_partial_sum(self) -> None:
         """Keep the sum of `add_weight_gradient` on the CPU until it is extended."""
         if self._partial_sum is not None:
-            self._partial_sum = self._partial_sum[0], copy_to_host(self._partial_sum[1])
+            keys, flat = self._partial_sum
+            self._partial_sum = _PartialSum(keys, copy_to_host(flat))
 
     def run_forward(self, keys: Sequence[int], inputs: Tensor, labels: Tensor | None) -> Tensor:
         """Return activations [batch, tokens, hidden], or losses [batch, tokens] at the last stage.
@@ -137,89 +154,83 @@ class StageExecutor:
         `inputs` are activations, or token ids [batch, tokens] at the first stage.
         """
         weights = self._get_weights()
-        arguments = [self._check_shape("inputs", inputs, keys, not self.layout.is_first)]
+        check_inputs = self._check_token_ids if self.layout.is_first else self._check_rows
+        arguments = [check_inputs("inputs", inputs, keys)]
         if self.layout.is_last:
-            arguments.append(self._check_shape("labels", labels, keys, has_channels=False))
+            arguments.append(self._check_token_ids("labels", labels, keys))
+        self._outdate_partial_sum(keys)
+        self._latest_forward.clear()
         self._forward_arguments.save_tensors(keys, arguments)
         self._backward_arguments.discard_keys(keys)
-        self._outdate_partial_sum(keys)
-        if len(self._saved_keys) + len(keys) <= self.max_saved_count:
-            self._saved_keys.update(keys)
-            return copy_to_host(self._saved.run_forward(weights, keys, *arguments))
+        self._saved.discard_keys(keys)
         self._saved_keys.difference_update(keys)
-        parts = self._partition_keys(keys, len(keys))
-        return _concatenate([copy_to_host(self._repeat_forward(keys[part])[1]) for part in parts])
+        if len(self._saved_keys) + len(keys) <= self.max_saved_count:
+            parts = [copy_to_host(self._saved.run_forward(weights, keys, *arguments))]
+            self._saved_keys.update(keys)
+        else:
+            ranges = self._partition_keys(keys, len(keys))
+            parts = [copy_to_host(self._run_unsaved_forward(keys[part])) for part in ranges]
+        self._non_finite_forward_keys.difference_update(keys)
+        return _merge_results(parts, keys, self._non_finite_forward_keys)
 
     def run_backward(self, keys: Sequence[int], output_gradients: Tensor | None) -> Tensor | None:
         """Return the input gradients of `keys`, or None at the first stage.
 
         The last stage takes no `output_gradients`: it differentiates each microbatch's mean loss.
         """
-        arguments, results = [], []
-        self._outdate_partial_sum(keys)
+        arguments, parts = [], []
         if not self.layout.is_last:
-            arguments.append(self._check_shape("output_gradients", output_gradients, keys))
+            arguments.append(self._check_rows("output_gradients", output_gradients, keys))
+        self._outdate_partial_sum(keys)
         for part in self._partition_keys(keys, len(keys)):
-            part_keys, rows = keys[part], [argument[part] for argument in arguments]
-            gradient = self._run_backward_part(part_keys, rows)
-            if not self.layout.is_first:
-                results.append(copy_to_host(gradient))
-        return _concatenate(results) if results else None
+            gradient = self._run_backward_part(keys[part], [rows[part] for rows in arguments])
+            if gradient is not None:
+                parts.append(copy_to_host(gradient))
+        self._non_finite_backward_keys.difference_update(keys)
+        self._non_finite_backward_keys.update(self._non_finite_forward_keys.intersection(keys))
+        return _merge_results(parts, keys, self._non_finite_backward_keys) if parts else None
 
     def compute_weight_gradient(self, keys: Sequence[int]) -> Tensor:
-        """Return the flat gradient summed over `keys`, which must have had a backward pass."""
-        if self._partial_sum is not None and not self._partial_sum[0].issubset(keys):
-            self._partial_sum = None
-        return self._extend_partial_sum(keys)[1]
+        """Return the flat gradients of `keys`, added in that order, after their backward passes."""
+        summed_keys = self._get_summed_keys()
+        if summed_keys != list(keys[: len(summed_keys)]):
+            self._partial_sum, summed_keys = None, []
+        flat = self._take_extended_sum(keys[len(summed_keys) :]).flat
+        self._deferred_keys.clear()
+        return flat if self._non_finite_backward_keys.isdisjoint(keys) else flat.fill_(torch.nan)
 
     def add_weight_gradient(self, keys: Sequence[int]) -> None:
-        """Do a part of the next `compute_weight_gradient`, in case it names all these keys."""
-        self._partial_sum = self._extend_partial_sum(keys)
+        """Append those of `keys` to the partial sum that it does not hold."""
+        self._partial_sum = self._take_extended_sum(self._select_unsummed_keys(keys))
 
-    def compute_group_gradients(self, groups: Sequence[Sequence[int]]) -> Iterator[Tensor]:
-        """Yield the part of an uploaded weight gradient that is due to each group of keys."""
-        for keys in groups:
-            yield self._sum_weight_gradients(keys, None)
+    def _get_summed_keys(self) -> list[int]:
+        return [] if self._partial_sum is None else self._partial_sum.keys
 
-    @contextlib.contextmanager
-    def select_blocks(self, blocks: BlockSelection | None) -> Iterator[None]:
-        """Within this context, a weight gradient consists only of `blocks`, unless that is None."""
-        self._blocks = blocks
-        try:
-            yield
-        finally:
-            self._blocks = None
+    def _select_unsummed_keys(self, keys: Iterable[int]) -> list[int]:
+        summed_keys = set(self._get_summed_keys())
+        return [key for key in keys if key not in summed_keys]
 
-    def _extend_partial_sum(self, keys: Sequence[int]) -> tuple[set[int], Tensor]:
+    def _take_extended_sum(self, keys: Sequence[int]) -> _PartialSum:
         """Take the stored sum, so that an error cannot leave a part of a microbatch in it."""
-        (summed, flat), self._partial_sum = self._partial_sum or (set(), None), None
-        new_keys = [key for key in keys if key not in summed]
-        return summed.union(keys), self._sum_weight_gradients(new_keys, flat)
-
-    def _sum_weight_gradients(self, keys: Sequence[int], flat: Tensor | None) -> Tensor:
-        if flat is None:
-            blocks = self._blocks
-            count = len(blocks.starts) * blocks.size if blocks else self.layout.parameter_count
-            if blocks and blocks.row_signs is not None:
-                count += self.layout.row_count * blocks.row_signs.shape[1]
-            flat = allocate_on_device(count, self.device).zero_()
-        flat = flat.to(self.device)
-        for part in self._partition_keys(keys, self.chunk_size):
-            self._add_gradient(self._restore_passes(keys[part]), keys[part], flat)
-        return flat
-
-    def _add_gradient(self, passes: StagePasses, keys: Sequence[int], flat: Tensor) -> None:
-        if (blocks := self._blocks) is None:
-            passes.add_weight_gradient(keys, import_stage(self.layout, self._operations, flat))
-        else:
-            weights, count = self._get_weights(), len(blocks.starts) * blocks.size
-            passes.add_gradient_blocks(weights, keys, flat[:count].view(-1, blocks.size), blocks)
-            if blocks.row_signs is not None:
-                passes.add_row_products(weights, keys, flat[count:], blocks.row_signs)
+        partial_sum, self._partial_sum = self._partial_sum, None
+        if partial_sum is None:
+            zeros = allocate_on_device(self.layout.parameter_count, self.device).zero_()
+            partial_sum = _PartialSum([], zeros)
+        flat = partial_sum.flat.to(self.device)
+        for part in self._partition_keys(keys, self._chunk_size):
+            if keys[part.start] in self._saved_keys:
+                self._saved.add_weight_gradient(keys[part], flat)
+            else:
+                self._run_unsaved_backward(keys[part], flat)
+        return _PartialSum([*partial_sum.keys, *keys], flat)
 
     def _outdate_partial_sum(self, keys: Sequence[int]) -> None:
-        if self._partial_sum is not None and not self._partial_sum[0].isdisjoint(keys):
+        if len(key_set := set(keys)) < len(keys):
+            raise ValueError(f"keys must be distinct, got {list(keys)}")
+        if not key_set.isdisjoint(self._get_summed_keys()):
             self._partial_sum = None
+        for key in keys:
+            self._deferred_keys.pop(key, None)
 
     def _partition_keys(self, keys: Sequence[int], max_size: int) -> Iterator[slice]:
         """Yield ranges of `keys` that are all saved, or that one repeated pass can hold."""
@@ -229,46 +240,65 @@ class StageExecutor:
             size = min(max_size, max(self.max_saved_count, 1)) if is_repeated else max_size
             yield from (slice(first, min(first + size, stop)) for first in range(start, stop, size))
 
+    def _run_backward_part(self, keys: Sequence[int], arguments: list[Tensor]) -> Tensor | None:
+        self._backward_arguments.save_tensors(keys, arguments)
+        if keys[0] in self._saved_keys:
+            gradient = self._saved.run_backward(self._get_weights(), keys, *arguments)
+            self._deferred_keys.update(dict.fromkeys(keys))
+            return gradient
+        deferred_keys = filter(self._saved_keys.__contains__, self._deferred_keys)
+        summed_keys, flat = self._take_extended_sum(self._select_unsummed_keys(deferred_keys))
+        gradient = self._run_unsaved_backward(keys, flat)
+        self._partial_sum = _PartialSum([*summed_keys, *keys], flat)
+        return gradient
+
     def _repeat_forward(self, keys: Sequence[int]) -> tuple[StagePasses, Tensor]:
-        passes = StagePasses(self.layout, self._operations)
+        self._latest_forward.clear()
+        passes = StagePasses(self.layout, self.backend)
         arguments = self._forward_arguments.gather_tensors(keys)
         return passes, passes.run_forward(self._get_weights(), keys, *arguments)
 
-    def _run_backward_part(self, keys: Sequence[int], arguments: list[Tensor]) -> Tensor:
-        self._backward_arguments.save_tensors(keys, arguments)
-        if keys[0] in self._saved_keys:
-            return self._saved.run_backward(self._get_weights(), keys, *arguments)
-        passes, _ = self._repeat_forward(keys)
-        gradient = passes.run_backward(self._get_weights(), keys, *arguments)
-        summed, flat = self._extend_partial_sum([])
-        self._add_gradient(passes, keys, flat)
-        self._partial_sum = summed.union(keys), flat
-        return gradient
+    def _run_unsaved_forward(self, keys: Sequence[int]) -> Tensor:
+        self._latest_forward[self._saved, *keys], outputs = self._repeat_forward(keys)
+        return outputs
 
-    def _restore_passes(self, keys: Sequence[int]) -> StagePasses:
-        """Return the saved tensors of both passes of `keys`."""
-        if keys[0] in self._saved_keys:
-            return self._saved
+    def _run_unsaved_backward(self, keys: Sequence[int], flat_total: Tensor) -> Tensor | None:
         arguments = self._backward_arguments.gather_tensors(keys)
-        passes, _ = self._repeat_forward(keys)
-        passes.run_backward(self._get_weights(), keys, *arguments)
-        return passes
+        passes = self._latest_forward.pop((self._saved, *keys), None)
+        passes = passes or self._repeat_forward(keys)[0]
+        return passes.run_backward(self._get_weights(), keys, *arguments, flat_total=flat_total)
 
-    def _get_weights(self) -> StageArrays:
+    def _get_weights(self) -> PreparedWeights:
         if self._weights is None:
             raise RuntimeError("load_weights must be called before the first pass")
         return self._weights
 
-    def _check_shape(
-        self, name: str, tensor: Tensor | None, keys: Sequence[int], has_channels: bool = True
-    ) -> Tensor:
+    def _check_rows(self, name: str, tensor: Tensor | None, keys: Sequence[int]) -> Tensor:
         model = self.layout.model
-        shape = (len(keys), model.sequence_length, model.hidden_size)[: 2 + has_channels]
-        if tensor is None or tensor.shape != shape:
-            actual = None if tensor is None else tuple(tensor.shape)
-            raise ValueError(f"{name} must have shape {shape}, got {actual}")
-        return tensor
+        shape = (len(keys), model.sequence_length, model.hidden_size)
+        return _check_shape(name, tensor, shape).float()
+
+    def _check_token_ids(self, name: str, tensor: Tensor | None, keys: Sequence[int]) -> Tensor:
+        model = self.layout.model
+        token_ids = _check_shape(name, tensor, (len(keys), model.sequence_length)).long()
+        if token_ids.numpy().view(np.uint64).max() >= model.vocabulary_size:
+            raise ValueError(f"{name} must be token ids in [0, {model.vocabulary_size})")
+        return token_ids
 
 
-def _concatenate(parts: list[Tensor]) -> Tensor:
-    return parts[0] if len(parts) == 1 else torch.cat(parts)
+def _check_shape(name: str, tensor: Tensor | None, shape: tuple[int, ...]) -> Tensor:
+    if tensor is None or tensor.shape != shape:
+        actual = None if tensor is None else tuple(tensor.shape)
+        raise ValueError(f"{name} must have shape {shape}, got {actual}")
+    return tensor
+
+
+def _merge_results(parts: list[Tensor], keys: Sequence[int], non_finite_keys: set[int]) -> Tensor:
+    """Add each key with a non-finite value to `non_finite_keys`, and fill all those with NaN."""
+    results = parts[0] if len(parts) == 1 else torch.cat(parts)
+    are_finite = np.isfinite(results.numpy()).reshape(len(keys), -1).all(1).tolist()
+    for index, (key, is_finite) in enumerate(zip(keys, are_finite, strict=True)):
+        if not is_finite or key in non_finite_keys:
+            non_finite_keys.add(key)
+            results[index] = torch.nan
+    return results

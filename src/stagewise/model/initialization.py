@@ -11,6 +11,7 @@ import torch
 from torch import Tensor
 
 from stagewise.model.layout import StageLayout
+from stagewise.model.parameters import Role
 
 STANDARD_DEVIATION = 0.02
 
@@ -23,13 +24,14 @@ def create_initial_weights(layout: StageLayout, seed: int) -> Tensor:
         return load_checkpoint_weights(layout)
     weights = torch.from_numpy(np.ones(layout.parameter_count, np.float32))
     for name, tensor in layout.split(weights).items():
-        if tensor.ndim == 1:
+        role = layout.parameters[name].role
+        if role is Role.NORM_GAIN:
             continue
         generator = np.random.default_rng([seed, *name.encode()])
         generator.standard_normal(dtype=np.float32, out=tensor.numpy())
         # Scaling the matrices that write to the residual stream keeps its variance independent
         # of the depth, as in GPT-2.
-        writes_residual = name.endswith(("o_proj.weight", "down_proj.weight"))
+        writes_residual = role is Role.OUTPUT_PROJECTION
         depth_scale = math.sqrt(2 * layout.model.layer_count) if writes_residual else 1.0
         tensor.mul_(STANDARD_DEVIATION / depth_scale)
     return weights

@@ -1,26 +1,29 @@
 """The parameters of one stage and their positions in its flat float32 vector.
 
-Names and shapes are those of Hugging Face's `LlamaForCausalLM`. Within a layer the query, key and
-value matrices are adjacent, and so are the gate and up matrices, so that each group is also one
-fused matrix. This module does not import torch until a tensor is created.
+The parameters of one `Weight`, such as a layer's query, key and value matrices, are adjacent.
+This module does not import torch until a tensor is created.
 """
 
 from __future__ import annotations
 
+import itertools
 import math
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from functools import cache, cached_property
 from typing import TYPE_CHECKING, NamedTuple
 
 from stagewise.config import ModelConfig
+from stagewise.exact import MAX_PRODUCT_LENGTH
+from stagewise.model.architecture import create_stage_block, get_head_size, get_key_value_head_count
+from stagewise.model.blocks import Block, Weight
+from stagewise.model.parameters import EMBEDDING_NAME, FINAL_NORM_NAME, HEAD_NAME, Parameter
 
 if TYPE_CHECKING:
     from torch import Tensor
 
-EMBEDDING_NAME = "model.embed_tokens.weight"
-FINAL_NORM_NAME = "model.norm.weight"
-HEAD_NAME = "lm_head.weight"
+    from stagewise.exact.backend import Array
+
 OUTPUT_SUFFIXES = ("o_proj.weight", "down_proj.weight")
 """Of the matrices whose rows are the channels of the residual stream."""
 
@@ -63,38 +66,25 @@ class StageLayout:
 
     @property
     def head_size(self) -> int:
-        return self.model.hidden_size // self.model.head_count
+        return get_head_size(self.model)
 
     @property
     def key_value_head_count(self) -> int:
-        return self.model.key_value_head_count or self.model.head_count
+        return get_key_value_head_count(self.model)
+
+    @cached_property
+    def block(self) -> Block:
+        return create_stage_block(self.model, self.stage_index, self.layer_indices)
+
+    @cached_property
+    def parameters(self) -> dict[str, Parameter]:
+        """By name, in the order of the flat vector."""
+        weights = self.block.iterate_weights()
+        return {parameter.name: parameter for weight in weights for parameter in weight.parameters}
 
     @cached_property
     def shapes(self) -> dict[str, tuple[int, ...]]:
-        """The shape of each parameter by name, in the order of the flat vector."""
-        hidden_size, intermediate_size = self.model.hidden_size, self.model.intermediate_size
-        key_value_size = self.key_value_head_count * self.head_size
-        layer_shapes = {
-            "input_layernorm": (hidden_size,),
-            "self_attn.q_proj": (hidden_size, hidden_size),
-            "self_attn.k_proj": (key_value_size, hidden_size),
-            "self_attn.v_proj": (key_value_size, hidden_size),
-            "self_attn.o_proj": (hidden_size, hidden_size),
-            "post_attention_layernorm": (hidden_size,),
-            "mlp.gate_proj": (intermediate_size, hidden_size),
-            "mlp.up_proj": (intermediate_size, hidden_size),
-            "mlp.down_proj": (hidden_size, intermediate_size),
-        }
-        shapes: dict[str, tuple[int, ...]] = {}
-        if self.is_first:
-            shapes[EMBEDDING_NAME] = (self.model.vocabulary_size, hidden_size)
-        for layer_index in self.layer_indices:
-            for name, shape in layer_shapes.items():
-                shapes[f"model.layers.{layer_index}.{name}.weight"] = shape
-        if self.is_last:
-            shapes[FINAL_NORM_NAME] = (hidden_size,)
-            shapes[HEAD_NAME] = (self.model.vocabulary_size, hidden_size)
-        return shapes
+        return {name: parameter.shape for name, parameter in self.parameters.items()}
 
     @cached_property
     def sizes(self) -> list[int]:
@@ -119,20 +109,21 @@ class StageLayout:
             for (name, shape), part in zip(self.shapes.items(), parts, strict=True)
         }
 
+    def split_weights(self, flat: Array) -> Iterator[tuple[Weight, Array]]:
+        """Yield each weight of `block` with its view of `flat`, a tensor or a back end's array."""
+        self._check_flat_shape(flat)
+        for weight, positions in self._weight_positions:
+            yield weight, flat[positions].reshape(weight.shape)
+
     def split_fused(self, flat: Tensor) -> StageTensors:
         """Return views of `flat` in which query/key/value and gate/up are one matrix each."""
-        self._check_flat_shape(flat)
-        flat = flat.contiguous()
-        base_offset = flat.storage_offset()
-        views = iter(
-            flat.as_strided(shape, strides, base_offset + offset)
-            for shape, strides, offset in self._fused_geometry
-        )
-        embedding = next(views) if self.is_first else None
+        views = (view for _, view in self.split_weights(flat))
+        embedding = next(views) if EMBEDDING_NAME in self.parameters else None
         layers = [
             LayerTensors(*(next(views) for _ in LayerTensors._fields)) for _ in self.layer_indices
         ]
-        return StageTensors(embedding, layers, next(views, None), next(views, None))
+        tensors = self.split(flat)
+        return StageTensors(embedding, layers, tensors.get(FINAL_NORM_NAME), tensors.get(HEAD_NAME))
 
     def flatten(self, tensors: Mapping[str, Tensor]) -> Tensor:
         """Concatenate this stage's entries of `tensors` into a new float32 CPU vector."""
@@ -148,18 +139,14 @@ class StageLayout:
         return flat
 
     @cached_property
-    def _fused_geometry(self) -> list[tuple[tuple[int, ...], tuple[int, ...], int]]:
-        """The shape, strides and offset of each view of `split_fused`."""
-        geometry: list[tuple[tuple[int, ...], tuple[int, ...], int]] = []
-        offset = 0
-        for name, shape in self.shapes.items():
-            if name.endswith(("k_proj.weight", "v_proj.weight", "up_proj.weight")):
-                fused_shape, strides, fused_offset = geometry[-1]
-                geometry[-1] = ((fused_shape[0] + shape[0], shape[1]), strides, fused_offset)
-            else:
-                geometry.append((shape, (*shape[1:], 1), offset))
-            offset += math.prod(shape)
-        return geometry
+    def _weight_positions(self) -> list[tuple[Weight, slice]]:
+        offsets = dict(zip(self.shapes, itertools.accumulate(self.sizes, initial=0), strict=False))
+        positions = []
+        for weight in self.block.iterate_weights():
+            row_size = math.prod(weight.shape[1:])
+            start = offsets[weight.parameters[0].name] + weight.rows.start * row_size
+            positions.append((weight, slice(start, start + len(weight.rows) * row_size)))
+        return positions
 
     def _check_flat_shape(self, flat: Tensor) -> None:
         if flat.shape != (self.parameter_count,):
@@ -186,6 +173,17 @@ def validate_model(model: ModelConfig) -> None:
             f"model.head_count ({model.head_count}) must be a multiple of "
             f"model.key_value_head_count ({model.key_value_head_count})"
         )
+    query_key_value_count = model.head_count + 2 * get_key_value_head_count(model)
+    for name, length in (
+        ("model.sequence_length", model.sequence_length),
+        ("twice model.intermediate_size", 2 * model.intermediate_size),
+        (
+            "the size of all query, key and value heads",
+            query_key_value_count * get_head_size(model),
+        ),
+    ):
+        if length > MAX_PRODUCT_LENGTH:
+            raise ValueError(f"{name} ({length}) must be at most {MAX_PRODUCT_LENGTH}")
 
 
 @cache

@@ -18,4 +18,4 @@ def estimate_saved_bytes(layout: StageLayout) -> int:
     """Return what both passes of one microbatch save for the weight gradient."""
     model = layout.model
     value_count = len(layout.layer_indices) * (14 * model.hidden_size + 5 * model.intermediate_size)
-    return 4 * model.sequence_length * (value_count + layout.is_last * model.vocabulary_size)
+    return 4 * model.sequence_length * (value_count + 2 * layout.is_last * model.vocabulary_size)

@@ -1,10 +1,9 @@
-"""The model in plain PyTorch, for autograd: the specification that the executor is tested against.
+"""The model in plain floats, for autograd: the independent reference of the executor's tests.
 
 It also serves single-process training and validation. Every function takes the parameters as a
 mapping from Hugging Face names to tensors, and runs on their device and in their dtype.
 """
 
-import math
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -13,6 +12,7 @@ from torch import Tensor
 from torch.nn import functional
 
 from stagewise.config import ModelConfig
+from stagewise.exact.reference import MIN_UNIT_ENERGY
 from stagewise.model.layout import (
     EMBEDDING_NAME,
     FINAL_NORM_NAME,
@@ -20,31 +20,9 @@ from stagewise.model.layout import (
     StageLayout,
     create_layout,
 )
+from stagewise.model.rotary import compute_rotary_angles
 
 VALIDATION_BATCH_TOKENS = 2048
-MIN_UNIT_ENERGY = 1e-5
-"""Below this mean square of a normalized token, a layer's norm passes proportionally less gradient.
-
-Each norm would otherwise multiply the gradient of a zero token by `norm_epsilon ** -0.5`, until it
-overflows. See journal/zero-embeddings.md."""
-
-
-def compute_rotary_angles(layout: StageLayout, token_count: int) -> Tensor:
-    """Return the rotation angle of each position and channel pair: [tokens, head_size / 2].
-
-    A float32 power differs between platforms in its last bit, which the position would multiply.
-    """
-    exponents = torch.arange(0, layout.head_size, 2, dtype=torch.float64) / layout.head_size
-    frequencies = _scale_frequencies(layout.model.rotary_base**-exponents, layout.model)
-    return torch.outer(torch.arange(token_count, dtype=torch.float32), frequencies.float())
-
-
-def _scale_frequencies(frequencies: Tensor, model: ModelConfig) -> Tensor:
-    """Apply Llama 3.1's scaling, which is exactly the identity at `rotary_scaling_factor` 1."""
-    period_counts = frequencies * (model.rotary_original_length / math.tau)
-    low, high = model.rotary_low_frequency_factor, model.rotary_high_frequency_factor
-    unscaled_fractions = ((period_counts - low) / (high - low)).clamp(0, 1)
-    return torch.lerp(frequencies / model.rotary_scaling_factor, frequencies, unscaled_fractions)
 
 
 def run_stage(
@@ -52,7 +30,8 @@ def run_stage(
 ) -> Tensor:
     """Return the stage's activations [batch, tokens, hidden], or losses [batch, tokens] if last."""
     hidden = functional.embedding(inputs, parameters[EMBEDDING_NAME]) if layout.is_first else inputs
-    angles = compute_rotary_angles(layout, hidden.shape[1]).repeat(1, 2)
+    pair_angles = compute_rotary_angles(layout.model, layout.head_size, hidden.shape[1])
+    angles = torch.from_numpy(pair_angles).repeat(1, 2)
     cosines, sines = angles.cos().to(hidden), angles.sin().to(hidden)
     for layer_index in layout.layer_indices:
         prefix = f"model.layers.{layer_index}."

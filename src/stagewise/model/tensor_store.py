@@ -1,10 +1,9 @@
 """Saved tensors, written by batch and read back for any sequence of microbatch keys."""
 
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-Array = Any
-"""A tensor or a NumPy array."""
+from stagewise.exact.backend import Array
 
 
 class _Batch(NamedTuple):

@@ -51,17 +51,17 @@ class SimulatedWorker(AttackObserver):
         name: str,
         codecs: StageCodecs,
         invitation: Invitation,
-        uses_alternate_kernels: bool,
+        uses_reference_backend: bool,
     ) -> None:
         self.record = WorkerRecord(name, codecs.layout.stage_index)
         self.machine = Machine(network, name, False, self._run_node)
         self.link = network.get_link(name)
         self.link.on_request = self._log_request
         self._has_altered_values = False
-        self._honest_executor = StageExecutor(codecs.layout, "cpu", uses_alternate_kernels)
+        self._honest_executor = StageExecutor(codecs.layout, "cpu", uses_reference_backend)
         self.executor = self._honest_executor
         """Creates the executors of later attempts and audits."""
-        self._uses_alternate_kernels = uses_alternate_kernels
+        self._uses_reference_backend = uses_reference_backend
         self._attack: tuple[AttackSpec, Exchange] | None = None
         self.victim: SimulatedWorker | None = None
         self._logs: dict[int, _AttemptLog] = collections.defaultdict(_AttemptLog)
@@ -148,7 +148,7 @@ class SimulatedWorker(AttackObserver):
         layout = create_layout(admission.model, admission.stage_index)
         self.record.stage_index = admission.stage_index
         self._codecs = StageCodecs(layout, admission.compression)
-        self._honest_executor = StageExecutor(layout, "cpu", self._uses_alternate_kernels)
+        self._honest_executor = StageExecutor(layout, "cpu", self._uses_reference_backend)
         self.executor = self._honest_executor
         if self._attack is not None:
             self.alter_results(*self._attack)

@@ -1,0 +1,240 @@
+"""The blocks of which an architecture is composed, with their derivatives written out.
+
+A block describes parameters and calls a back end's operations. It holds no tensors, so this module
+does not import PyTorch.
+"""
+
+from __future__ import annotations
+
+import abc
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
+
+from stagewise.model.parameters import Parameter
+
+if TYPE_CHECKING:
+    from stagewise.exact.backend import Array, AttentionPlan, Backend, PreparedMatrix
+
+HEAD_CHUNK_SIZE = 4096
+"""The rows of the head in one product. A change needs a new `KERNEL_VERSION`."""
+MAX_SAVED_LOGIT_COUNT = 2**24
+"""For each microbatch. The backward pass recomputes the others, one chunk at a time."""
+
+
+@dataclass
+class PassContext:
+    """The state of one pass over a batch of microbatches."""
+
+    backend: Backend
+    attention_plan: AttentionPlan
+    weights: Mapping[str, Array | PreparedMatrix]
+    """By `Weight.key`, as are `totals`."""
+    sequence_count: int
+    saved: list[Array]
+    """The forward pass appends what the backward pass pops."""
+    labels: Array | None = None
+    totals: Mapping[str, Array] | None = None
+    """The weight gradient. If None, the backward pass lists its operands in `deferred`."""
+    deferred: list[tuple[Weight, Sequence[Array]]] = field(default_factory=list)
+
+    def add_gradient(self, weight: Weight, *operands: Array) -> None:
+        if self.totals is None:
+            self.deferred.append((weight, operands))
+        else:
+            weight.add_gradient(
+                self.backend, self.totals[weight.key], operands, self.sequence_count
+            )
+
+
+class Block(abc.ABC):
+    """A differentiable function of rows, one for each token."""
+
+    def iterate_weights(self) -> Iterator[Weight]:
+        """Yield the weights in the order of the flat vector."""
+        return iter(())
+
+    @abc.abstractmethod
+    def run_forward(self, context: PassContext, inputs: Array) -> Array: ...
+
+    @abc.abstractmethod
+    def run_backward(self, context: PassContext, gradient: Array) -> Array: ...
+
+
+class Weight(Block):
+    """A block with one tensor: `rows` of the concatenation of the adjacent `parameters`."""
+
+    def __init__(self, *parameters: Parameter, rows: range | None = None) -> None:
+        self.parameters = parameters
+        self.rows = rows or range(sum(parameter.shape[0] for parameter in parameters))
+        self.shape = (len(self.rows), *parameters[0].shape[1:])
+        self.key = f"{parameters[0].name}[{self.rows.start}:]"
+
+    def iterate_weights(self) -> Iterator[Weight]:
+        yield self
+
+    def prepare_values(self, backend: Backend, values: Array) -> Array | PreparedMatrix:
+        """Return the entry of `PassContext.weights`, which keeps no reference to `values`."""
+        return backend.concatenate_rows([values])
+
+    @abc.abstractmethod
+    def add_gradient(
+        self, backend: Backend, total: Array, operands: Sequence[Array], sequence_count: int
+    ) -> None:
+        """`operands` are those that `run_backward` gave to `PassContext.add_gradient`."""
+
+
+class Embedding(Weight):
+    def run_forward(self, context: PassContext, inputs: Array) -> Array:
+        context.saved.append(inputs)
+        return context.backend.select_embeddings(context.weights[self.key], inputs)
+
+    def run_backward(self, context: PassContext, gradient: Array) -> None:
+        context.add_gradient(self, gradient, context.saved.pop())
+
+    def add_gradient(
+        self, backend: Backend, total: Array, operands: Sequence[Array], sequence_count: int
+    ) -> None:
+        gradient, token_ids = operands
+        backend.add_embedding_gradient(total, gradient, token_ids, sequence_count)
+
+
+class Linear(Weight):
+    def prepare_values(self, backend: Backend, values: Array) -> PreparedMatrix:
+        return backend.prepare_matrix(values)
+
+    def run_forward(
+        self, context: PassContext, inputs: Array, residual: Array | None = None
+    ) -> Array:
+        context.saved.append(inputs)
+        return context.backend.run_linear_forward(inputs, context.weights[self.key], residual)
+
+    def run_backward(
+        self, context: PassContext, gradient: Array, residual: Array | None = None
+    ) -> Array:
+        context.add_gradient(self, gradient, context.saved.pop())
+        return context.backend.run_linear_backward(gradient, context.weights[self.key], residual)
+
+    def add_gradient(
+        self, backend: Backend, total: Array, operands: Sequence[Array], sequence_count: int
+    ) -> None:
+        gradient, inputs = operands
+        backend.add_matrix_gradient(total, gradient, inputs, sequence_count)
+
+
+class Norm(Weight):
+    def __init__(self, gain: Parameter, epsilon: float) -> None:
+        super().__init__(gain)
+        self._epsilon = epsilon
+
+    def run_forward(self, context: PassContext, inputs: Array) -> Array:
+        gain = context.weights[self.key]
+        return context.backend.run_norm_forward(inputs, gain, self._epsilon, context.saved)
+
+    def run_backward(
+        self, context: PassContext, gradient: Array, residual: Array | None = None
+    ) -> Array:
+        gain = context.weights[self.key]
+        gradient, gain_gradients = context.backend.run_norm_backward(
+            gradient, gain, self._epsilon, residual, context.sequence_count, context.saved
+        )
+        context.add_gradient(self, gain_gradients)
+        return gradient
+
+    def add_gradient(
+        self, backend: Backend, total: Array, operands: Sequence[Array], sequence_count: int
+    ) -> None:
+        backend.add_vector_gradient(total, *operands)
+
+
+class Attention(Block):
+    def run_forward(self, context: PassContext, inputs: Array) -> Array:
+        return context.backend.run_attention_forward(inputs, context.attention_plan, context.saved)
+
+    def run_backward(self, context: PassContext, gradient: Array) -> Array:
+        plan = context.attention_plan
+        return context.backend.run_attention_backward(gradient, plan, context.saved)
+
+
+class Swiglu(Block):
+    def run_forward(self, context: PassContext, inputs: Array) -> Array:
+        context.saved.append(inputs)
+        return context.backend.run_swiglu_forward(inputs)
+
+    def run_backward(self, context: PassContext, gradient: Array) -> Array:
+        return context.backend.run_swiglu_backward(gradient, context.saved.pop())
+
+
+class Sequential(Block):
+    def __init__(self, *blocks: Block) -> None:
+        self._blocks = blocks
+
+    def iterate_weights(self) -> Iterator[Weight]:
+        for block in self._blocks:
+            yield from block.iterate_weights()
+
+    def run_forward(self, context: PassContext, inputs: Array) -> Array:
+        for block in self._blocks:
+            inputs = block.run_forward(context, inputs)
+        return inputs
+
+    def run_backward(self, context: PassContext, gradient: Array) -> Array:
+        for block in reversed(self._blocks):
+            gradient = block.run_backward(context, gradient)
+        return gradient
+
+
+class ResidualBranch(Block):
+    """`inputs + output(body(norm(inputs)))`."""
+
+    def __init__(self, norm: Norm, body: Block, output: Linear) -> None:
+        self._norm, self._body, self._output = norm, body, output
+
+    def iterate_weights(self) -> Iterator[Weight]:
+        yield from (self._norm, *self._body.iterate_weights(), self._output)
+
+    def run_forward(self, context: PassContext, inputs: Array) -> Array:
+        hidden = self._body.run_forward(context, self._norm.run_forward(context, inputs))
+        return self._output.run_forward(context, hidden, residual=inputs)
+
+    def run_backward(self, context: PassContext, gradient: Array) -> Array:
+        branch = self._body.run_backward(context, self._output.run_backward(context, gradient))
+        return self._norm.run_backward(context, branch, residual=gradient)
+
+
+class HeadLoss(Block):
+    """The head and the token losses. The backward pass is that of each microbatch's mean loss."""
+
+    def __init__(self, head: Parameter, token_count: int) -> None:
+        rows = range(head.shape[0])
+        self._chunks = [
+            Linear(head, rows=rows[start:][:HEAD_CHUNK_SIZE]) for start in rows[::HEAD_CHUNK_SIZE]
+        ]
+        self._token_count = token_count
+
+    def iterate_weights(self) -> Iterator[Weight]:
+        return iter(self._chunks)
+
+    def run_forward(self, context: PassContext, inputs: Array) -> Array:
+        backend, labels, statistics = context.backend, context.labels, None
+        for chunk in self._chunks:
+            logits = chunk.run_forward(context, inputs)
+            statistics = backend.accumulate_softmax(logits, labels, chunk.rows.start, statistics)
+            if self._saves_logits(chunk):
+                context.saved.append(logits)
+        context.saved += (labels, statistics)
+        return backend.compute_losses(statistics)
+
+    def run_backward(self, context: PassContext, gradient: None) -> Array:
+        statistics, labels, total = context.saved.pop(), context.saved.pop(), None
+        for chunk in reversed(self._chunks):
+            saved = context.saved.pop()
+            logits = saved if self._saves_logits(chunk) else chunk.run_forward(context, saved)
+            logit_gradient = context.backend.compute_logit_gradient(
+                logits, labels, chunk.rows.start, statistics, 1 / self._token_count
+            )
+            total = chunk.run_backward(context, logit_gradient, residual=total)
+        return total
+
+    def _saves_logits(self, chunk: Linear) -> bool:
+        return chunk.rows.stop * self._token_count <= MAX_SAVED_LOGIT_COUNT
