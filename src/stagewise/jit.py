@@ -25,6 +25,7 @@ CPU_FEATURES: list[str] = cpu_target.target_context.codegen().magic_tuple()[2].s
 
 _KERNEL_IMPORT = re.compile(rb"\n(?:from|import) (?:numba|stagewise\.jit)\b")
 _CHECKSUM_SIZE = blake3.digest_size
+_OPTIONS: Any = {"error_model": "numpy", "no_cfunc_wrapper": True}
 
 
 @functools.cache
@@ -84,7 +85,7 @@ def compile_kernel(*signatures: Any, **options: Any) -> Callable[[Callable[..., 
     """
 
     def decorate(function: Callable[..., Any]) -> Any:
-        kernel: Any = numba.njit(nogil=True, error_model="numpy", **options)(function)
+        kernel: Any = numba.njit(nogil=True, **_OPTIONS, **options)(function)
         # Raised if no cache directory is writable, as for a service without a home directory.
         with contextlib.suppress(RuntimeError):
             kernel._cache = _KernelCache(function)
@@ -98,12 +99,18 @@ def compile_kernel(*signatures: Any, **options: Any) -> Callable[[Callable[..., 
 
 
 def compile_helper(function: Callable[..., Any], is_inlined: bool = False) -> Any:
-    """Like `compile_kernel`, for a function that only kernels call and that allocates nothing.
+    """Like `compile_kernel`, for a function that only kernels call.
 
     It gets neither a wrapper for Python nor a cache file, which saves most of its compilation time.
     """
-    options = {"no_cpython_wrapper": True, "no_cfunc_wrapper": True, "forceinline": is_inlined}
-    return numba.njit(error_model="numpy", **options)(function)
+    options: Any = {"no_cpython_wrapper": True, "forceinline": is_inlined}
+    helper: Any = numba.njit(**_OPTIONS, **options)(function)
+    # numba would compile another copy for each constant argument.
+    get_call_template = helper.get_call_template
+    helper.get_call_template = lambda arguments, keywords: get_call_template(
+        tuple(map(types.unliteral, arguments)), keywords
+    )
+    return helper
 
 
 def inline_helper(function: Callable[..., Any]) -> Any:

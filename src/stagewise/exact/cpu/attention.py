@@ -29,7 +29,7 @@ from stagewise.exact.cpu.primitives import (
 )
 from stagewise.exact.cpu.products import allocate_sums, multiply_block
 from stagewise.exact.cpu.quantization import (
-    allocate_panels,
+    get_panels_shape,
     quantize_columns,
     quantize_rows,
     quantize_strip,
@@ -139,9 +139,9 @@ def run_attention(
         allocate_sums(token_count, size),
         allocate_padded(4 * token_count, size),
         allocate_padded(2 * token_count, BLOCK_SIZE + LANE_COUNT if is_backward else LANE_COUNT),
-        allocate_panels(4, token_count, size),
-        allocate_panels(1 + block_count, size, BLOCK_SIZE),
-        allocate_panels(1, token_count, BLOCK_SIZE),
+        allocate_padded(*get_panels_shape(4, token_count, size)),
+        allocate_padded(*get_panels_shape(1 + block_count, size, BLOCK_SIZE)),
+        allocate_padded(*get_panels_shape(1, token_count, BLOCK_SIZE)),
     )
     cosines, sines = view_array(cosine_table), view_array(sine_table)
     strip, sums = view_array(buffers[0]), view_array(buffers[1])

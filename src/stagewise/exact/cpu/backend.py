@@ -13,7 +13,8 @@ from torch import Tensor
 from stagewise.exact.backend import AttentionPlan
 from stagewise.exact.cpu import losses, products, quantization, rows
 from stagewise.exact.cpu.attention import run_attention
-from stagewise.exact.cpu.quantization import allocate_panels
+from stagewise.exact.cpu.matrices import allocate_matrix
+from stagewise.exact.cpu.quantization import get_panels_shape
 from stagewise.exact.primitives import ENERGY_BITS
 from stagewise.exact.reference_attention import compute_score_factors
 from stagewise.numerics.parallel import map_index_ranges, map_row_ranges
@@ -67,8 +68,8 @@ class CpuBackend:
     def prepare_matrix(self, matrix: np.ndarray) -> _PackedMatrix:
         output_size, input_size = matrix.shape
         row_panels = _quantize_rows(matrix, _NO_VECTOR, ENERGY_BITS)
-        column_panels = allocate_panels(1, input_size, output_size)
-        energies = _allocate(len(column_panels), LANE_COUNT)
+        column_panels = allocate_matrix(*get_panels_shape(1, input_size, output_size))
+        energies = allocate_matrix(len(column_panels), LANE_COUNT)
         kernel = partial(
             quantization.transpose_levels, column_panels, energies, row_panels, output_size
         )
@@ -115,7 +116,7 @@ class CpuBackend:
         self, hidden: np.ndarray, gain: np.ndarray, epsilon: float, saved: list[np.ndarray]
     ) -> np.ndarray:
         _check_shape("gain", gain, hidden.shape[1])
-        output = _allocate(*hidden.shape)
+        output = allocate_matrix(*hidden.shape)
         map_row_ranges(partial(rows.normalize_rows, gain, epsilon), output, hidden)
         saved.append(hidden)
         return output
@@ -136,7 +137,7 @@ class CpuBackend:
             residual = _NO_ROWS
         else:
             _check_shape("residual", residual, *hidden.shape)
-        results = _allocate(*hidden.shape), _allocate(sequence_count, len(gain))
+        results = allocate_matrix(*hidden.shape), allocate_matrix(sequence_count, len(gain))
         kernel = partial(
             rows.differentiate_norm, *results, gradient, hidden, residual, gain, epsilon
         )
@@ -157,13 +158,13 @@ class CpuBackend:
         return _run_attention(projected, gradient, plan, projected.shape[1])
 
     def run_swiglu_forward(self, gate_up: np.ndarray) -> np.ndarray:
-        output = _allocate(len(gate_up), gate_up.shape[1] // 2)
+        output = allocate_matrix(len(gate_up), gate_up.shape[1] // 2)
         map_row_ranges(rows.run_swiglu, output, gate_up, _NO_ROWS)
         return output
 
     def run_swiglu_backward(self, gradient: np.ndarray, gate_up: np.ndarray) -> np.ndarray:
         _check_shape("gate_up", gate_up, len(gradient), 2 * gradient.shape[1])
-        output = _allocate(*gate_up.shape)
+        output = allocate_matrix(*gate_up.shape)
         map_row_ranges(rows.run_swiglu, output, gate_up, gradient)
         return output
 
@@ -175,7 +176,7 @@ class CpuBackend:
         statistics: np.ndarray | None,
     ) -> np.ndarray:
         _check_shape("labels", labels, len(logits))
-        result = _allocate(len(logits), losses.INITIAL_STATISTICS.size)
+        result = allocate_matrix(len(logits), losses.INITIAL_STATISTICS.size)
         result[:] = losses.INITIAL_STATISTICS if statistics is None else statistics
         map_row_ranges(partial(losses.extend_statistics, first_label), result, logits, labels)
         return result
@@ -193,7 +194,7 @@ class CpuBackend:
     ) -> np.ndarray:
         _check_shape("labels", labels, len(logits))
         _check_shape("statistics", statistics, len(logits), losses.INITIAL_STATISTICS.size)
-        output = _allocate(*logits.shape)
+        output = allocate_matrix(*logits.shape)
         kernel = partial(losses.differentiate_logits, first_label, scale)
         map_row_ranges(kernel, output, logits, labels, statistics)
         return output
@@ -205,13 +206,9 @@ def _check_shape(name: str, array: np.ndarray, *shape: int) -> None:
         raise ValueError(f"{name} must have shape {shape}, got {array.shape}")
 
 
-def _allocate(*shape: int) -> np.ndarray:
-    return np.empty(shape, np.float32)
-
-
 def _quantize_rows(values: np.ndarray, factors: np.ndarray, energy_bits: int) -> np.ndarray:
     row_count, width = values.shape
-    panels = allocate_panels(1, row_count, width)
+    panels = allocate_matrix(*get_panels_shape(1, row_count, width))
     kernel = partial(quantization.quantize_row_range, panels, values, factors, energy_bits)
     map_index_ranges(kernel, row_count, width, LANE_COUNT)
     return panels
@@ -219,7 +216,7 @@ def _quantize_rows(values: np.ndarray, factors: np.ndarray, energy_bits: int) ->
 
 def _quantize_columns(values: np.ndarray, sequence_count: int) -> np.ndarray:
     row_count, width = values.shape
-    panels = allocate_panels(sequence_count, width, row_count // sequence_count)
+    panels = allocate_matrix(*get_panels_shape(sequence_count, width, row_count // sequence_count))
     kernel = partial(quantization.quantize_column_range, panels, values, sequence_count)
     map_index_ranges(kernel, width, row_count, LANE_COUNT)
     return panels
@@ -247,7 +244,7 @@ def _multiply(
     term_count: int,
     residual: np.ndarray | None,
 ) -> np.ndarray:
-    output = _allocate(*shape)
+    output = allocate_matrix(*shape)
     if residual is not None:
         _check_shape("residual", residual, *shape)
         map_row_ranges(products.flush_rows, output, residual)
@@ -262,7 +259,7 @@ def _run_attention(
     width = (plan.head_count + 2 * plan.key_value_head_count) * plan.head_size
     _check_shape("projected", projected, sequence_count * plan.token_count, width)
     output, count = (
-        _allocate(len(projected), output_size),
+        allocate_matrix(len(projected), output_size),
         sequence_count * plan.key_value_head_count,
     )
     constants = (plan.cosines, plan.sines, plan.head_count, plan.key_value_head_count)

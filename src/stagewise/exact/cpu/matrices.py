@@ -16,6 +16,7 @@ from numba.core import cgutils
 
 from stagewise.exact.cpu.vectors import FLOAT_VECTOR
 from stagewise.jit import compile_helper, compile_kernel
+from stagewise.numerics.buffers import allocate_bytes
 from stagewise.numerics.vectors import (
     FLOATS,
     LANE_COUNT,
@@ -57,6 +58,8 @@ def define_operation(signature: Any) -> Callable[[Callable[..., Any]], Any]:
 def emit_pointer(
     builder: ir.IRBuilder, matrix: ir.Value, row: ir.Value, column: ir.Value, pointee: ir.Type
 ) -> ir.Value:
+    # numba optimizes a function again for each caller, and LLVM would unroll its loops each time.
+    builder.function.attributes.add("optsize")
     address, stride = (builder.extract_value(matrix, index) for index in (0, 1))
     offset = builder.add(builder.mul(row, stride), builder.mul(column, create_index(ELEMENT_BYTES)))
     pointer = builder.gep(builder.inttoptr(address, cgutils.voidptr_t), [offset])
@@ -185,8 +188,19 @@ def copy_matrix(target: Matrix, source: Matrix, accumulates: bool) -> None:
 
 
 @compile_kernel()
+def _find_aligned_offset(buffer: np.ndarray) -> int:
+    return int(-np.intp(buffer.ctypes.data) % VECTOR_BYTES)
+
+
+def allocate_matrix(row_count: int, column_count: int) -> np.ndarray:
+    """Return an uninitialized float32 matrix that starts at a cache line."""
+    buffer = allocate_bytes(row_count * column_count * ELEMENT_BYTES + VECTOR_BYTES)
+    return np.ndarray((row_count, column_count), np.float32, buffer, _find_aligned_offset(buffer))
+
+
+@compile_helper
 def allocate_padded(row_count: int, column_count: int) -> np.ndarray:
-    """Return an uninitialized float32 matrix whose rows are whole, aligned vectors."""
+    """Return an uninitialized float32 scratch matrix, with rows of whole, aligned vectors."""
     column_count += -column_count % LANE_COUNT
     size = row_count * column_count
     buffer = np.empty(size + LANE_COUNT, np.float32)

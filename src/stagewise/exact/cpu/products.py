@@ -35,8 +35,8 @@ BLOCK_ROW_COUNT, MAX_BLOCK_WIDTH = 256, 128
 """A block of the output, its wide sums and one segment of its operands fit the L2 cache."""
 
 
-@compile_kernel()
-def allocate_sums(row_count: int, column_count: int) -> np.ndarray:
+@inline_helper
+def allocate_sums(row_count: int, column_count: int) -> object:
     """Return the scratch memory of `multiply_block`: one tile, and two rows for each wide sum."""
     return allocate_padded(TILE_ROW_COUNT + 2 * row_count, column_count)
 

@@ -5,6 +5,7 @@ two terms a vector whose lanes are pairs of int16 levels. Both operands of a pro
 """
 
 import numpy as np
+from numba.extending import register_jitable
 
 from stagewise.exact.cpu.matrices import (
     Matrix,
@@ -52,11 +53,10 @@ from stagewise.numerics.vectors import LANE_COUNT
 SEGMENT_PAIR_COUNT = SEGMENT_SIZE // 2
 
 
-@compile_kernel()
-def allocate_panels(operand_count: int, row_count: int, term_count: int) -> np.ndarray:
-    """Return the panels of consecutive operands, each of `row_count` rows."""
-    panel_count = operand_count * -(-row_count // LANE_COUNT)
-    return allocate_padded(panel_count, LANE_COUNT * (1 + (term_count + 1) // 2))
+@register_jitable
+def get_panels_shape(operand_count: int, row_count: int, term_count: int) -> tuple[int, int]:
+    """Return the shape of the panels of consecutive operands, each of `row_count` rows."""
+    return operand_count * -(-row_count // LANE_COUNT), LANE_COUNT * (1 + (term_count + 1) // 2)
 
 
 @compile_helper
