@@ -6,6 +6,7 @@ Prints the relative error of the whole gradient, and the median and the maximum 
 """
 
 import argparse
+import functools
 from pathlib import Path
 
 import torch
@@ -39,7 +40,8 @@ def run_float64(stages: Stages, tokens: Tensor) -> Result:
 def run_transformers(name: str, tokens: Tensor, uses_autocast: bool) -> Result:
     model = AutoModelForCausalLM.from_pretrained(name, dtype=torch.float32).train()
     model.lm_head.weight = torch.nn.Parameter(model.lm_head.weight.detach().clone())
-    model.gradient_checkpointing_enable()
+    for layer in model.model.layers:
+        layer.forward = functools.partial(checkpoint, layer.forward, use_reentrant=False)
     with torch.autocast("cpu", torch.bfloat16, enabled=uses_autocast):
         logits = model(tokens[:, :-1], use_cache=False).logits
     loss = torch.nn.functional.cross_entropy(logits[0].float(), tokens[0, 1:])

@@ -130,3 +130,6 @@ class Backend(Hashable, Protocol):
         self, logits: Array, labels: Array, first_label: int, statistics: Array, scale: float
     ) -> Array:
         """Return the gradient of `scale` times the sum of the losses, for these columns."""
+
+    def split_magnitudes(self, values: Array, threshold: float) -> tuple[Array, Array]:
+        """Return the values whose magnitude is below `threshold`, and the others, among zeros."""

@@ -192,6 +192,8 @@ def _run_loss(backend: Backend, case: Case, operands: _Operands) -> Iterator[Res
     for index, chunk in enumerate(chunks):
         gradient = backend.compute_logit_gradient(*chunk, statistics, 1 / case.token_count)
         yield operands.read_rows(f"gradient {index}", gradient, forward)
+    for part in backend.split_magnitudes(gradient, 2.0**-10):
+        yield operands.read_rows("split gradient", part, forward)
 
 
 OPERATIONS: dict[str, Callable[[Backend, Case, _Operands], Iterator[Result]]] = {

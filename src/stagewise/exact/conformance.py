@@ -20,7 +20,7 @@ DIGESTS = {
     "norm": "084974e75570a44ed73c09c900e9177b",
     "attention": "8f1f98adc14f3b14b6d2a06ef870535e",
     "swiglu": "d1a3329ff9d2ff447661a6e3923be518",
-    "loss": "2c35539f92299e92a729092e5f349f32",
+    "loss": "cc6320d8770de3da9e9edfc057c702e3",
 }
 """Of `KERNEL_VERSION`."""
 

@@ -203,6 +203,10 @@ class ReferenceBackend:
         factors = compute_reciprocal(_sum_exponentials(statistics)) * scale
         return torch.where(is_label, 0.0 - other_sums, exponentials) * factors[:, None]
 
+    def split_magnitudes(self, values: Tensor, threshold: float) -> tuple[Tensor, Tensor]:
+        is_small = values.abs() < threshold
+        return values.where(is_small, 0.0), values.masked_fill(is_small, 0.0)
+
 
 def _multiply_bands(
     left: Quantized, levels: Tensor, steps: Tensor, residual: Tensor | None

@@ -18,6 +18,9 @@ if TYPE_CHECKING:
 
 HEAD_CHUNK_SIZE = 4096
 """The rows of the head in one product. A change needs a new `KERNEL_VERSION`."""
+SMALL_PROBABILITY = 2.0**-10
+"""Smaller probabilities get their own product with the head. Beside the large ones, most would be
+rounded to zero, which biases the gradient. See journal/exact-arithmetic.md."""
 MAX_SAVED_LOGIT_COUNT = 2**24
 """For each microbatch. The backward pass recomputes the others, one chunk at a time."""
 
@@ -109,11 +112,9 @@ class Linear(Weight):
         context.saved.append(inputs)
         return context.backend.run_linear_forward(inputs, context.weights[self.key], residual)
 
-    def run_backward(
-        self, context: PassContext, gradient: Array, residual: Array | None = None
-    ) -> Array:
+    def run_backward(self, context: PassContext, gradient: Array) -> Array:
         context.add_gradient(self, gradient, context.saved.pop())
-        return context.backend.run_linear_backward(gradient, context.weights[self.key], residual)
+        return context.backend.run_linear_backward(gradient, context.weights[self.key])
 
     def add_gradient(
         self, backend: Backend, total: Array, operands: Sequence[Array], sequence_count: int
@@ -218,22 +219,25 @@ class HeadLoss(Block):
     def run_forward(self, context: PassContext, inputs: Array) -> Array:
         backend, labels, statistics = context.backend, context.labels, None
         for chunk in self._chunks:
-            logits = chunk.run_forward(context, inputs)
+            logits = backend.run_linear_forward(inputs, context.weights[chunk.key])
             statistics = backend.accumulate_softmax(logits, labels, chunk.rows.start, statistics)
             if self._saves_logits(chunk):
                 context.saved.append(logits)
-        context.saved += (labels, statistics)
+        context.saved += (labels, statistics, inputs)
         return backend.compute_losses(statistics)
 
     def run_backward(self, context: PassContext, gradient: None) -> Array:
-        statistics, labels, total = context.saved.pop(), context.saved.pop(), None
+        backend, saved, scale = context.backend, context.saved, 1 / self._token_count
+        inputs, statistics, labels, total = saved.pop(), saved.pop(), saved.pop(), None
         for chunk in reversed(self._chunks):
-            saved = context.saved.pop()
-            logits = saved if self._saves_logits(chunk) else chunk.run_forward(context, saved)
-            logit_gradient = context.backend.compute_logit_gradient(
-                logits, labels, chunk.rows.start, statistics, 1 / self._token_count
+            matrix, is_saved = context.weights[chunk.key], self._saves_logits(chunk)
+            logits = saved.pop() if is_saved else backend.run_linear_forward(inputs, matrix)
+            logit_gradient = backend.compute_logit_gradient(
+                logits, labels, chunk.rows.start, statistics, scale
             )
-            total = chunk.run_backward(context, logit_gradient, residual=total)
+            context.add_gradient(chunk, logit_gradient, inputs)
+            for part in backend.split_magnitudes(logit_gradient, SMALL_PROBABILITY * scale):
+                total = backend.run_linear_backward(part, matrix, total)
         return total
 
     def _saves_logits(self, chunk: Linear) -> bool:

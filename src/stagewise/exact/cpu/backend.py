@@ -53,6 +53,13 @@ class CpuBackend:
     def concatenate_rows(self, parts: list[np.ndarray]) -> np.ndarray:
         return np.concatenate(parts)
 
+    def split_magnitudes(
+        self, values: np.ndarray, threshold: float
+    ) -> tuple[np.ndarray, np.ndarray]:
+        bits = values.view(np.int32)
+        small_bits = bits * (np.abs(values) < threshold)
+        return small_bits.view(np.float32), (bits ^ small_bits).view(np.float32)
+
     def select_embeddings(self, embedding: np.ndarray, token_ids: np.ndarray) -> np.ndarray:
         return embedding.take(token_ids, 0)
 
